@@ -18,6 +18,8 @@ await build({
   define: {
     FILE_DIGESTS: JSON.stringify({
       "./": computeIntegrity("src/main/static/tablet/index.html"),
+      "manifest.json": computeIntegrity("src/main/static/tablet/manifest.json"),
+      "icon.svg": computeIntegrity("src/main/static/tablet/icon.svg"),
       "app.js": computeIntegrity(`${OUTPUT_DIRECTORY}/app.js`),
       "app.css": computeIntegrity(`${OUTPUT_DIRECTORY}/app.css`),
     }),

@@ -105,7 +105,7 @@ test("tabs and installations that share a device id lose and repeat nothing", as
 
   const other = await openTablet(context);
   await acceptRecommendation(other.tablet, "Walter Nguyen", "other installation");
-  await waitForText(other.tablet, "Last accepted on demo-tablet");
+  await waitForText(other.tablet, "Last accepted on this tablet");
   link.setConnected(true);
   await clickButton(tablet, "Sync now");
   await waitForText(tablet, "Nothing to send");
@@ -131,7 +131,7 @@ test("an offline tablet flags an aged package and hides an altered one", async (
     const database = await awaitResult(indexedDB.open("cireda-tablet"));
     const store = database.transaction("state", "readwrite").objectStore("state");
     const state = await awaitResult(store.get("tablet"));
-    for (const { memberName, signed } of state.packages) {
+    for (const { memberName, signed } of state.session.download.packages) {
       if (memberName === "Walter Nguyen") {
         signed.versions[0][10] ^= 1; // A letter of the summary.
       }
@@ -150,8 +150,8 @@ test("markup in names and notes stays text", async (context) => {
   await callAsAdmin(page, "/v1/members", { members: [{ ...member, identifiers: [] }] });
   const { tablet } = await openTablet(context);
   await acceptRecommendation(tablet, MARKUP, MARKUP);
-  await waitForText(tablet, "The feed riverside-pharmacy is behind");
-  await waitForText(tablet, "Last accepted on demo-tablet");
+  await waitForText(tablet, /The feed riverside-pharmacy is behind by \d+ (hours|days)/);
+  await waitForText(tablet, "Last accepted on this tablet");
   await saveScreenshot(tablet, "tablet-stale");
   await clickButton(tablet, "Recent decisions");
   await page.getByLabel("Member id starts with").fill("demo-3");
@@ -179,7 +179,7 @@ test("a deferral and a dismissal wait while the tablet works offline", async (co
   await waitForText(tablet, "2 decisions to send");
 
   await clickButton(tablet, "Go online");
-  await waitForText(card, "Last dismissed on demo-tablet");
+  await waitForText(card, "Last dismissed on this tablet");
   const [deferral, dismissal] = (await listActions(tablet, "demo-1")).slice(-2);
   assert(deferral?.outcome === "applied" && deferral.deferUntil);
   assert.equal(dismissal?.overrideReason, "Declined");

@@ -2,8 +2,8 @@ import { randomUUID } from "node:crypto";
 import type { TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { callAsAdmin, startTabletLink, TABLET_URL } from "./demo";
-import { openPage } from "./pages";
+import { callAsAdmin, issueSignInFragment, startTabletLink, TABLET_URL } from "./demo";
+import { clickButton, openPage, waitForText } from "./pages";
 
 export const HOUR_MS = 3_600_000;
 
@@ -16,10 +16,10 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
   const api = await openPage(context, browser, new URL("/health", TABLET_URL));
   const callApi = <Reply = Schemas["Registration"]>(path: string, body?: object, options = {}) =>
     callAsAdmin<Reply>(api, path, body, options);
-  const registerDevice = (clinicianId: string) =>
-    callApi("/v1/devices", { deviceId: id, clinicianId });
+  const registerDevice = (clinicianId: string, deviceId = id) =>
+    callApi("/v1/devices", { deviceId, clinicianId });
 
-  const { token, systemTime } = await registerDevice(id);
+  const { systemTime } = await registerDevice(id);
   const getTime = (hours: number) =>
     new Date(Date.parse(systemTime) + hours * HOUR_MS).toISOString();
   const sourceTokens = new Map<string, string>();
@@ -43,7 +43,7 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
       type: "lab",
       system: "http://loinc.org",
       code: "33914-3",
-      unit: "mL/min/1.73m2",
+      unit: "mL/min/{1.73_m2}",
       revision,
       value,
     });
@@ -82,10 +82,53 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
   });
 
   const link = await startTabletLink(context);
-  link.url.hash = `device=${id}&token=${token}`;
+  link.url.hash = await issueSignInFragment(api, "device", id);
   const tablet = await openPage(context, browser, link.url, 1180);
   const card = tablet.getByRole("article", { name: "metformin-renal" });
   await card.waitFor();
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
-  return { id, tablet, card, link, callApi, registerDevice, getTime, sendFacts, sendEgfr };
+  return {
+    id,
+    tablet,
+    card,
+    link,
+    callApi,
+    registerDevice,
+    getTime,
+    sendFacts,
+    sendEgfr,
+    identifiers,
+    async signIn(clinicianId: string, deviceId = id, page = tablet) {
+      await registerDevice(clinicianId, deviceId);
+      await page.goto(page.url() + (await issueSignInFragment(api, "device", deviceId)));
+      await page.getByText(`Signed in as ${clinicianId}`, { exact: true }).waitFor();
+    },
+    endVisit: () =>
+      callApi("/v1/visits", {
+        visits: [{ visitId: `${id}/2`, clinicianId: id, memberId: id, start: getTime(-13) }],
+      }),
+    splitMember: (kind: string) =>
+      callApi("/v1/identity/splits", {
+        changeId: id,
+        memberId: id,
+        identifiers: [{ sourceId: `${kind}-${id}`, patientId: id }],
+        intoMemberId: `${id}-b`,
+        reason: "Another person",
+      }),
+  };
+}
+
+/** Opens a caseload and accepts its recommendation. */
+export async function openDecided(context: TestContext, browser: Browser, isOffline = false) {
+  const caseload = await openCaseload(context, browser);
+  const { tablet, card } = caseload;
+  if (isOffline) {
+    await clickButton(tablet, "Work offline");
+    await waitForText(tablet, "Go online");
+  }
+  await clickButton(card, "Accept");
+  await card.getByLabel("Note").fill("Called the prescriber");
+  await clickButton(card, "Confirm");
+  await waitForText(card, isOffline ? "waiting to sync" : "Last accepted");
+  return caseload;
 }

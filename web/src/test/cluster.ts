@@ -146,8 +146,12 @@ export class TestCluster {
 
   /** Returns the fragment of a sign-in link. */
   async registerDevice(deviceId: string, clinicianId: string): Promise<string> {
-    const { token } = await this.callApi("/v1/devices", { deviceId, clinicianId });
-    return `#device=${deviceId}&token=${token}`;
+    await this.callApi("/v1/devices", { deviceId, clinicianId });
+    const { code } = await this.callApi<{ code: string }>("/v1/sign-in-codes", {
+      kind: "device",
+      id: deviceId,
+    });
+    return `#code=${code}`;
   }
 
   async listActions(memberId: string): Promise<Schemas["DecidedAction"][]> {

@@ -1,50 +1,16 @@
 // Runs against `cireda demo`, which DemoTest in the cli module starts.
 import assert from "node:assert/strict";
-import { after, describe, type TestContext, test } from "node:test";
-import { HOUR_MS, openCaseload } from "./caseload";
+import { after, describe, test } from "node:test";
+import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { launchBrowser, openConsole } from "./demo";
 import { clickButton, signOut, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
 
-/** Opens a caseload and accepts its recommendation. */
-async function openDecided(context: TestContext, isOffline = false) {
-  const caseload = await openCaseload(context, browser);
-  const { tablet, card, callApi, id } = caseload;
-  if (isOffline) {
-    await clickButton(tablet, "Work offline");
-    await waitForText(tablet, "Go online");
-  }
-  await clickButton(card, "Accept");
-  await clickButton(card, "Confirm");
-  await waitForText(card, isOffline ? "waiting to sync" : "Last accepted");
-  return {
-    ...caseload,
-    async signIn(clinicianId: string) {
-      const { token } = await caseload.registerDevice(clinicianId);
-      await tablet.goto(`${tablet.url()}#device=${id}&token=${token}`);
-    },
-    endVisit: () =>
-      callApi("/v1/visits", {
-        visits: [
-          { visitId: `${id}/2`, clinicianId: id, memberId: id, start: caseload.getTime(-13) },
-        ],
-      }),
-    splitMember: (kind: string) =>
-      callApi("/v1/identity/splits", {
-        changeId: id,
-        memberId: id,
-        identifiers: [{ sourceId: `${kind}-${id}`, patientId: id }],
-        intoMemberId: `${id}-b`,
-        reason: "Another person",
-      }),
-  };
-}
-
 describe("a change of clinician, identity or advice", { concurrency: 4 }, () => {
   test("a sign-in erases the patients of a clinician who worked offline", async (context) => {
-    const { tablet, callApi, signIn, id } = await openDecided(context, true);
+    const { tablet, callApi, signIn, id } = await openDecided(context, browser, true);
     await callApi("/v1/credentials/revocations", { kind: "device", id });
     await signIn(`${id}-b`);
     await waitForText(tablet, "You have made no decisions");
@@ -53,7 +19,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a clinician who gets the tablet back learns of a conflict", async (context) => {
-    const { tablet, signIn, sendEgfr, id } = await openDecided(context, true);
+    const { tablet, signIn, sendEgfr, id } = await openDecided(context, browser, true);
     await sendEgfr(2, 74);
     await signIn(`${id}-b`);
     await waitForText(tablet, "Nothing to send");
@@ -62,22 +28,26 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a sync that finds another clinician signs the tablet out", async (context) => {
-    const { tablet, registerDevice, id } = await openDecided(context);
+    const { tablet, registerDevice, id } = await openDecided(context, browser);
     await registerDevice(`${id}-b`);
     await clickButton(tablet, "Sync now");
     await waitForText(tablet, "now belongs to another clinician");
   });
 
   test("a sign-out keeps decisions for a restored cluster", async (context) => {
-    const { tablet, signIn, id } = await openDecided(context);
+    const { tablet, signIn, id } = await openDecided(context, browser);
     await signOut(tablet);
     const resend = tablet.waitForRequest(
       (request) => !!request.postDataBuffer()?.includes("metformin-renal"),
     );
     let requestCount = 0;
     await tablet.route("**/sync", (route) =>
-      ++requestCount === 2
-        ? route.fulfill({ status: 409, json: { code: "sequenceGap", acknowledgedThrough: 0 } })
+      ++requestCount === 1
+        ? route.fulfill({
+            status: 409,
+            contentType: "application/problem+json",
+            json: { status: 409, code: "sequenceGap", acknowledgedThrough: 0 },
+          })
         : route.continue(),
     );
     await signIn(id);
@@ -86,7 +56,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a correction during another clinician's shift is announced on return", async (context) => {
-    const { tablet, signIn, sendEgfr, id } = await openDecided(context);
+    const { tablet, signIn, sendEgfr, id } = await openDecided(context, browser);
     await signOut(tablet);
     await sendEgfr(2, 74);
     await signIn(`${id}-b`);
@@ -97,7 +67,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("an unread recall returns after a sign-out", async (context) => {
-    const { tablet, signIn, splitMember, id } = await openDecided(context);
+    const { tablet, signIn, splitMember, id } = await openDecided(context, browser);
     await splitMember("lab");
     await clickButton(tablet, "Sync now");
     await waitForText(tablet, "Package recalled");
@@ -107,7 +77,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("another device's sign-out keeps this device's unread conflict", async (context) => {
-    const { tablet, callApi, signIn, sendEgfr, id } = await openDecided(context, true);
+    const { tablet, callApi, signIn, sendEgfr, id } = await openDecided(context, browser, true);
     await sendEgfr(2, 74);
     await clickButton(tablet, "Go online");
     await waitForText(tablet, "was not applied");
@@ -120,7 +90,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a correction during a handover is announced after the sign-in", async (context) => {
-    const { tablet, signIn, sendEgfr, id } = await openDecided(context);
+    const { tablet, signIn, sendEgfr, id } = await openDecided(context, browser);
     await signIn(`${id}-b`);
     await waitForText(tablet, "You have made no decisions");
     await signOut(tablet);
@@ -134,7 +104,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     ["pharmacy", "the evidence did not change"],
   ] as const) {
     test(`a split of the ${kind} identifier is explained without facts`, async (context) => {
-      const { tablet, splitMember } = await openDecided(context);
+      const { tablet, splitMember } = await openDecided(context, browser);
       await splitMember(kind);
       await clickButton(tablet, "Recent decisions");
       await clickButton(tablet, "Sync now");
@@ -144,7 +114,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   }
 
   test("a replacement can be decided after its visit, and its review shows it", async (context) => {
-    const { tablet, card, sendEgfr, endVisit, id } = await openDecided(context, true);
+    const { tablet, card, sendEgfr, endVisit, id } = await openDecided(context, browser, true);
     await sendEgfr(2, 19);
     await endVisit();
     await clickButton(tablet, "Go online");
@@ -157,7 +127,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a decision can be rechecked after its visit", async (context) => {
-    const { tablet, card, sendEgfr, endVisit } = await openDecided(context);
+    const { tablet, card, sendEgfr, endVisit } = await openDecided(context, browser);
     await sendEgfr(2, 40);
     await clickButton(tablet, "Sync now");
     await waitForText(tablet, "Recheck your decision");
@@ -169,7 +139,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a conflict does not repeat a summary that has not changed", async (context) => {
-    const { tablet, sendEgfr } = await openDecided(context, true);
+    const { tablet, sendEgfr } = await openDecided(context, browser, true);
     await sendEgfr(2, 19);
     await clickButton(tablet, "Go online");
     const explanation = await tablet.getByText("Your decision is saved for review").innerText();
@@ -178,7 +148,11 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a returning clinician can download a replacement", async (context) => {
-    const { tablet, card, signIn, sendEgfr, endVisit, id } = await openDecided(context, true);
+    const { tablet, card, signIn, sendEgfr, endVisit, id } = await openDecided(
+      context,
+      browser,
+      true,
+    );
     await sendEgfr(2, 19);
     await endVisit();
     await signIn(`${id}-b`);
@@ -190,7 +164,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a split erases the facts of a conflict whose visit has ended", async (context) => {
-    const { tablet, sendEgfr, endVisit, splitMember } = await openDecided(context, true);
+    const { tablet, sendEgfr, endVisit, splitMember } = await openDecided(context, browser, true);
     await sendEgfr(2, 19);
     await endVisit();
     await clickButton(tablet, "Go online");
@@ -202,7 +176,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a sync with a replaced token skips no notice", async (context) => {
-    const { tablet, registerDevice, signIn, sendEgfr, id } = await openDecided(context);
+    const { tablet, registerDevice, signIn, sendEgfr, id } = await openDecided(context, browser);
     await clickButton(tablet, "Work offline");
     await waitForText(tablet, "Go online");
     await sendEgfr(2, 74);
@@ -215,7 +189,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a review gives the time and cause of a withdrawal", async (context) => {
-    const { tablet, sendEgfr, id } = await openDecided(context, true);
+    const { tablet, sendEgfr, id } = await openDecided(context, browser, true);
     await sendEgfr(2, 74);
     await clickButton(tablet, "Go online");
     await waitForText(tablet, "Nothing to send");
@@ -226,7 +200,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a past view links to the member that had the identifier", async (context) => {
-    const { registerDevice, splitMember, id } = await openDecided(context);
+    const { registerDevice, splitMember, id } = await openDecided(context, browser);
     const { systemTime } = await registerDevice(id);
     await splitMember("lab");
     const page = await openConsole(
@@ -295,7 +269,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a deferral starts now although the clock was once ahead", async (context) => {
-    const { tablet, card, getTime } = await openDecided(context, true);
+    const { tablet, card, getTime } = await openDecided(context, browser, true);
     for (const hours of [96, 0]) {
       await tablet.clock.setFixedTime(Date.now() + hours * HOUR_MS);
       await tablet.reload();
@@ -309,7 +283,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("clearing the site's data reports the lost decision", async (context) => {
-    const { tablet, card, signIn, id } = await openDecided(context, true);
+    const { tablet, card, signIn, id } = await openDecided(context, browser, true);
     const session = await tablet.context().newCDPSession(tablet);
     await session.send("Storage.clearDataForOrigin", {
       origin: new URL(tablet.url()).origin,

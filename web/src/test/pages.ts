@@ -32,6 +32,35 @@ export function clickButton(scope: Page | Locator, name: string): Promise<void> 
   return scope.getByRole("button", { name }).first().click();
 }
 
+/** For a notice about a member outside the sync, which the cluster indexes a moment later. */
+export async function syncUntilVisible(target: Locator): Promise<void> {
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  while (!(await target.isVisible())) {
+    assert(Date.now() < deadlineMs, `${target} did not appear`);
+    await clickButton(target.page(), "Sync now");
+  }
+}
+
+/** Returns the app's database and local storage as text, with byte arrays decoded as UTF-8. */
+export function dumpStorage(tablet: Page): Promise<string> {
+  return tablet.evaluate(async () => {
+    const awaitResult = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) =>
+        request.addEventListener("success", () => resolve(request.result)),
+      );
+    const database = await awaitResult(indexedDB.open("cireda-tablet"));
+    const records = await awaitResult(database.transaction("state").objectStore("state").getAll());
+    database.close();
+    return JSON.stringify([records, { ...localStorage }], (_, value) =>
+      value instanceof Uint8Array
+        ? new TextDecoder().decode(value)
+        : value instanceof Map
+          ? [...value]
+          : value,
+    );
+  });
+}
+
 export async function signOut(tablet: Page): Promise<void> {
   tablet.once("dialog", (dialog) => dialog.accept());
   await clickButton(tablet, "Sign out and erase");

@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { getVariable, recordDecision, TestCluster } from "./cluster";
-import { clickButton, signOut, TIMEOUT_MS, waitForText } from "./pages";
+import { clickButton, dumpStorage, signOut, TIMEOUT_MS, waitForText } from "./pages";
 
 const SEEDS = [1, 2, 3];
 const ROUND_COUNT = 2;
@@ -18,16 +18,12 @@ async function signIn(tablet: Page, deviceId: string, clinicianId: string): Prom
   await tablet.goto("about:blank");
   await tablet.unrouteAll({ behavior: "ignoreErrors" });
   const fragment = await cluster.registerDevice(deviceId, clinicianId);
-  // The first request only checks the token.
-  let requestCount = 0;
-  const syncStart = tablet.waitForResponse(
-    (reply) => reply.url().endsWith("/sync") && ++requestCount === 2,
-  );
+  const syncStart = tablet.waitForResponse("**/sync");
   await tablet.goto(appUrl + fragment);
   await syncStart;
   await tablet.getByRole("button", { name: "Sync now", disabled: false }).waitFor();
   await waitForText(tablet, "Nothing to send");
-  await tablet.getByRole("heading", { name: clinicianId }).first().waitFor();
+  await tablet.getByRole("heading", { name: `Signed in as ${clinicianId}` }).waitFor();
 }
 
 /** Seeded events on browser profiles that share a device id. A clinician has one patient. */
@@ -188,6 +184,33 @@ test("a restored cluster", async (context) => {
         await sequence.signInAll();
         await sequence.checkSavedNotes();
       }
+    },
+  );
+
+  await context.test(
+    "gets a decision from a tablet that was handed to another device id",
+    async () => {
+      const tablet = await openProfile();
+      await cluster.createCaseload("author");
+      await cluster.createCaseload("successor");
+      await signIn(tablet, "device-a", "author");
+      await cluster.createBackup();
+      await recordDecision(tablet, "before the handover");
+      await waitForText(tablet, "Last accepted");
+      await signOut(tablet);
+      await signIn(tablet, "device-b", "successor");
+      await cluster.restoreBackup();
+      await signIn(tablet, "device-b", "successor");
+      assert.deepEqual(
+        (await cluster.listActions("author")).map(({ note, deviceId, clinicianId, outcome }) => [
+          note,
+          deviceId,
+          clinicianId,
+          outcome,
+        ]),
+        [["before the handover", "device-a", "author", "applied"]],
+      );
+      assert.doesNotMatch(await dumpStorage(tablet), /before the handover/);
     },
   );
 

@@ -4,7 +4,7 @@ import { randomBytes } from "node:crypto";
 import { after, describe, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import type { TabletState } from "../main/tablet/storage";
+import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
 import { clickButton, waitForText } from "./pages";
@@ -37,15 +37,18 @@ function editStoredState(tablet: Page, notes: string[]): Promise<void> {
     const store = (await awaitResult(indexedDB.open("cireda-tablet")))
       .transaction("state", "readwrite")
       .objectStore("state");
-    const { outbox, ...state }: TabletState = await awaitResult(store.get("tablet"));
-    const copies = outbox.entries.slice(-1).flatMap((last) =>
-      notes.map((note) => ({
-        ...last,
-        action: { ...last.action, note, sequence: ++outbox.lastSequence },
-      })),
-    );
-    outbox.entries.push(...copies);
-    await awaitResult(store.put({ ...state, outbox, keysFetchedAtMs: 0 }, "tablet"));
+    const state: ActiveState = await awaitResult(store.get("tablet"));
+    for (const outbox of state.outboxes) {
+      const copies = outbox.entries.slice(-1).flatMap((last) =>
+        notes.map((note) => ({
+          ...last,
+          action: { ...last.action, note, sequence: ++outbox.lastSequence },
+        })),
+      );
+      outbox.entries.push(...copies);
+    }
+    Object.assign(state.session.download ?? {}, { keysFetchedAtMs: 0 });
+    await awaitResult(store.put(state, "tablet"));
   }, notes);
 }
 
@@ -175,7 +178,7 @@ describe("the tablet app", { concurrency: 4 }, () => {
     await confirmDecision(card, "Accept");
     const decidedText = await card.getByRole("status").locator("time").innerText();
     link.setConnected(true);
-    await waitForText(card, `Last accepted on ${id}, ${decidedText}`);
+    await waitForText(card, `Last accepted on this tablet, ${decidedText}`);
     const [action] = (await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`)).actions;
     assert(
       action?.occurredAt && Date.parse(action.occurredAt) - Date.parse(action.systemTime) > HOUR_MS,
@@ -192,9 +195,6 @@ describe("the tablet app", { concurrency: 4 }, () => {
     await callApi("/v1/credentials/revocations", { kind: "device", id });
     await confirmDecision(card, "Accept");
     await waitForText(tablet, "This tablet needs a new token");
-    await saveScreenshot(tablet, "tablet-token");
-    tablet.once("dialog", (dialog) => dialog.accept());
-    await clickButton(tablet, "Sign out and erase");
     await waitForText(tablet, "1 unsent decision");
     await tablet.getByLabel("Device token").fill((await registerDevice(id)).token);
     await clickButton(tablet, "Sign in");

@@ -8,12 +8,13 @@ import type { Schemas } from "../main/shared/schemas";
 import { explainAging, readClock } from "../main/tablet/clock";
 import {
   appendEntry,
-  hideEntry,
   listPending,
   type Outbox,
   recordResults,
   resolveReuse,
   rewindOutbox,
+  sealEntry,
+  unsealEntry,
 } from "../main/tablet/outbox";
 import { verifyPackage } from "../main/tablet/packages";
 import { SyncScheduler } from "../main/tablet/scheduler";
@@ -21,7 +22,13 @@ import { SyncScheduler } from "../main/tablet/scheduler";
 const HOUR_MS = 3_600_000;
 
 function appendNote(outbox: Outbox, note: string): void {
-  appendEntry(outbox, { action: { kind: "accept", note }, memberName: "Member", summary: "" });
+  appendEntry(outbox, {
+    deviceId: "d-1",
+    clinicianId: "author",
+    action: { kind: "accept", note },
+    memberName: "Member",
+    summary: "",
+  });
 }
 
 function applyAction(outbox: Outbox, sequence: number, systemTime: string): void {
@@ -30,7 +37,7 @@ function applyAction(outbox: Outbox, sequence: number, systemTime: string): void
 }
 
 test("a rewind resends retained actions and fills the gap of expired ones", () => {
-  const outbox: Outbox = { lastSequence: 0, entries: [] };
+  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
   for (const note of ["first", "second", "third"]) {
     appendNote(outbox, note);
   }
@@ -38,7 +45,7 @@ test("a rewind resends retained actions and fills the gap of expired ones", () =
   applyAction(outbox, 2, "2027-02-15T00:00:00Z");
   assert.equal(listPending(outbox).length, 1);
 
-  rewindOutbox(outbox, 0);
+  rewindOutbox(outbox, 0, "other");
   assert.deepEqual(
     listPending(outbox).map(({ action }) => [action.sequence, action.kind && action.note]),
     [
@@ -49,22 +56,33 @@ test("a rewind resends retained actions and fills the gap of expired ones", () =
   );
 });
 
-test("a rewind marks a hidden action as unread by the clinician who recorded it", () => {
-  const outbox: Outbox = { lastSequence: 0, entries: [] };
+test("a rewind makes a sealed action pending and unread for the clinician who recorded it", () => {
+  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
   appendNote(outbox, "first");
   applyAction(outbox, 1, "2027-01-01T00:00:00Z");
-  outbox.entries = outbox.entries.map((entry) => hideEntry(hideEntry(entry, "author"), "other"));
+  const storageKey = Buffer.alloc(32).toString("base64");
+  for (const entry of outbox.entries) {
+    entry.isRead = true;
+    sealEntry(entry, storageKey);
+  }
 
-  rewindOutbox(outbox, 0);
-  assert.equal(listPending(outbox)[0]?.unreadBy, "author");
+  rewindOutbox(outbox, 0, "other");
+  const [entry] = listPending(outbox);
+  assert(entry);
+  assert.doesNotMatch(JSON.stringify(entry), /"first"|"Member"/);
+  unsealEntry(entry, storageKey);
+  assert.deepEqual(
+    [entry.clinicianId, entry.isRead, entry.result, entry.action.note],
+    ["author", false, undefined, "first"],
+  );
 });
 
 test("a reused sequence drops a placeholder, and renumbers from a decision on", () => {
-  const outbox: Outbox = { lastSequence: 1, entries: [] };
+  const outbox: Outbox = { deviceId: "d-1", lastSequence: 1, entries: [] };
   appendNote(outbox, "second");
   appendNote(outbox, "third");
   const listSequences = () => listPending(outbox).map(({ action }) => action.sequence);
-  rewindOutbox(outbox, 0);
+  rewindOutbox(outbox, 0, "other");
 
   resolveReuse(outbox, 5);
   assert.deepEqual(listSequences(), [2, 3]);
@@ -77,7 +95,7 @@ test("a reused sequence drops a placeholder, and renumbers from a decision on", 
 });
 
 test("a reinstalled device continues after the cluster's cursor", () => {
-  const outbox: Outbox = { lastSequence: 0, entries: [] };
+  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
   recordResults(outbox, {
     systemTime: "2027-01-01T00:00:00Z",
     acknowledgedThrough: 41,
@@ -176,19 +194,6 @@ test("after a 429 a sync is retried within a second of its Retry-After", async (
     await setImmediate();
   }
   assert.equal(sync.mock.callCount(), 2);
-});
-
-test("a refused token is not retried", async (context) => {
-  context.mock.timers.enable({ apis: ["setTimeout"] });
-  const sync = context.mock.fn(() =>
-    Promise.reject(new ApiError(401, { code: "unauthenticated" }, 0)),
-  );
-  new SyncScheduler(sync, () => {}).requestSync();
-  for (const delayMs of [1, HOUR_MS]) {
-    context.mock.timers.tick(delayMs);
-    await setImmediate();
-  }
-  assert.equal(sync.mock.callCount(), 1);
 });
 
 test("a package that was stale at its download still ages", () => {

@@ -38,6 +38,31 @@ export function formatIsoDuration(duration: string): string {
     : formatCount(hours, "hour");
 }
 
+let readerDeviceId: string | undefined;
+
+/** Says that a clinician reads the texts on `deviceId`, so that they leave out technical ids. */
+export function setReaderDevice(deviceId?: string): void {
+  readerDeviceId = deviceId;
+}
+
+export function isClinicianReading(): boolean {
+  return readerDeviceId !== undefined;
+}
+
+function formatDevice(deviceId: string): string {
+  if (!isClinicianReading()) {
+    return deviceId;
+  }
+  return deviceId === readerDeviceId ? "this tablet" : "another device";
+}
+
+/** Drops the braces and brackets of UCUM, as in mL/min/{1.73_m2}, mm[Hg] and [lb_av]. */
+export function formatUnit(unit: string): string {
+  return unit
+    .replace(/\{(.*?)\}/g, (_, annotation: string) => annotation.replaceAll("_", " "))
+    .replace(/\[(\w+?)(?:_av|_i|_us)?\]/g, "$1");
+}
+
 let formatInstant = (date: Date) =>
   date.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -80,7 +105,7 @@ export function formatFactValue(fact: Schemas["Fact"]): string {
   return [
     fact.comparator,
     fact.value,
-    fact.unit,
+    fact.unit && formatUnit(fact.unit),
     fact.daysSupply === undefined ? undefined : `${fact.daysSupply}-day supply`,
     fact.qualifiers?.length ? `(${fact.qualifiers.join(", ")})` : undefined,
   ]
@@ -90,7 +115,7 @@ export function formatFactValue(fact: Schemas["Fact"]): string {
 
 export function formatDecision(decision: Schemas["Decision"]): string {
   const until = decision.deferUntil ? `, until ${formatTime(decision.deferUntil)}` : "";
-  return `${DISPOSITIONS[decision.kind]} on ${decision.deviceId}, ${formatTime(decision.occurredAt ?? decision.systemTime)}${until}`;
+  return `${DISPOSITIONS[decision.kind]} on ${formatDevice(decision.deviceId)}, ${formatTime(decision.occurredAt ?? decision.systemTime)}${until}`;
 }
 
 export function formatWithdrawal(withdrawnAt: string, withdrawalCauses: string[] = []): string {
@@ -111,6 +136,9 @@ export function explainVerdict(
     case "withdrawn":
       return `The recommendation was withdrawn after the download.${replacement?.withdrawnAt ? ` ${formatWithdrawal(replacement.withdrawnAt, replacement.withdrawalCauses)}` : ""}`;
     case "superseded":
+      if (!replacement) {
+        return "A newer version replaced this recommendation.";
+      }
       if (citedSummary && replacement?.summary === citedSummary) {
         return `Version ${replacement.version} (${replacement.severity}) has the same advice, but other evidence or rules.`;
       }

@@ -3,9 +3,12 @@ import { Badge, Notice, Time } from "./components";
 import {
   formatCount,
   formatDecision,
+  formatDuration,
   formatFactName,
   formatFactValue,
   formatLabel,
+  formatTime,
+  isClinicianReading,
 } from "./format";
 import type { Schemas } from "./schemas";
 
@@ -24,7 +27,7 @@ function FactLine({ fact }: { fact: Schemas["Fact"] }) {
           </>
         )}{" "}
         · {fact.sourceId}
-        {fact.revision > 1 && ` · revision ${fact.revision}`}
+        {fact.revision > 1 && !isClinicianReading() && ` · revision ${fact.revision}`}
       </small>
     </>
   );
@@ -64,7 +67,10 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
         />
       </div>
       <details>
-        <summary>Watermarks of {formatCount(watermarks.length, "source")}</summary>
+        <summary>
+          {isClinicianReading() ? "Completeness" : "Watermarks"} of{" "}
+          {formatCount(watermarks.length, "source")}
+        </summary>
         <ul class="facts">
           {watermarks.map(([sourceId, watermark]) => (
             <li key={sourceId}>
@@ -80,7 +86,6 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
 export function RecommendationCard(props: {
   recommendation: Schemas["Recommendation"];
   isStale: boolean;
-  hidesRuleId?: boolean;
   children?: ComponentChildren;
 }) {
   const { severity, summary, ruleId, version, disposition, decision, previousDecision } =
@@ -92,7 +97,7 @@ export function RecommendationCard(props: {
         {props.isStale && <Badge tone="warning">Stale</Badge>}
         {disposition !== "open" && <Badge tone="success">{formatLabel(disposition)}</Badge>}
         <span class="muted">
-          {props.hidesRuleId ? "Version" : `${ruleId} · version`} {version}
+          {isClinicianReading() ? "Version" : `${ruleId} · version`} {version}
         </span>
       </p>
       <h3>{summary}</h3>
@@ -116,11 +121,23 @@ export function sortBySeverity(recommendations: Schemas["Recommendation"][]) {
   );
 }
 
-function explainStaleReason({ reason, sourceId, kind }: Schemas["StaleReason"]): string {
+function explainStaleReason(
+  { reason, sourceId, kind }: Schemas["StaleReason"],
+  { currentWatermarks }: Schemas["Advice"],
+  nowMs?: number,
+): string {
   if (reason === "pendingRecompute") {
     return "New data has not been evaluated yet.";
   }
-  return sourceId ? `The feed ${sourceId} is behind.` : `No ${kind} feed covers this member.`;
+  if (!sourceId) {
+    return `No ${kind} feed covers this member.`;
+  }
+  const watermark = currentWatermarks?.[sourceId];
+  if (!watermark) {
+    return `The feed ${sourceId} is behind by an unknown time.`;
+  }
+  const lag = nowMs === undefined ? "" : ` by ${formatDuration(nowMs - Date.parse(watermark))}`;
+  return `The feed ${sourceId} is behind${lag}: it is complete only through ${formatTime(watermark)}.`;
 }
 
 const UNKNOWN_RECORD_LABELS = {
@@ -152,7 +169,7 @@ function UnassessedRules({ rules }: { rules: Schemas["CannotAssess"][] }) {
 }
 
 /** Shows what the server flagged, so that an empty list is never read as an all-clear. */
-export function FreshnessNotice({ advice }: { advice: Schemas["Advice"] }) {
+export function FreshnessNotice({ advice, nowMs }: { advice: Schemas["Advice"]; nowMs?: number }) {
   if (!advice.stale && advice.cannotAssess.length === 0) {
     return null;
   }
@@ -166,7 +183,7 @@ export function FreshnessNotice({ advice }: { advice: Schemas["Advice"] }) {
       {advice.stale && (
         <p>
           <strong>Data may be missing.</strong>{" "}
-          {advice.staleReasons.map(explainStaleReason).join(" ")}
+          {advice.staleReasons.map((reason) => explainStaleReason(reason, advice, nowMs)).join(" ")}
         </p>
       )}
       {rulesByRecords.size > 0 && <strong>No alert does not mean no risk.</strong>}

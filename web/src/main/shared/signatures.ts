@@ -1,3 +1,4 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
 import type { Schemas } from "./schemas";
 
 function decodeBase64Url(text: string): Uint8Array<ArrayBuffer> {
@@ -19,27 +20,26 @@ export async function verifySignature(
     throw new Error("A package's protected header must have alg EdDSA, b64 false and crit [b64]");
   }
   const input = new TextEncoder().encode(`${signed.protected}.${signed.payload}`);
-  await checkSignature(input, decodeBase64Url(signed.signature), header.kid, keys);
+  checkSignature(input, decodeBase64Url(signed.signature), header.kid, keys);
   return JSON.parse(signed.payload);
 }
 
-export async function checkSignature(
-  input: BufferSource,
-  signature: BufferSource,
+export function checkSignature(
+  input: Uint8Array,
+  signature: Uint8Array,
   keyId: string,
   keys: Schemas["Key"][],
-): Promise<void> {
+): void {
   const key = keys.find(({ kid, crv }) => kid === keyId && crv === "Ed25519");
   if (!key) {
     throw new Error(`A package's kid ${keyId} is not a published key`);
   }
-  const isAuthentic = await crypto.subtle.verify(
-    "Ed25519",
-    await crypto.subtle.importKey("raw", decodeBase64Url(key.x), "Ed25519", false, ["verify"]),
-    signature,
-    input,
-  );
-  if (!isAuthentic) {
+  // WebCrypto has Ed25519 only from Chrome 137 and Safari 17 on. zip215 would relax RFC 8032.
+  const publicKey = decodeBase64Url(key.x);
+  if (
+    signature.length !== ed25519.lengths.signature ||
+    !ed25519.verify(signature, input, publicKey, { zip215: false })
+  ) {
     throw new Error(`A package's signature does not match kid ${key.kid}`);
   }
 }

@@ -1,31 +1,33 @@
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { ActionNotes, Field, Form, Notice } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
+import type { Draft } from "./state";
 
 export type Decision = Pick<Schemas["Action"], "kind" | "overrideReason" | "note" | "deferUntil">;
-
-/** An unconfirmed decision. It is kept outside its form, which a sync may replace or remove. */
-export interface Draft {
-  memberName: string;
-  /** The version that the clinician has read. */
-  seen: Schemas["Recommendation"];
-  kind: Schemas["ActionKind"];
-  overrideReason?: string;
-  note?: string;
-  deferDays: string;
-}
 
 const KINDS = ["accept", "dismiss", "defer"] as const;
 
 export function DecisionForm(props: {
-  memberName: string;
+  member: Pick<Draft, "memberId" | "packageId" | "memberName">;
   recommendation: Schemas["Recommendation"];
   draft?: Draft;
   nowMs: number;
   onChange(draft?: Draft): void;
   onDecide(decision: Decision): Promise<void>;
 }) {
-  const { memberName, recommendation, draft, onChange } = props;
+  const { recommendation, draft, onChange } = props;
+  const { recommendationId, version, summary } = recommendation;
+  const seen = { ...props.member, recommendationId, version, summary };
+  const container = useRef<HTMLDivElement>(null);
+  // A draft that was restored must not take the focus.
+  const wasOpen = useRef(!!draft);
+  useLayoutEffect(() => {
+    if (draft && !wasOpen.current) {
+      container.current?.querySelector("input")?.focus();
+    }
+    wasOpen.current = !!draft;
+  });
   if (!draft) {
     return (
       <div class="row">
@@ -33,7 +35,7 @@ export function DecisionForm(props: {
           <button
             key={kind}
             type="button"
-            onClick={() => onChange({ memberName, seen: recommendation, kind, deferDays: "7" })}
+            onClick={() => onChange({ ...seen, kind, deferDays: "7" })}
           >
             {formatLabel(kind)}
           </button>
@@ -42,7 +44,7 @@ export function DecisionForm(props: {
     );
   }
   const { kind } = draft;
-  const isOutdated = draft.seen.version !== recommendation.version;
+  const isOutdated = draft.version !== version;
 
   const saveDecision = async () => {
     const overrideReason = draft.overrideReason?.trim() || undefined;
@@ -67,7 +69,7 @@ export function DecisionForm(props: {
   };
 
   return (
-    <div onInput={saveInput}>
+    <div ref={container} onInput={saveInput}>
       <Form layout="stack" onSubmit={saveDecision}>
         {kind === "dismiss" && (
           <Field
@@ -102,7 +104,7 @@ export function DecisionForm(props: {
         {isOutdated && (
           <Notice tone="critical">
             <p>This recommendation changed while you were deciding. Read its evidence again.</p>
-            <button type="button" onClick={() => onChange({ ...draft, seen: recommendation })}>
+            <button type="button" onClick={() => onChange({ ...draft, ...seen })}>
               I have read version {recommendation.version}
             </button>
           </Notice>
@@ -117,7 +119,7 @@ export function OrphanedDraft({ draft, onDiscard }: { draft: Draft; onDiscard():
   return (
     <Notice tone="warning">
       <strong>Not saved: your decision for {draft.memberName}</strong>
-      <p>“{draft.seen.summary}” was removed by a sync before you confirmed.</p>
+      <p>“{draft.summary}” was removed by a sync before you confirmed.</p>
       <ActionNotes action={{ ...draft, sequence: 0 }} />
       <button type="button" onClick={onDiscard}>
         Discard

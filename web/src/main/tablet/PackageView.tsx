@@ -3,15 +3,18 @@ import { DISPOSITIONS, formatDemographics, formatLabel } from "../shared/format"
 import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
-import { type Decision, DecisionForm, type Draft } from "./DecisionForm";
+import { type Decision, DecisionForm } from "./DecisionForm";
 import { listCurrentItems } from "./dispositions";
-import { appendEntry, type Outbox, type OutboxEntry } from "./outbox";
+import { replaceDraft } from "./drafts";
+import { appendEntry, type OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
-import { updateState } from "./storage";
+import { type ActiveSession, type Draft, getOutbox } from "./state";
+import { updateSession } from "./storage";
 
 interface Props {
   payload: MemberPackage;
-  outbox: Outbox;
+  session: ActiveSession;
+  ownEntries: OutboxEntry[];
   clock: ClockReading;
   lastDownload: ClockReference;
   drafts: Draft[];
@@ -42,7 +45,8 @@ function LaterDecision({ entry: { action, result } }: { entry: OutboxEntry }) {
 
 export function PackageView({
   payload,
-  outbox,
+  session,
+  ownEntries,
   clock,
   lastDownload,
   drafts,
@@ -55,24 +59,24 @@ export function PackageView({
   const sorted = { ...payload, recommendations: sortBySeverity(payload.recommendations) };
 
   async function queueDecision(recommendation: Schemas["Recommendation"], decision: Decision) {
-    await updateState((state) => {
-      if (
-        !state.token ||
-        state.deviceId !== payload.deviceId ||
-        (state.clinicianId && payload.clinicianId && state.clinicianId !== payload.clinicianId) ||
-        !state.lastDownload
-      ) {
-        throw new Error(`This tablet is no longer signed in as ${payload.deviceId}`);
-      }
+    await updateSession(session, (state) => {
+      const { deviceId, clinicianId, data } = state.session;
       const action = {
         ...decision,
         memberId,
         packageId,
         recommendationId: recommendation.recommendationId,
         recommendationVersion: recommendation.version,
-        occurredAt: new Date(estimateSystemTime(state.lastDownload, Date.now())).toISOString(),
+        occurredAt: new Date(estimateSystemTime(lastDownload, Date.now())).toISOString(),
       };
-      appendEntry(state.outbox, { action, memberName, summary: recommendation.summary });
+      appendEntry(getOutbox(state, deviceId), {
+        deviceId,
+        clinicianId,
+        action,
+        memberName,
+        summary: recommendation.summary,
+      });
+      data.drafts = replaceDraft(data.drafts, recommendation.recommendationId);
     });
     onQueued();
   }
@@ -82,13 +86,13 @@ export function PackageView({
       <header>
         <h1>{memberName}</h1>
         <p class="muted">
-          {formatDemographics(member)} · {memberId}
+          {formatDemographics(member)} · Member number {memberId}
         </p>
         <small>
           Signature verified · issued <Time value={payload.systemTime} />
         </small>
       </header>
-      <FreshnessNotice advice={payload} />
+      <FreshnessNotice advice={payload} nowMs={clock.systemTimeMs} />
       {aging && (
         <Notice tone="warning">
           {aging} Cannot assess any rule: no alert does not mean no risk. Sync before relying on it.
@@ -97,7 +101,7 @@ export function PackageView({
       {payload.recommendations.length === 0 && (
         <p class="panel">This package has no recommendations.</p>
       )}
-      {listCurrentItems(sorted, outbox, clock.systemTimeMs).map(
+      {listCurrentItems(sorted, ownEntries, clock.systemTimeMs).map(
         ({ recommendation, laterEntry }) => {
           const { recommendationId, stale } = recommendation;
           return (
@@ -105,13 +109,12 @@ export function PackageView({
               key={recommendationId}
               recommendation={recommendation}
               isStale={stale || explainAging(recommendation, payload, clock) !== null}
-              hidesRuleId
             >
               {laterEntry && <LaterDecision entry={laterEntry} />}
               <DecisionForm
-                memberName={memberName}
+                member={{ memberId, packageId, memberName }}
                 recommendation={recommendation}
-                draft={drafts.find(({ seen }) => seen.recommendationId === recommendationId)}
+                draft={drafts.find((draft) => draft.recommendationId === recommendationId)}
                 nowMs={estimateSystemTime(lastDownload, Date.now())}
                 onChange={(draft) => onDraftChange(recommendationId, draft)}
                 onDecide={(decision) => queueDecision(recommendation, decision)}

@@ -3,29 +3,45 @@ import { Badge } from "../shared/components";
 import { sortBySeverity } from "../shared/recommendations";
 import { type ClockReading, explainAging, isExpired } from "./clock";
 import { listCurrentItems } from "./dispositions";
-import type { Outbox } from "./outbox";
+import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 
 export interface ListedVisit {
   key: string;
+  visitId?: string;
   start?: string;
   payload: MemberPackage;
 }
 
+function getStartMs({ start }: ListedVisit): number {
+  return start ? Date.parse(start) : 0;
+}
+
 /** Returns every visit in time order, after the members who have a package without one. */
 export function listVisits(packages: MemberPackage[]): ListedVisit[] {
-  const getStartMs = ({ start }: ListedVisit) => (start ? Date.parse(start) : 0);
   return packages
     .flatMap((payload): ListedVisit[] =>
       payload.visits.length === 0
         ? [{ key: JSON.stringify([payload.memberId]), payload }]
         : payload.visits.map(({ visitId, start }) => ({
             key: JSON.stringify([payload.memberId, visitId]),
+            visitId,
             start,
             payload,
           })),
     )
     .sort((a, b) => getStartMs(a) - getStartMs(b));
+}
+
+/** Returns the visit that is nearest in time, preferring today's and later ones to earlier days'. */
+export function findCurrentVisit(visits: ListedVisit[], nowMs: number): ListedVisit | undefined {
+  const midnightMs = new Date(nowMs).setHours(0, 0, 0, 0);
+  const getDistanceMs = (visit: ListedVisit) => Math.abs(getStartMs(visit) - nowMs);
+  return (
+    visits
+      .filter((visit) => getStartMs(visit) >= midnightMs)
+      .sort((a, b) => getDistanceMs(a) - getDistanceMs(b))[0] ?? visits.at(-1)
+  );
 }
 
 function formatDay({ start }: ListedVisit): string {
@@ -38,14 +54,18 @@ function formatDay({ start }: ListedVisit): string {
     : "Unscheduled";
 }
 
-function VisitSummary(props: { visit: ListedVisit; outbox: Outbox; clock: ClockReading }) {
+function VisitSummary(props: {
+  visit: ListedVisit;
+  ownEntries: OutboxEntry[];
+  clock: ClockReading;
+}) {
   const {
     visit: { payload, start },
-    outbox,
+    ownEntries,
     clock,
   } = props;
   const open = sortBySeverity(
-    listCurrentItems(payload, outbox, clock.systemTimeMs).map((item) => item.recommendation),
+    listCurrentItems(payload, ownEntries, clock.systemTimeMs).map((item) => item.recommendation),
   ).filter((item) => item.disposition === "open");
   const criticalCount = open.filter((item) => item.severity === "critical").length;
   return (
@@ -78,7 +98,7 @@ function VisitSummary(props: { visit: ListedVisit; outbox: Outbox; clock: ClockR
 export function VisitList(props: {
   visits: ListedVisit[];
   selected?: ListedVisit;
-  outbox: Outbox;
+  ownEntries: OutboxEntry[];
   clock: ClockReading;
   onSelect(visit: ListedVisit): void;
 }) {
@@ -94,7 +114,7 @@ export function VisitList(props: {
             aria-current={visit === props.selected}
             onClick={() => props.onSelect(visit)}
           >
-            <VisitSummary visit={visit} outbox={props.outbox} clock={props.clock} />
+            <VisitSummary visit={visit} ownEntries={props.ownEntries} clock={props.clock} />
           </button>
         </Fragment>
       ))}

@@ -1,29 +1,31 @@
+import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { Badge, Form, Notice, Panel } from "../shared/components";
-import { formatCount, formatDuration, formatTime } from "../shared/format";
-import { readClock } from "./clock";
-import { type Draft, OrphanedDraft } from "./DecisionForm";
-import { listPending } from "./outbox";
-import { DecisionHistory, listUnreadNotices, UnreadNotices } from "./outcomes";
+import { Badge, Form } from "../shared/components";
+import { formatCount, formatDuration } from "../shared/format";
+import { isPastRetention, readClock } from "./clock";
+import { OrphanedDraft } from "./DecisionForm";
+import { DecisionHistory } from "./DecisionHistory";
+import { replaceDraft, useEditableData } from "./drafts";
 import { PackageView } from "./PackageView";
 import type { MemberPackage } from "./packages";
-import type { Credentials } from "./protocol";
-import { SignInForm } from "./SignInForm";
+import { SyncWarnings } from "./SyncWarnings";
 import type { SyncStatus } from "./scheduler";
-import { signOut, type TabletState, updateState } from "./storage";
-import { isTokenRefused } from "./transport";
-import { type ListedVisit, listVisits, VisitList } from "./VisitList";
+import { signOut } from "./signIn";
+import { type ActiveState, countUnsent, type Draft, listOwnEntries } from "./state";
+import { updateSession } from "./storage";
+import { countUnreadNotices, UnreadNotices } from "./UnreadNotices";
+import { findCurrentVisit, listVisits, VisitList } from "./VisitList";
 
 const CLOCK_REFRESH_MS = 10_000;
 
 interface Props {
-  state: TabletState;
+  state: ActiveState;
   /** The stored packages whose signature holds. */
   packages: MemberPackage[];
   syncStatus: SyncStatus;
-  warnings: string[];
+  warnings: ComponentChildren;
+  isStoragePersistent: boolean;
   requestSync(): void;
-  onSignIn(credentials: Credentials): Promise<void>;
 }
 
 /** Returns the device's time, and renders again periodically so that packages age on screen. */
@@ -36,46 +38,70 @@ function useDeviceTime(): number {
   return Date.now();
 }
 
-export function Workspace({ state, packages, syncStatus, warnings, requestSync, onSignIn }: Props) {
+/** The screen of the active state. */
+export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
+  const { session } = state;
+  const { download } = session;
   const deviceTimeMs = useDeviceTime();
   const main = useRef<HTMLElement>(null);
-  const [drafts, setDrafts] = useState<Draft[]>([]);
-  // Undefined selects the first visit; null selects the decision history.
-  const [choice, setChoice] = useState<ListedVisit | null>();
-  const clock = state.lastDownload && readClock(state.lastDownload, deviceTimeMs, localStorage);
+  const [{ drafts, selection: storedSelection }, editData] = useEditableData(session);
+  const clock = download && readClock(download.clock, deviceTimeMs, localStorage);
+  const mustErase = !!clock && props.packages.some((payload) => isPastRetention(payload, clock));
+  const packages = mustErase ? [] : props.packages;
+  const ownEntries = listOwnEntries(state);
   const visits = listVisits(packages);
+  const today = new Date(deviceTimeMs).toDateString();
+  // A start forgets the selection of an earlier day, but midnight does not switch the screen.
+  const [outdatedDay] = useState(storedSelection?.day !== today && storedSelection?.day);
+  const selection = storedSelection?.day === outdatedDay ? undefined : storedSelection;
+  const ofMember = visits.filter(({ payload }) => payload.memberId === selection?.memberId);
   const selected =
-    choice === undefined
-      ? visits[0]
-      : (visits.find(({ key }) => key === choice?.key) ??
-        visits.find(({ payload }) => payload.memberId === choice?.payload.memberId));
-  const pendingCount = listPending(state.outbox).length;
-  const invalidCount = state.packages.length - packages.length;
-  const needsToken = isTokenRefused(syncStatus.failure);
-  const notices = listUnreadNotices(state, requestSync);
+    ofMember.find(({ visitId }) => visitId === selection?.visitId) ??
+    findCurrentVisit(selection ? ofMember : visits, clock?.systemTimeMs ?? 0);
+  const pendingCount = countUnsent(state);
   const heldIds = packages.flatMap(({ recommendations }) =>
     recommendations.map((item) => item.recommendationId),
   );
-  const orphanedDrafts = drafts.filter(({ seen }) => !heldIds.includes(seen.recommendationId));
-  const unreadCount = notices.length + orphanedDrafts.length + (needsToken ? 1 : 0);
+  const orphanedDrafts = download
+    ? drafts.filter((draft) => !heldIds.includes(draft.recommendationId))
+    : [];
+  const unreadCount = countUnreadNotices(state) + orphanedDrafts.length;
 
   // Pinning the selection keeps a sync from switching the screen to another member.
-  useEffect(() => setChoice((current) => (current === undefined ? selected : current)), [selected]);
+  useEffect(() => {
+    if (selected && !selection) {
+      saveSelection(selected.payload.memberId, selected.visitId);
+    }
+  });
 
-  function selectVisit(visit: ListedVisit | null) {
-    setChoice(visit);
+  useEffect(() => {
+    if (mustErase) {
+      void updateSession(session, (current) => {
+        if (current.session.download?.clock.systemTimeMs === download?.clock.systemTimeMs) {
+          current.session.download = undefined;
+        }
+      });
+    }
+  }, [mustErase]);
+
+  function saveSelection(memberId?: string, visitId?: string) {
+    editData("selection", () => ({ selection: { day: today, memberId, visitId } }));
+  }
+
+  function openScreen(memberId?: string, visitId?: string) {
+    saveSelection(memberId, visitId);
     main.current?.scrollIntoView();
   }
 
-  function replaceDraft(recommendationId: string, draft?: Draft) {
-    setDrafts((current) =>
-      current.filter(({ seen }) => seen.recommendationId !== recommendationId).concat(draft ?? []),
-    );
+  function saveDraft(recommendationId: string, draft?: Draft) {
+    editData(`draft ${recommendationId}`, (data) => ({
+      drafts: replaceDraft(data.drafts, recommendationId, draft),
+    }));
   }
 
   async function setWorksOffline(worksOffline: boolean) {
-    await updateState((current) => {
-      current.worksOffline = worksOffline;
+    await updateSession(session, (current) => {
+      current.session.worksOffline = worksOffline;
     });
     requestSync();
   }
@@ -99,13 +125,13 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
               : "Nothing to send"}
           </Badge>
         </span>
-        <button type="button" onClick={() => setWorksOffline(!state.worksOffline)}>
-          {state.worksOffline ? "Go online" : "Work offline"}
+        <button type="button" onClick={() => setWorksOffline(!session.worksOffline)}>
+          {session.worksOffline ? "Go online" : "Work offline"}
         </button>
         <button
           type="button"
           class="primary"
-          disabled={state.worksOffline || syncStatus.isRunning}
+          disabled={session.worksOffline || syncStatus.isRunning}
           onClick={requestSync}
         >
           Sync now
@@ -117,83 +143,57 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
             <VisitList
               visits={visits}
               selected={selected}
-              outbox={state.outbox}
+              ownEntries={ownEntries}
               clock={clock}
-              onSelect={selectVisit}
+              onSelect={({ payload, visitId }) => openScreen(payload.memberId, visitId)}
             />
           )}
           {packages.length === 0 && <p class="muted">No visits are downloaded.</p>}
-          <h4>{state.deviceId}</h4>
-          <button
-            type="button"
-            class="visit"
-            aria-current={!selected}
-            onClick={() => selectVisit(null)}
-          >
+          <h4>Signed in as {session.clinicianId || session.deviceId}</h4>
+          <button type="button" class="visit" aria-current={!selected} onClick={() => openScreen()}>
             Recent decisions
           </button>
           <Form
             key={pendingCount === 0}
-            onSubmit={() =>
-              confirm("Erase this tablet's packages and token?") && signOut(needsToken)
-            }
+            onSubmit={() => confirm("Erase this tablet's packages and token?") && signOut(session)}
           >
             <button type="submit">Sign out and erase</button>
           </Form>
+          {!props.isStoragePersistent && (
+            <small role="status">
+              Not safe for long offline work: the browser may delete unsent decisions when storage
+              runs low. Install this app from the browser's menu to prevent that.
+            </small>
+          )}
         </nav>
         <main class="stack" ref={main}>
-          {warnings.map((warning) => (
-            <Notice key={warning} tone="warning">
-              {warning}
-            </Notice>
-          ))}
-          {needsToken && (
-            <Panel title="This tablet needs a new token">
-              <p>
-                Its token is no longer valid. Ask an administrator for a new one. Unsent decisions
-                stay on this tablet and are sent after you sign in.
-              </p>
-              <SignInForm deviceId={state.deviceId} onSignIn={onSignIn} />
-            </Panel>
-          )}
-          {syncStatus.failure && !needsToken && !state.worksOffline && (
-            <Notice tone="neutral">
-              Not synced: {syncStatus.failure.message}. Decisions stay on this tablet, and the sync
-              is retried automatically.
-            </Notice>
-          )}
-          {invalidCount > 0 && (
-            <Notice tone="critical">
-              Hidden after a failed signature check: {formatCount(invalidCount, "package")}. Sync to
-              download again.
-            </Notice>
-          )}
-          {state.visitsOmittedFrom && (
-            <Notice tone="critical">
-              Your schedule is too large for one sync. Visits from{" "}
-              {formatTime(state.visitsOmittedFrom)} on are missing from this tablet.
-            </Notice>
-          )}
-          <UnreadNotices notices={notices} />
+          {props.warnings}
+          <SyncWarnings
+            state={state}
+            syncStatus={syncStatus}
+            invalidCount={(download?.packages.length ?? 0) - props.packages.length}
+          />
+          <UnreadNotices state={state} onOpenMember={openScreen} onRead={requestSync} />
           {orphanedDrafts.map((draft) => (
             <OrphanedDraft
-              key={draft.seen.recommendationId}
+              key={draft.recommendationId}
               draft={draft}
-              onDiscard={() => replaceDraft(draft.seen.recommendationId)}
+              onDiscard={() => saveDraft(draft.recommendationId)}
             />
           ))}
-          {selected && clock && state.lastDownload ? (
+          {selected && clock ? (
             <PackageView
-              lastDownload={state.lastDownload}
+              session={session}
+              lastDownload={download.clock}
               payload={selected.payload}
-              outbox={state.outbox}
+              ownEntries={ownEntries}
               clock={clock}
               drafts={drafts}
-              onDraftChange={replaceDraft}
+              onDraftChange={saveDraft}
               onQueued={requestSync}
             />
           ) : (
-            <DecisionHistory state={state} />
+            <DecisionHistory state={state} onOpenMember={openScreen} />
           )}
         </main>
       </div>

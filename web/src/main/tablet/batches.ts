@@ -1,4 +1,4 @@
-import type { Schemas } from "../shared/schemas";
+import type { OutboxEntry } from "./outbox";
 
 const MAX_ACTION_COUNT = 1000;
 
@@ -8,7 +8,7 @@ const MAX_BYTES = 2 * 1024 * 1024;
 const FAST_EXCHANGE_MS = 2000;
 
 export interface Batch {
-  actions: Schemas["Action"][];
+  entries: OutboxEntry[];
   byteCount: number;
 }
 
@@ -18,14 +18,16 @@ export class BatchLimit {
   #ceilingBytes = MAX_BYTES;
 
   /** Includes the first action whatever its size. */
-  selectBatch(pending: Schemas["Action"][]): Batch {
-    const batch: Batch = { actions: [], byteCount: 0 };
-    for (const action of pending.slice(0, MAX_ACTION_COUNT)) {
-      const actionBytes = new TextEncoder().encode(JSON.stringify(action)).length;
-      if (batch.actions.length > 0 && batch.byteCount + actionBytes > this.#limitBytes) {
+  selectBatch(pending: OutboxEntry[]): Batch {
+    const batch: Batch = { entries: [], byteCount: 0 };
+    for (const entry of pending.slice(0, MAX_ACTION_COUNT)) {
+      const actionBytes = new TextEncoder().encode(
+        entry.sealedAction ?? JSON.stringify(entry.action),
+      ).length;
+      if (batch.entries.length > 0 && batch.byteCount + actionBytes > this.#limitBytes) {
         break;
       }
-      batch.actions.push(action);
+      batch.entries.push(entry);
       batch.byteCount += actionBytes;
     }
     return batch;

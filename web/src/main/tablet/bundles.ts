@@ -62,9 +62,9 @@ export async function verifyManifest(
   keys: Schemas["Key"][],
   deviceId: string,
 ): Promise<Wire.Manifest> {
-  await checkSignature(
+  checkSignature(
     joinBytes([SIGNING_PREFIX, header.manifest]),
-    header.signature.slice(),
+    header.signature,
     header.keyId,
     keys,
   );

@@ -3,6 +3,8 @@ import type { Schemas } from "../shared/schemas";
 const CLOCK_TOLERANCE_MS = 60_000;
 /** Three missed syncs. */
 const UNKNOWN_LAG_MS = 15 * 60_000;
+/** An expired package is flagged but still useful, until nobody can be relying on it. */
+const EXPIRED_RETENTION_MS = 7 * 86_400_000;
 const STORAGE_KEY = "cireda-tablet-age";
 
 /** The cluster's time at the last download, and the device's clock just before that request. */
@@ -41,6 +43,10 @@ export function readClock(
 
 export function isExpired(payload: { expiresAt: string }, clock: ClockReading): boolean {
   return clock.systemTimeMs >= Date.parse(payload.expiresAt);
+}
+
+export function isPastRetention(payload: { expiresAt: string }, clock: ClockReading): boolean {
+  return clock.systemTimeMs >= Date.parse(payload.expiresAt) + EXPIRED_RETENTION_MS;
 }
 
 /** Returns why `item` has become stale since its download, or null if it has not. */

@@ -1,6 +1,6 @@
 import { DISPOSITIONS } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
-import type { Outbox, OutboxEntry } from "./outbox";
+import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 
 /** A recommendation with what the tablet has learned since its package was issued. */
@@ -12,13 +12,12 @@ export interface CurrentItem {
 
 export function listCurrentItems(
   payload: MemberPackage,
-  outbox: Outbox,
+  ownEntries: OutboxEntry[],
   nowMs: number,
 ): CurrentItem[] {
   return payload.recommendations.map((issued) => {
-    const entries = outbox.entries.filter(
-      ({ action, isHidden }) =>
-        !isHidden &&
+    const entries = ownEntries.filter(
+      ({ action }) =>
         action.recommendationId === issued.recommendationId &&
         action.recommendationVersion === issued.version,
     );

@@ -1,155 +1,131 @@
 import { render } from "preact";
-import { Notice, Panel } from "../shared/components";
-import { formatCount } from "../shared/format";
-import { takeSignInLink } from "../shared/signInLinks";
-import { verifyEntry, verifyManifest } from "./bundles";
-import { listPending } from "./outbox";
-import { type MemberPackage, verifyPackage } from "./packages";
+import { Notice } from "../shared/components";
+import { setReaderDevice } from "../shared/format";
+import { retryRequest } from "../shared/http";
+import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
+import { verifyStoredPackages } from "./downloads";
+import { prepareOfflineStart } from "./offline";
+import type { MemberPackage } from "./packages";
 import type { Credentials } from "./protocol";
-import { SignInForm } from "./SignInForm";
+import { SignInPage } from "./SignInPage";
 import { SyncScheduler, type SyncStatus } from "./scheduler";
-import { loadState, subscribeToState, type TabletState } from "./storage";
-import { signIn, syncTablet } from "./sync";
-import { LinkError } from "./transport";
+import { signIn } from "./signIn";
+import { countUnsent, isActive, type TabletState } from "./state";
+import { watchState } from "./storage";
+import { syncTablet } from "./sync";
 import { Workspace } from "./Workspace";
 import "./tablet.css";
 
-let view: { state: TabletState | null; packages: MemberPackage[] } | undefined;
+/** Undefined while the stored state is unknown. */
+let view: { state: TabletState; packages: MemberPackage[] } | undefined;
+let viewUpdate = Promise.resolve();
 let syncStatus: SyncStatus = { isRunning: false, failure: null };
-let loadCount = 0;
-let linkWarning = "";
-const warnings = new Set<string>();
+let isStoragePersistent = true;
+const warnings = new Map<"link" | "offline" | "storage" | "error", string | undefined>();
 
 const scheduler = new SyncScheduler(syncTablet, (status) => {
   // The previous failure stays on screen during a retry, so that the layout does not jump.
   syncStatus = status.isRunning ? { ...syncStatus, isRunning: true } : status;
+  if (!status.isRunning) {
+    void checkOfflineSafety();
+  }
   renderApp();
 });
 
-function SignInPage({ state }: { state?: TabletState | null }) {
-  const pendingCount = state ? listPending(state.outbox).length : 0;
-  return (
-    <main class="sign-in stack">
-      {[...warnings].map((warning) => (
-        <Notice key={warning} tone="warning">
-          {warning}
+function App() {
+  const notices = [...warnings].map(
+    ([topic, text]) =>
+      text && (
+        <Notice key={topic} tone="warning">
+          {text}
         </Notice>
-      ))}
-      <Panel title="Cireda Ledger tablet">
-        {state?.wasReassigned && (
-          <Notice tone="warning">
-            This tablet was signed out, because {state.deviceId} now belongs to another clinician.
-            Its decisions were sent; any that could not be applied are saved for review.
-          </Notice>
-        )}
-        {state && pendingCount > 0 && (
-          <Notice tone="info">
-            Kept until {state.deviceId} signs in again:{" "}
-            {formatCount(pendingCount, "unsent decision")}.
-          </Notice>
-        )}
-        <SignInForm deviceId={state?.deviceId} onSignIn={signInAndSync} />
-      </Panel>
-    </main>
+      ),
+  );
+  if (!view) {
+    return <main class="sign-in stack">{notices}</main>;
+  }
+  const { state, packages } = view;
+  const { session } = state;
+  return session.status === "active" ? (
+    <Workspace
+      key={JSON.stringify([session.deviceId, session.clinicianId])}
+      state={{ ...state, session }}
+      packages={packages}
+      syncStatus={syncStatus}
+      warnings={notices}
+      isStoragePersistent={isStoragePersistent}
+      requestSync={() => scheduler.requestSync()}
+    />
+  ) : (
+    <SignInPage
+      session={session}
+      unsentCount={countUnsent(state)}
+      warnings={notices}
+      onSignIn={signInAndSync}
+    />
   );
 }
 
 function renderApp(): void {
-  render(
-    view?.state?.token ? (
-      <Workspace
-        key={JSON.stringify([view.state.deviceId, view.state.clinicianId])}
-        state={view.state}
-        packages={view.packages}
-        syncStatus={syncStatus}
-        warnings={[...warnings]}
-        requestSync={() => scheduler.requestSync()}
-        onSignIn={signInAndSync}
-      />
-    ) : (
-      (view || warnings.size > 0) && <SignInPage state={view?.state} />
-    ),
-    document.body,
-  );
+  setReaderDevice(view?.state.session.deviceId);
+  render(<App />, document.body);
 }
 
-function showWarning(message: string): void {
-  warnings.add(message);
+function setWarning(...[topic, text]: Parameters<typeof warnings.set>): void {
+  warnings.set(topic, text);
   renderApp();
 }
 
-/** Returns those that pass. */
-async function verifyStoredPackages({ packages, bundleHeader, keys, deviceId }: TabletState) {
-  const manifest =
-    bundleHeader && (await verifyManifest(bundleHeader, keys, deviceId).catch(() => null));
-  const outcomes = await Promise.allSettled(
-    packages.map(({ signed }) =>
-      "protected" in signed
-        ? verifyPackage(signed, keys, deviceId)
-        : manifest && verifyEntry(signed, manifest),
-    ),
-  );
-  return outcomes.flatMap((outcome) => (outcome.status === "fulfilled" && outcome.value) || []);
+/** Shows states in the order of their writes, however long each verification takes. */
+function showState(state?: TabletState, storageWarning?: string): Promise<void> {
+  const updateView = async () => {
+    view = state && {
+      state,
+      packages: isActive(state) ? await verifyStoredPackages(state.session) : [],
+    };
+    setWarning("storage", storageWarning);
+  };
+  viewUpdate = viewUpdate.then(updateView, updateView);
+  return viewUpdate;
 }
 
-async function loadView(): Promise<void> {
-  const loadNumber = ++loadCount;
-  const state = await loadState();
-  const packages = state ? await verifyStoredPackages(state) : [];
-  // An earlier load can finish after a later one.
-  if (loadNumber === loadCount) {
-    view = { state, packages };
+async function checkOfflineSafety(): Promise<void> {
+  setWarning("offline", await prepareOfflineStart());
+  if (view && isActive(view.state)) {
+    // Persistent storage keeps the browser from evicting the outbox when the disk is low.
+    isStoragePersistent = await navigator.storage.persist();
     renderApp();
   }
 }
 
 async function signInAndSync(credentials: Credentials): Promise<void> {
   await signIn(credentials);
-  warnings.delete(linkWarning);
+  warnings.delete("error");
+  setWarning("link", undefined);
   scheduler.requestSync();
-  // Persistent storage keeps the browser from evicting the outbox when the disk is low.
-  void navigator.storage.persist();
 }
 
-async function signInFromFragment(): Promise<void> {
-  await takeSignInLink()
-    .then(async (credentials) => credentials && signInAndSync(credentials))
-    .catch((failure: Error) => {
-      warnings.delete(linkWarning);
-      // The warning outlasts an outage, because the earlier clinician is still signed in.
-      const cause =
-        failure instanceof LinkError
-          ? "The connection failed; open the link again."
-          : failure.message;
-      linkWarning = `The sign-in link was not used. ${cause}`;
-      showWarning(linkWarning);
-    });
-}
-
-async function registerServiceWorker(): Promise<void> {
+async function signInFromLink(): Promise<void> {
   try {
-    await navigator.serviceWorker.register("service-worker.js", { scope: "../tablet" });
-  } catch {
-    if (!navigator.serviceWorker?.controller) {
-      showWarning(
-        "This page cannot be reloaded offline: the browser refused its service worker, usually because it does not trust the server's certificate. Import the cluster's ca.pem as a trusted authority and reload. Decisions are still saved on this tablet.",
-      );
+    const credentials = await takeSignInLink();
+    if (credentials) {
+      // The link's code is spent, so opening it again would not help.
+      await retryRequest(() => signInAndSync(credentials));
     }
+  } catch (failure) {
+    // The warning outlasts an outage, because the earlier clinician may still be signed in.
+    setWarning("link", `The sign-in link was not used. ${(failure as Error).message}`);
   }
 }
 
-addEventListener("unhandledrejection", (event) =>
-  showWarning(event.reason?.message ?? String(event.reason)),
+addEventListener("unhandledrejection", ({ reason }) =>
+  setWarning("error", reason?.message ?? String(reason)),
 );
-addEventListener("hashchange", signInFromFragment);
-addEventListener("online", () => scheduler.requestSync());
-subscribeToState((wasCleared) => {
-  if (wasCleared && view?.state) {
-    const lostText = formatCount(listPending(view.state.outbox).length, "unsent decision");
-    showWarning(`The browser's data was cleared, with ${lostText}. Sign in and repeat any.`);
-  }
-  loadView().catch((failure: Error) => showWarning(failure.message));
+addEventListener("hashchange", signInFromLink);
+addEventListener("online", () => {
+  scheduler.requestSync();
+  void sendPendingRevocations();
 });
-void registerServiceWorker();
-void loadView();
-void signInFromFragment().finally(() => scheduler.requestSync());
+watchState({ onChange: showState, onUnavailable: (message) => void showState(undefined, message) });
+void sendPendingRevocations();
+void signInFromLink().finally(() => scheduler.requestSync());

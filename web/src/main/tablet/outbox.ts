@@ -1,24 +1,35 @@
+import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
+import { type Sealed, sealValue, unsealValue } from "./sealing";
 
-export interface OutboxEntry {
-  action: Schemas["Action"];
-  /** What the clinician saw, which outlives the package. */
+const DETAILS_PURPOSE = "details";
+
+/** What a clinician saw of a decision, which outlives its package. */
+interface Details {
   memberName: string;
   summary: string;
   result?: Schemas["Result"];
+}
+
+export interface OutboxEntry extends Details {
+  deviceId: string;
+  /** Who decided; empty if unknown. */
+  clinicianId: string;
+  /** While the entry is sealed, it has only `sequence` and `wasConflict`, which a restore changes. */
+  action: Schemas["Action"];
   /** Whether the clinician has confirmed reading a conflict or a rejection. */
   isRead?: boolean;
-  /** An action from before a sign-out or a reassignment, kept only to be sent. */
-  isHidden?: boolean;
-
-  /** The earlier clinician who has not seen the verdict of a hidden action. */
-  unreadBy?: string;
-  /** The clinician of a hidden action, who must see its new verdict after a restore. */
-  decidedBy?: string;
+  /** The action's other fields, which the cluster can unseal. Kept for relaying after a restore. */
+  sealedAction?: Sealed<Omit<Schemas["Action"], "sequence">>;
+  /** Present while the entry is sealed. */
+  sealedDetails?: Sealed<Details>;
 }
 
 /** A device's actions in sequence order: pending ones, and decided ones kept for a restore. */
 export interface Outbox {
+  deviceId: string;
+  /** Lets any device token upload the sealed actions. */
+  relayGrant?: string;
   lastSequence: number;
   entries: OutboxEntry[];
 }
@@ -38,27 +49,68 @@ export function appendEntry(
   outbox.entries.push({ ...entry, action: { ...entry.action, sequence: outbox.lastSequence } });
 }
 
-export function isUnreadVerdict({ result, isRead, isHidden }: OutboxEntry): boolean {
-  return !!result && result.outcome !== "applied" && !isRead && !isHidden;
+/** A sealed entry's conflict needs no copy here: the cluster repeats it as a notice. */
+function isUnreadVerdict({ result, isRead, memberName }: OutboxEntry): boolean {
+  return !!result && result.outcome !== "applied" && !isRead && !!memberName;
 }
 
-/** Erases who and what the action was about. It may still have to be sent, or resent. */
-export function hideEntry(entry: OutboxEntry, clinicianId?: string): OutboxEntry {
-  const { action, result } = entry;
+/** Returns `result` without the facts and the replacing advice. */
+export function removeExplanation(result: Schemas["Result"]): Schemas["Result"] {
+  const { sequence, outcome, reason, detail, replacement, systemTime } = result;
   return {
-    action,
-    result: result && {
-      sequence: result.sequence,
-      outcome: result.outcome,
-      reason: result.reason,
-      replacement: result.replacement && { version: result.replacement.version },
-      systemTime: result.systemTime,
-    },
+    sequence,
+    outcome,
+    reason,
+    detail,
+    systemTime,
+    replacement: replacement && { version: replacement.version },
+  };
+}
+
+/** Hides whom and what `entry` is about. Without a `storageKey`, the action itself stays plain. */
+export function sealEntry(entry: OutboxEntry, storageKey?: string): void {
+  const { memberName, summary, result } = entry;
+  const { sequence, wasConflict, ...content } = entry.action;
+  if (isPlaceholder(entry)) {
+    return;
+  }
+  if (storageKey) {
+    entry.sealedAction = sealValue(content, storageKey, `action:${entry.deviceId}`);
+    entry.sealedDetails = sealValue<Details>(
+      { memberName, summary, result },
+      storageKey,
+      DETAILS_PURPOSE,
+    );
+    entry.action = { sequence, wasConflict };
+  }
+  Object.assign(entry, {
     memberName: "",
     summary: "",
-    isHidden: true,
-    decidedBy: entry.isHidden ? entry.decidedBy : clinicianId,
-  };
+    result: result && removeExplanation(result),
+  });
+}
+
+export function unsealEntry(entry: OutboxEntry, storageKey: string): void {
+  const { action, result, sealedAction, sealedDetails } = entry;
+  if (!sealedAction || !sealedDetails) {
+    entry.memberName ||= `member ${action.memberId}`;
+    entry.summary ||= formatLabel(action.recommendationId?.split(":").at(-1) ?? "");
+    return;
+  }
+  const content = unsealValue(sealedAction, storageKey, `action:${entry.deviceId}`);
+  // Only the key of another cluster fails.
+  const details: Details =
+    unsealValue(sealedDetails, storageKey, DETAILS_PURPOSE) ?? describeLostAction(action.sequence);
+  Object.assign(entry, details, {
+    action: { ...content, ...action },
+    // A verdict may have arrived, or been lost in a restore, while the entry was sealed.
+    result: details.result?.systemTime === result?.systemTime ? details.result : result,
+    sealedDetails: undefined,
+  });
+}
+
+function describeLostAction(sequence: number): Details {
+  return { memberName: "Unknown member", summary: `Action ${sequence}` };
 }
 
 /** Retention follows system time, so that a wrong device clock cannot discard actions. */
@@ -88,26 +140,25 @@ export function recordResults(
 /**
  * Makes every action after `acknowledgedThrough` pending, because a cluster restored from a backup
  * no longer has them. An action that is not retained becomes a placeholder, which the cluster
- * rejects; otherwise the gap would block the outbox for ever.
+ * rejects and `clinicianId` is told of; otherwise the gap would block the outbox for ever.
  */
-export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void {
+export function rewindOutbox(
+  outbox: Outbox,
+  acknowledgedThrough: number,
+  clinicianId: string,
+): void {
   const retained = new Map(outbox.entries.map((entry) => [entry.action.sequence, entry]));
   outbox.entries = outbox.entries.filter(({ action }) => action.sequence <= acknowledgedThrough);
   for (let sequence = acknowledgedThrough + 1; sequence <= outbox.lastSequence; sequence++) {
     const entry: OutboxEntry = retained.get(sequence) ?? {
       action: { sequence, note: "lost in a restore and no longer retained by the device" },
-      memberName: "Unknown member",
-      summary: `Action ${sequence}`,
+      deviceId: outbox.deviceId,
+      clinicianId,
+      ...describeLostAction(sequence),
     };
     const action =
       entry.result?.outcome === "conflict" ? { ...entry.action, wasConflict: true } : entry.action;
-    outbox.entries.push({
-      ...entry,
-      action,
-      result: undefined,
-      isRead: false,
-      unreadBy: entry.decidedBy,
-    });
+    outbox.entries.push({ ...entry, action, result: undefined, isRead: false });
   }
 }
 
@@ -116,9 +167,13 @@ export function findLastVerdict(outbox: Outbox): Schemas["Result"] | undefined {
 }
 
 /** The last verdict is lost even if the backup has its sequence, so each call makes progress. */
-export function rewindLostVerdicts(outbox: Outbox, backupCursor: number): void {
+export function rewindLostVerdicts(
+  outbox: Outbox,
+  backupCursor: number,
+  clinicianId: string,
+): void {
   const lostSequence = findLastVerdict(outbox)?.sequence ?? Infinity;
-  rewindOutbox(outbox, Math.min(backupCursor, lostSequence - 1));
+  rewindOutbox(outbox, Math.min(backupCursor, lostSequence - 1), clinicianId);
 }
 
 /**
@@ -140,6 +195,6 @@ export function resolveReuse(outbox: Outbox, acknowledgedThrough: number): void 
   }
 }
 
-function isPlaceholder(entry: OutboxEntry): boolean {
-  return entry.action.kind === undefined;
+export function isPlaceholder(entry: OutboxEntry): boolean {
+  return !entry.action.kind && !entry.sealedAction;
 }

@@ -1,74 +1,35 @@
-import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
-import { hideEntry, isUnreadVerdict } from "./outbox";
-import type { SyncReply } from "./protocol";
-import { findUnreadCursor, type TabletState } from "./storage";
+import { removeExplanation } from "./outbox";
+import { type ActiveSession, type ActiveState, listOwnEntries, type StoredNotice } from "./state";
 
-export function hasOtherClinician(state: TabletState, { clinicianId }: SyncReply): boolean {
-  return (state.clinicianId ?? clinicianId) !== clinicianId;
+const MAX_LISTED_COUNT = 10_000;
+export const ERASED_SUMMARY = "Advice from before an identity correction.";
+
+export function listHeld({ download }: ActiveSession): Schemas["HeldPackage"][] {
+  return (download?.packages ?? []).map(({ memberId, packageId }) => ({ memberId, packageId }));
 }
 
-/** Deletes what `reply` says must not be shown any more. */
-export function removeRecalled(state: TabletState, reply: SyncReply): void {
-  if (
-    hasOtherClinician(state, reply) ||
-    reply.recalls.some(({ reason }) => reason === "deviceReassigned")
-  ) {
-    state.noticesAfter = findUnreadCursor(state);
-    Object.assign(state, { packages: [], recalls: [], notices: [], visitsOmittedFrom: undefined });
-    state.outbox.entries = state.outbox.entries.map((entry) => ({
-      ...hideEntry(entry, state.clinicianId),
-      unreadBy:
-        isUnreadVerdict(entry) || !(entry.result || entry.isHidden)
-          ? state.clinicianId
-          : entry.unreadBy,
-    }));
-  }
-  for (const { memberId, packageId } of reply.recalls) {
-    const held = state.packages.find(
-      (stored) => stored.memberId === memberId && stored.packageId === packageId,
-    );
-    if (held) {
-      state.packages = state.packages.filter((stored) => stored !== held);
-      state.recalls.push({ packageId, memberName: held.memberName });
-    }
-    eraseEvidence(state, memberId, reply.systemTime);
-  }
-}
-
-/** The cluster sends only the current clinician's notices, so each has their own cursor. */
-export function switchClinician(state: TabletState, clinicianId?: string): void {
-  if ((state.clinicianId ?? clinicianId) !== clinicianId) {
-    state.earlierCursors = new Map(state.earlierCursors).set(state.clinicianId, state.noticesAfter);
-    state.noticesAfter = state.earlierCursors.get(clinicianId);
-  }
-  state.clinicianId = clinicianId;
-}
-
-/** Shows a clinician who gets the tablet back the verdicts that they missed. */
-export function revealUnreadVerdicts({ outbox, clinicianId }: TabletState): void {
-  outbox.entries = outbox.entries.map((entry) =>
-    clinicianId && entry.unreadBy === clinicianId
-      ? {
-          action: entry.action,
-          result: entry.result,
-          memberName: `member ${entry.action.memberId}`,
-          summary: formatLabel(entry.action.recommendationId?.split(":").at(-1) ?? ""),
-        }
-      : entry,
-  );
-}
-
-/** Deletes the facts that explain a change of identity, since they may be another person's. */
-export function eraseMovedEvidence(state: TabletState): void {
-  for (const { cause, memberId, systemTime } of state.notices) {
-    if (cause === "split") {
-      eraseEvidence(state, memberId, systemTime);
+/** Lists the packages whose summaries or facts outlive them here, so that a recall reaches those. */
+export function listCited(state: ActiveState): Schemas["HeldPackage"][] {
+  const { notices, drafts } = state.session.data;
+  const decisions = listOwnEntries(state).map(({ action, summary }) => ({ ...action, summary }));
+  const cited = new Map<string, Schemas["HeldPackage"]>();
+  for (const { memberId, packageId, summary } of [...decisions, ...notices, ...drafts]) {
+    if (memberId && packageId && summary !== ERASED_SUMMARY) {
+      cited.set(packageId, { memberId, packageId });
     }
   }
-  for (const { action, result } of state.outbox.entries) {
-    if (result?.reason === "identityChanged") {
-      eraseEvidence(state, action.memberId, result.systemTime);
+  return [...cited.values()].slice(-MAX_LISTED_COUNT);
+}
+
+export function applyRecalls(state: ActiveState, recalls: Schemas["Recall"][]): void {
+  const { download, data } = state.session;
+  for (const { memberId, packageId, reason } of recalls) {
+    const index = download?.packages.findIndex((stored) => stored.packageId === packageId) ?? -1;
+    const [held] = (index >= 0 && download?.packages.splice(index, 1)) || [];
+    if (reason === "identityChanged") {
+      data.recalls.push(...(held ? [{ memberId, packageId, memberName: held.memberName }] : []));
+      eraseMember(state, { memberId, packageId });
     }
   }
 }
@@ -77,18 +38,38 @@ export function countChanges({ changes = [], changesOmitted = 0 }: Schemas["Fact
   return changes.length + changesOmitted;
 }
 
-function eraseEvidence(
-  state: TabletState,
-  memberId: string | undefined,
-  throughTime: string,
-): void {
-  const explained = [
-    ...state.notices.filter((notice) => notice.memberId === memberId),
-    ...state.outbox.entries.flatMap(
-      ({ action, result }) => (action.memberId === memberId && result) || [],
-    ),
-  ];
-  for (const item of explained.filter(({ systemTime }) => systemTime <= throughTime)) {
-    Object.assign(item, { changes: [], changesOmitted: countChanges(item) });
+export function reportsIdentityChange({
+  cause,
+  reason,
+}: Partial<Pick<StoredNotice, "cause"> & Pick<Schemas["Result"], "reason">>): boolean {
+  return cause === "split" || reason === "identityChanged";
+}
+
+/**
+ * Erases every fact and summary that came from `recalled` or an earlier package of its member,
+ * because it may be another person's. Only the notice of the identity change keeps the advice that
+ * the clinician decided on, until it is read: they must know what to recheck.
+ */
+export function eraseMember(state: ActiveState, recalled: Schemas["HeldPackage"]): void {
+  // A package id starts with its system time at a fixed width.
+  const isAffected = ({ memberId, packageId = "" }: Partial<Schemas["HeldPackage"]>) =>
+    memberId === recalled.memberId && packageId <= recalled.packageId;
+  const { notices, drafts } = state.session.data;
+  for (const entry of listOwnEntries(state).filter(({ action }) => isAffected(action))) {
+    if (entry.result) {
+      entry.result = removeExplanation(entry.result);
+      if (entry.isRead || !reportsIdentityChange(entry.result)) {
+        entry.summary = ERASED_SUMMARY;
+      }
+    }
+  }
+  for (const notice of notices.filter(isAffected)) {
+    Object.assign(notice, { changes: [], changesOmitted: countChanges(notice) });
+    if (notice.isRead || !reportsIdentityChange(notice)) {
+      notice.summary = ERASED_SUMMARY;
+    }
+  }
+  for (const draft of drafts.filter(isAffected)) {
+    Object.assign(draft, { summary: ERASED_SUMMARY, version: 0 });
   }
 }

@@ -1,5 +1,4 @@
 import { ApiError } from "../shared/http";
-import { isTokenRefused } from "./transport";
 
 const REFRESH_INTERVAL_MS = 300_000;
 const MIN_BACKOFF_MS = 1000;
@@ -50,9 +49,6 @@ export class SyncScheduler {
     if (!failure) {
       this.#failureCount = 0;
       this.#scheduleSync(this.#isRequested ? 0 : REFRESH_INTERVAL_MS);
-      return;
-    }
-    if (isTokenRefused(failure) && !this.#isRequested) {
       return;
     }
     const retryAfterMs = failure instanceof ApiError ? failure.retryAfterMs : 0;

@@ -1,229 +1,192 @@
-import { ApiError, sendRequest } from "../shared/http";
-import type { Schemas } from "../shared/schemas";
-import { BatchLimit } from "./batches";
-import { verifyEntry, verifyManifest } from "./bundles";
+import { ApiError } from "../shared/http";
+import { verifyDownload } from "./downloads";
+import { recordNotices } from "./notices";
+import { findLastVerdict, recordResults, removeExpired } from "./outbox";
+import { fetchStorageKey, postJson, sendSync } from "./protocol";
+import { applyRecalls, listCited, listHeld } from "./recalls";
 import {
-  findLastVerdict,
-  listPending,
-  RETENTION_MS,
-  recordResults,
-  removeExpired,
-  resolveReuse,
-  rewindLostVerdicts,
-  rewindOutbox,
-} from "./outbox";
-import { type Credentials, type SyncReply, sendSync } from "./protocol";
-import {
-  eraseMovedEvidence,
-  hasOtherClinician,
-  removeRecalled,
-  revealUnreadVerdicts,
-  switchClinician,
-} from "./recalls";
-import {
-  loadState,
-  runExclusively,
-  saveCredentials,
-  type TabletState,
-  updateState,
-} from "./storage";
+  type ActiveSession,
+  type ActiveState,
+  closeSession,
+  getOutbox,
+  isActive,
+  openSession,
+} from "./state";
+import { loadState, runExclusively, updateSession, updateState } from "./storage";
 import { isTokenRefused, LinkError } from "./transport";
+import { drainOutbox, findCredentials, rewindIfBehind, type Upload } from "./upload";
 
-const KEY_MAX_AGE_MS = 12 * 3_600_000;
-const MAX_HELD_COUNT = 10_000;
+const MAX_READ_COUNT = 500;
+/** The cursor that asks for every unread notice. */
+const FIRST_TIME = "1970-01-01T00:00:00Z";
 
-/** Saves `credentials` only once the cluster has accepted them. */
-export function signIn(credentials: Credentials): Promise<void> {
-  return runExclusively(async () => {
-    const state = await loadState();
-    // Omitting a held package would confirm its recall.
-    const held = state?.deviceId === credentials.deviceId ? listHeld(state) : [];
-    const refusal = new Error(`This is not a valid token of device ${credentials.deviceId}.`);
-    if (!/^[!-~]+$/.test(credentials.token)) {
-      throw refusal;
-    }
-    const reply = await sendSync(credentials, { held, packages: "none" }).catch((failure) => {
-      throw isTokenRefused(failure) ? refusal : failure;
-    });
-    await saveCredentials(credentials, (current) => {
-      removeRecalled(current, reply);
-      switchClinician(current, reply.clinicianId);
-      revealUnreadVerdicts(current);
-      current.noticesAfter ??= new Date(Date.parse(reply.systemTime) - RETENTION_MS).toISOString();
-    });
-  });
-}
-
-/** Uploads the outbox and replaces the packages. A failure keeps both. */
+/** Uploads every outbox and replaces the packages. A failure keeps both, unless the token has ended. */
 export function syncTablet(): Promise<void> {
   return runExclusively(async () => {
-    const limit = new BatchLimit();
-    let sendsSingly = false;
-    for (
-      let state = await loadState();
-      state?.token && !state.worksOffline;
-      state = await loadState()
-    ) {
-      const pending = listPending(state.outbox).map((entry) => entry.action);
-      const batch = limit.selectBatch(sendsSingly ? pending.slice(0, 1) : pending);
-      const startMs = performance.now();
-      try {
-        if (await exchangeBatch(state, batch.actions, batch.actions.length === pending.length)) {
-          return;
-        }
-        limit.recordSuccess(batch, performance.now() - startMs);
-      } catch (error) {
-        const { code, acknowledgedThrough = 0 } = error instanceof ApiError ? error.problem : {};
-        if (batch.actions.length > 1 && maySucceedIfSmaller(error)) {
-          limit.recordFailure(batch);
-        } else if (code === "lostSystemTime") {
-          await updateState(({ outbox }) => rewindLostVerdicts(outbox, acknowledgedThrough));
-        } else if (code === "sequenceGap") {
-          await updateState(({ outbox }) => rewindOutbox(outbox, acknowledgedThrough));
-        } else if (code !== "sequenceReused") {
-          throw error;
-        } else if (batch.actions.length > 1) {
-          // Another installation used this device id. The batch may begin with actions that were
-          // saved without a reply, so single actions are sent to find the first reused number.
-          sendsSingly = true;
-        } else {
-          await updateState(({ outbox }) => resolveReuse(outbox, acknowledgedThrough));
-          sendsSingly = (batch.actions[0]?.sequence ?? 0) < acknowledgedThrough;
-        }
+    const state = await loadState();
+    const deviceId = findCredentials(state)?.deviceId;
+    if (deviceId === undefined) {
+      return;
+    }
+    try {
+      if (isActive(state) && !state.session.storageKey) {
+        await addStorageKey(state.session);
       }
+      // Earlier decisions go first, but their failure must not keep this clinician from syncing.
+      const earlierIds = state.outboxes
+        .filter((outbox) => outbox.relayGrant && outbox.deviceId !== deviceId)
+        .map((outbox) => outbox.deviceId);
+      const relayFailure = await relayOutboxes(earlierIds);
+      await drainOutbox(deviceId, sendPlainActions);
+      await sendReadMarks();
+      if (relayFailure) {
+        throw relayFailure;
+      }
+    } catch (failure) {
+      if (!isTokenRefused(failure)) {
+        throw failure;
+      }
+      await updateState((current) => {
+        const { session } = current;
+        if (session.status === "active" || session.status === "revoked") {
+          const wasReassigned = session.status === "revoked" && session.wasReassigned;
+          closeSession(current, { status: "revoked", deviceId, wasReassigned });
+        }
+      });
     }
   });
 }
 
-function maySucceedIfSmaller(error: unknown): boolean {
-  return (
-    error instanceof LinkError || (error instanceof ApiError && [408, 413].includes(error.status))
+async function addStorageKey(session: ActiveSession): Promise<void> {
+  // A reassigned device's earlier token gets no key, but can still upload.
+  const key = await fetchStorageKey(session).catch((failure) =>
+    isTokenRefused(failure) ? null : Promise.reject(failure),
   );
+  if (key && [key.clinicianId, ""].includes(session.clinicianId)) {
+    await updateSession(session, (state) => openSession(state, session, key));
+  }
 }
 
-/** A conflict's facts outlive its member's package, and a recall must erase them too. */
-function listHeld({ packages, outbox }: TabletState): Schemas["HeldPackage"][] {
-  const heldIds = new Set(packages.map(({ memberId }) => memberId));
-  const cited = outbox.entries.flatMap(({ action: { memberId, packageId }, result }) =>
-    result?.changes?.length && memberId && packageId && !heldIds.has(memberId)
-      ? { memberId, packageId }
-      : [],
-  );
-  return [...packages, ...cited.reverse()]
-    .slice(0, MAX_HELD_COUNT)
-    .map(({ memberId, packageId }) => ({ memberId, packageId }));
+/** Returns the first failure that a retry may cure. */
+async function relayOutboxes(deviceIds: string[]): Promise<unknown> {
+  let firstFailure: unknown;
+  for (const deviceId of deviceIds) {
+    try {
+      await drainOutbox(deviceId, sendPlainActions);
+    } catch (failure) {
+      if (failure instanceof LinkError) {
+        return failure;
+      }
+      // An outbox whose device the cluster does not know waits for an administrator.
+      const code = failure instanceof ApiError && failure.problem.code;
+      firstFailure ??= code === "notFound" || code === "forbidden" ? undefined : failure;
+    }
+  }
+  return firstFailure;
 }
 
-function listHeldContent({ packages }: TabletState): Uint8Array[] {
-  return packages.flatMap(({ signed }) => ("versions" in signed ? signed.versions : []));
+async function sendReadMarks(): Promise<void> {
+  const state = await loadState();
+  if (!isActive(state) || state.session.worksOffline) {
+    return;
+  }
+  const { session } = state;
+  while (session.data.unsentReads.length > 0) {
+    const notices = session.data.unsentReads.splice(0, MAX_READ_COUNT);
+    await postJson(session, "read-notices", { notices });
+    await updateSession(session, (current) =>
+      current.session.data.unsentReads.splice(0, notices.length),
+    );
+  }
+}
+
+function sendPlainActions(upload: Upload): Promise<boolean> {
+  return isActive(upload.state)
+    ? exchangeBatch(upload.state, upload)
+    : uploadAfterReassignment(upload);
+}
+
+function createUploadRequest({ entries, outbox }: Upload) {
+  return {
+    actions: entries.map(({ action }) => action),
+    lastVerdictTime: findLastVerdict(outbox)?.systemTime,
+  };
+}
+
+async function uploadAfterReassignment(upload: Upload): Promise<boolean> {
+  const { deviceId } = upload.credentials;
+  if (upload.entries.length === 0) {
+    await updateState((state) =>
+      closeSession(state, { status: "revoked", deviceId, wasReassigned: true }),
+    );
+    return true;
+  }
+  const reply = await sendSync(upload.credentials, {
+    ...createUploadRequest(upload),
+    packages: "none",
+  });
+  await updateState((state) => recordResults(getOutbox(state, deviceId), reply));
+  return false;
 }
 
 /** Returns whether the sync is complete. */
-async function exchangeBatch(
-  state: TabletState,
-  actions: Schemas["Action"][],
-  isLastBatch: boolean,
-): Promise<boolean> {
+async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolean> {
+  const { session } = state;
+  const { deviceId, token } = session;
+  const { isLast } = upload;
   const deviceTimeMs = Date.now();
+  const held = listHeld(session);
   const reply = await sendSync(
-    state,
+    session,
     {
-      actions,
-      held: listHeld(state),
-      packages: isLastBatch ? "all" : "none",
-      noticesAfter: state.noticesAfter,
-      lastVerdictTime: findLastVerdict(state.outbox)?.systemTime,
+      ...createUploadRequest(upload),
+      held,
+      cited: listCited(state),
+      packages: isLast ? "all" : "none",
+      clinicianNotices: true,
+      noticesAfter: session.data.noticesAfter ?? FIRST_TIME,
     },
-    isLastBatch ? listHeldContent(state) : [],
+    isLast
+      ? session.download?.packages.flatMap(({ signed }) =>
+          "versions" in signed ? signed.versions : [],
+        )
+      : [],
   );
-  if (reply.acknowledgedThrough < (actions.at(-1)?.sequence ?? state.outbox.lastSequence)) {
-    await updateState(({ outbox }) => rewindOutbox(outbox, reply.acknowledgedThrough));
+  // What must not be shown any more is deleted even if the rest of the reply is unusable.
+  if (reply.clinicianId !== session.clinicianId) {
+    await updateSession(session, (current) =>
+      closeSession(current, {
+        status: "revoked",
+        deviceId,
+        wasReassigned: true,
+        uploadToken: token,
+      }),
+    );
     return false;
   }
-  // What must not be shown any more is deleted even if the rest of the reply is unusable.
-  if (hasOtherClinician(state, reply)) {
-    await updateState((current) => {
-      recordResults(current.outbox, reply);
-      removeRecalled(current, reply);
-      // Whoever holds the tablet must not get the other clinician's packages without a sign-in.
-      Object.assign(current, isLastBatch && { token: "", wasReassigned: true });
-    });
-    return isLastBatch;
-  }
   if (reply.recalls.length > 0) {
-    await updateState((current) => removeRecalled(current, reply));
+    await updateSession(session, (current) => applyRecalls(current, reply.recalls));
   }
-  const download = isLastBatch && {
-    ...(await verifyPackages(state, reply)),
-    visitsOmittedFrom: reply.visitsOmittedFrom,
-    lastDownload: { systemTimeMs: Date.parse(reply.systemTime), deviceTimeMs },
-  };
+  if (await rewindIfBehind(upload, reply.acknowledgedThrough)) {
+    return false;
+  }
+  const download = isLast && (await verifyDownload(session, reply, deviceTimeMs));
   // One write: verdicts beside the earlier packages would show withdrawn items as current.
-  await updateState((current) => {
-    recordResults(current.outbox, reply);
-    revealUnreadVerdicts(current);
-    recordNotices(current, reply);
-    eraseMovedEvidence(current);
-    for (const { outbox } of current.earlierDevices ?? []) {
+  await updateSession(session, (current) => {
+    recordResults(getOutbox(current, deviceId), reply);
+    recordNotices(current.session.data, reply);
+    applyRecalls(current, reply.recalls);
+    current.session.download = download || current.session.download;
+    for (const outbox of current.outboxes) {
       removeExpired(outbox, reply.systemTime);
     }
-    Object.assign(current, download, { clinicianId: reply.clinicianId });
+    current.outboxes = current.outboxes.filter(
+      (outbox) => outbox.deviceId === deviceId || outbox.entries.length > 0,
+    );
   });
   // A recall is confirmed by a further sync that no longer holds the package.
-  return isLastBatch && reply.recalls.length === 0;
-}
-
-function recordNotices(state: TabletState, reply: SyncReply): void {
-  const entries = new Map(state.outbox.entries.map((entry) => [entry.action.sequence, entry]));
-  // The cluster sends only the current clinician's notices.
-  const added = reply.notices.filter(
-    ({ sequence, systemTime }) =>
-      !state.notices.some(
-        (known) => known.sequence === sequence && known.systemTime === systemTime,
-      ),
+  return (
+    isLast &&
+    !reply.recalls.some((recall) => held.some(({ packageId }) => packageId === recall.packageId))
   );
-  // A read notice stays for as long as its decision is listed or the cluster repeats it.
-  const kept = state.notices.filter(
-    ({ isRead, sequence }) =>
-      !isRead || entries.has(sequence) || reply.notices.some((sent) => sent.sequence === sequence),
-  );
-  state.notices = [...kept, ...added];
-  // The reply to a replaced token omits the notices, and has no packages either.
-  if (reply.notices.length > 0 || reply.bundle?.entries.length) {
-    state.noticesAfter = reply.systemTime;
-  }
-}
-
-async function verifyBundle(state: TabletState, { bundle }: SyncReply, keys: Schemas["Key"][]) {
-  if (!bundle) {
-    return { packages: [], bundleHeader: undefined };
-  }
-  const { header, entries } = bundle;
-  const manifest = await verifyManifest(header, keys, state.deviceId);
-  const packages = entries.map(async (signed) => {
-    const { memberId, packageId, member } = await verifyEntry(signed, manifest);
-    return { memberId, packageId, memberName: member.name || memberId, signed };
-  });
-  return { packages: await Promise.all(packages), bundleHeader: header };
-}
-
-/** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */
-async function verifyPackages(state: TabletState, reply: SyncReply) {
-  const systemTimeMs = Date.parse(reply.systemTime);
-  const verifyWithKeys = async (keys: Schemas["Key"][], keysFetchedAtMs: number) => ({
-    keys,
-    keysFetchedAtMs,
-    ...(await verifyBundle(state, reply, keys)),
-  });
-  const verifyWithNewKeys = async () => {
-    const { keys } = await sendRequest<Schemas["KeySet"]>("/.well-known/jwks.json", null).catch(
-      (cause) => {
-        throw new Error("The signing keys could not be downloaded", { cause });
-      },
-    );
-    return verifyWithKeys(keys, systemTimeMs);
-  };
-  return systemTimeMs - state.keysFetchedAtMs > KEY_MAX_AGE_MS
-    ? verifyWithNewKeys()
-    : verifyWithKeys(state.keys, state.keysFetchedAtMs).catch(verifyWithNewKeys);
 }

@@ -1,6 +1,7 @@
 import { ApiError } from "../shared/http";
 
 const IDLE_TIMEOUT_MS = 10_000;
+const MAX_INTERMEDIARY_DELAY_MS = 60_000;
 const MIN_COMPRESSED_BYTES = 1024;
 
 /** Socket buffers take about this much at once, and report nothing while they empty. */
@@ -10,17 +11,37 @@ const SLOWEST_BYTES_PER_MS = 2;
 /** No complete reply arrived, so the outcome is unknown. */
 export class LinkError extends Error {}
 
-/** Whether retrying is pointless until the tablet has another token. A proxy sends no `code`. */
+const OTHER_SERVER = "Another server answered, such as a maintenance or Wi-Fi sign-in page";
+
+/** Whether the ledger itself has said that the token has ended. */
 export function isTokenRefused(failure: unknown): boolean {
   return (
-    failure instanceof ApiError && [401, 403].includes(failure.status) && !!failure.problem.code
+    failure instanceof ApiError &&
+    failure.status === 401 &&
+    failure.problem.code === "unauthenticated"
   );
 }
 
 export interface RawReply {
   status: number;
-  contentType: string | null;
   body: Uint8Array<ArrayBuffer>;
+}
+
+/** Only the ledger's own problem documents keep their fields. Their `detail` is for programmers. */
+async function createApiError(request: XMLHttpRequest): Promise<ApiError> {
+  const { status } = request;
+  const problem = await new Response(request.response).json().catch(() => null);
+  const isFromLedger =
+    request.getResponseHeader("Content-Type") === "application/problem+json" &&
+    problem?.status === status &&
+    typeof problem.code === "string";
+  const isTransient = status === 408 || status === 429 || status >= 500;
+  const refusal = isFromLedger ? `The server refused the request (error ${status})` : OTHER_SERVER;
+  const detail = isTransient ? "The server is busy or unavailable" : refusal;
+  const retryAfterMs = (Number(request.getResponseHeader("Retry-After")) || 0) * 1000;
+  return isFromLedger
+    ? new ApiError(status, { ...problem, detail }, retryAfterMs)
+    : new ApiError(status, { detail }, Math.min(retryAfterMs, MAX_INTERMEDIARY_DELAY_MS));
 }
 
 /**
@@ -46,15 +67,12 @@ export async function postBytes(
   }
   await sendUntilIdle(request, wireBody);
   if (request.status >= 300) {
-    const problem = await new Response(request.response).json().catch(() => ({}));
-    const retryAfterSeconds = Number(request.getResponseHeader("Retry-After")) || 0;
-    throw new ApiError(request.status, problem, retryAfterSeconds * 1000);
+    throw await createApiError(request);
   }
-  return {
-    status: request.status,
-    contentType: request.getResponseHeader("Content-Type"),
-    body: new Uint8Array(request.response),
-  };
+  if (request.getResponseHeader("Content-Type") !== headers.Accept) {
+    throw new Error(OTHER_SERVER);
+  }
+  return { status: request.status, body: new Uint8Array(request.response) };
 }
 
 function sendUntilIdle(request: XMLHttpRequest, body: Uint8Array<ArrayBuffer>): Promise<unknown> {

@@ -42,6 +42,8 @@ export function encodeRequest(request: Schemas["SyncRequest"], heldDigests: bigi
   const wire = create(Wire.SyncRequestSchema, {
     firstSequence: BigInt(request.actions?.[0]?.sequence ?? 0),
     held: request.held,
+    cited: request.cited,
+    clinicianNotices: request.clinicianNotices,
     omitPackages: request.packages === "none",
     noticesAfter: parseTime(request.noticesAfter),
     lastVerdictTime: parseTime(request.lastVerdictTime),

@@ -16,6 +16,26 @@ worker.addEventListener("install", (event) => {
   event.waitUntil(caches.open(CACHE_NAME).then((cache) => cache.addAll(FILE_REQUESTS)));
 });
 
+/** Returns whether every file is cached, after downloading them again if one is missing. */
+async function repairCache(): Promise<boolean> {
+  const cache = await caches.open(CACHE_NAME);
+  const responses = await Promise.all(FILE_REQUESTS.map((request) => cache.match(request)));
+  try {
+    if (responses.includes(undefined)) {
+      await cache.addAll(FILE_REQUESTS);
+    }
+    return true;
+  } catch {
+    // The server may have the files of a later release, which only its own worker accepts.
+    worker.registration.update().catch(() => {});
+    return false;
+  }
+}
+
+worker.addEventListener("message", (event) => {
+  event.waitUntil(repairCache().then((isComplete) => event.ports[0]?.postMessage(isComplete)));
+});
+
 worker.addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
   const rootUrl = new URL("./", worker.location.href).href;

@@ -1,0 +1,42 @@
+# The tablet app's state machine, and sealing what a clinician leaves behind
+
+**Problem.** Handover and restore had failed twice, on neighbouring paths (T2, T8, TA4, TA9, LB6, then NEW19, NEW21, NEW22 and NEW30).
+The app had one flat record. "Signed out" was an empty token, "revoked" was the last sync's error and so ended with a reload,
+and ownership was spread over `isHidden`, `unreadBy`, `decidedBy`, `earlierCursors` and `earlierDevices`. Each screen had to remember its filters.
+
+**Chosen.** The session is a tagged union, and only `active` has packages, notices and a key. One function leaves that state, whatever the cause.
+An outbox stays per device id, because sequences are, and each entry names its clinician. The options below were compared by reasoning; only the chosen ones were built.
+
+## Where the key comes from
+
+Retained actions exist for a restore, so their key must survive one.
+
+| Option | Outcome |
+|---|---|
+| Derive it from the token or from `clusterSecret` | The first plan. A default restore replaces both, so it would have lost the actions exactly when they are needed. |
+| A random key per clinician in the catalog | Lost if the backup precedes the first sign-in. |
+| A new secret in the configuration | Lost by a restore without `--definition`, and every existing `node.json` would need it. |
+| One secret in the catalog, recorded when a node starts | Chosen. It is in every new backup. Its first value derives from `adminToken`, which a restore keeps, so a backup of 0.3.0 gets the same one. |
+
+Costs: a backup now holds a secret, and a clinician's key cannot be rotated. A 0.3.0 backup that is restored under another `adminToken` gets another secret; sealed actions then become rejected placeholders.
+
+WebCrypto could not be used: awaiting it ends an IndexedDB transaction, and a transition must be one write. `@noble/ciphers` is synchronous.
+
+## Resending for somebody who has left
+
+| Option | Outcome |
+|---|---|
+| Keep the earlier token | It downloads packages, and a restore ends it. |
+| Resend under the new device id | The package is bound to the old one, and deduplication is by device and sequence. The successor would also need the plaintext. |
+| Relay the ciphertext, which the gateway unseals and syncs under the old device id | Chosen. Sequences, gaps and reuse work unchanged, through the upload-only path of reassigned tokens. |
+
+An empty relay only reads the cursor. A recorded sync could confirm a recall for a package that another installation still holds.
+
+## Left over
+
+- What 0.3.0 had already hidden has no key. It loses its names at the upgrade, but its notes stay plain, and only its own device id can send it.
+- The active session is not encrypted, and Chromium's database log keeps overwritten records until it compacts them. Both need the locked state.
+
+## Lost storage
+
+The `close` event was taken as proof of a loss. It also fires without one, and clearing all site data went unnoticed. A loss is now a missing record, checked every 2 s. Rewriting the lost decisions from memory was rejected: whoever clears the data wants it gone.

@@ -1,0 +1,56 @@
+import type { ComponentChildren } from "preact";
+import { Field, Form, Notice, Panel } from "../shared/components";
+import { formatCount } from "../shared/format";
+import type { Credentials } from "./protocol";
+import type { InactiveSession } from "./state";
+
+function explainSession(session: InactiveSession): string | undefined {
+  switch (session.status) {
+    case "signedOut":
+      return undefined;
+    case "revoked":
+      return session.wasReassigned
+        ? "This tablet was signed out and its patients were erased, because it now belongs to another clinician."
+        : "This tablet needs a new token. Its access has ended, so its patients were erased. Ask an administrator for a sign-in link.";
+    case "storageLost":
+      return session.unsentCount > 0
+        ? `The browser's data was cleared, with ${formatCount(session.unsentCount, "unsent decision")}. Sign in and repeat what is missing.`
+        : "The browser's data was cleared. Every decision had been sent.";
+  }
+}
+
+/** The screen of every state but the active one. Its properties include no patient data. */
+export function SignInPage(props: {
+  session: InactiveSession;
+  unsentCount: number;
+  warnings: ComponentChildren;
+  onSignIn(credentials: Credentials): Promise<void>;
+}) {
+  const { session, unsentCount } = props;
+  const explanation = explainSession(session);
+  return (
+    <main class="sign-in stack">
+      {props.warnings}
+      <Panel title="Cireda Ledger tablet">
+        {explanation && <Notice tone="warning">{explanation}</Notice>}
+        {unsentCount > 0 && (
+          <Notice tone="info">
+            Kept, and sent after the next sign-in: {formatCount(unsentCount, "unsent decision")}.
+          </Notice>
+        )}
+        <Form
+          layout="stack"
+          onSubmit={({ getText }) =>
+            props.onSignIn({ deviceId: getText("deviceId"), token: getText("token") })
+          }
+        >
+          <Field label="Device id" name="deviceId" defaultValue={session.deviceId} required />
+          <Field label="Device token" name="token" type="password" required />
+          <button type="submit" class="primary">
+            Sign in
+          </button>
+        </Form>
+      </Panel>
+    </main>
+  );
+}

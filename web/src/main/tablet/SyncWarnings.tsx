@@ -1,0 +1,51 @@
+import { Notice } from "../shared/components";
+import { formatCount, formatTime } from "../shared/format";
+import { listPending } from "./outbox";
+import type { SyncStatus } from "./scheduler";
+import type { ActiveState } from "./state";
+
+/** Says what the last sync has not achieved. `invalidCount` packages failed their verification. */
+export function SyncWarnings(props: {
+  state: ActiveState;
+  syncStatus: SyncStatus;
+  invalidCount: number;
+}) {
+  const { session, outboxes } = props.state;
+  const { failure, isRunning } = props.syncStatus;
+  const omittedFrom = session.download?.visitsOmittedFrom;
+  const blocked =
+    failure || isRunning || session.worksOffline
+      ? []
+      : outboxes.filter(
+          (outbox) => outbox.deviceId !== session.deviceId && listPending(outbox).length > 0,
+        );
+  return (
+    <>
+      {failure && !session.worksOffline && (
+        <Notice tone="neutral">
+          Not synced: {failure.message}. Decisions stay on this tablet, and the sync is retried
+          automatically.
+        </Notice>
+      )}
+      {blocked.map((outbox) => (
+        <Notice key={outbox.deviceId} tone="warning">
+          Not sent: {formatCount(listPending(outbox).length, "earlier decision")} of device{" "}
+          {outbox.deviceId}. Ask an administrator to register that device again and to sign it in
+          here.
+        </Notice>
+      ))}
+      {props.invalidCount > 0 && (
+        <Notice tone="critical">
+          Hidden after a failed signature check: {formatCount(props.invalidCount, "package")}. Sync
+          to download again.
+        </Notice>
+      )}
+      {omittedFrom && (
+        <Notice tone="critical">
+          Your schedule is too large for one sync. Visits from {formatTime(omittedFrom)} on are
+          missing from this tablet.
+        </Notice>
+      )}
+    </>
+  );
+}

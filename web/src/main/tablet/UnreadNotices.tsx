@@ -1,0 +1,122 @@
+import { useEffect, useState } from "preact/hooks";
+import { Notice } from "../shared/components";
+import { FactChanges } from "../shared/FactChanges";
+import { explainVerdict, formatLabel } from "../shared/format";
+import { AdviceRequest, type NoticeProps } from "./AdviceRequest";
+import {
+  type DecisionNotice,
+  formatNoticeKey,
+  listDecisionNotices,
+  markNoticeRead,
+} from "./notices";
+import { countChanges, ERASED_SUMMARY } from "./recalls";
+import type { ActiveState } from "./state";
+import { updateSession } from "./storage";
+
+/** Longer than a double tap, whose second half would land on the notice that has moved up. */
+const SETTLE_DELAY_MS = 800;
+
+export function explainUndermining({ cause, facts }: DecisionNotice): string {
+  if (cause !== "split") {
+    return "Evidence that it relied on was corrected or withdrawn.";
+  }
+  return countChanges(facts) > 0 || facts.changesUnknown
+    ? "Evidence that it relied on belongs to another person."
+    : "The member's identity was corrected; the evidence did not change.";
+}
+
+function listUnread(state: ActiveState): DecisionNotice[] {
+  return listDecisionNotices(state)
+    .filter(({ isRead }) => !isRead)
+    .sort((a, b) => Number(!!a.verdict) - Number(!!b.verdict));
+}
+
+export function countUnreadNotices(state: ActiveState): number {
+  return state.session.data.recalls.length + listUnread(state).length;
+}
+
+function NoticeText({ notice }: { notice: DecisionNotice }) {
+  const { action, verdict, memberName, summary } = notice;
+  if (!action.kind) {
+    return (
+      <>
+        <strong>An earlier decision was lost</strong>
+        <p>
+          The server was restored from a backup, and this tablet no longer has decision{" "}
+          {notice.sequence}.
+        </p>
+      </>
+    );
+  }
+  const name = memberName || action.memberId;
+  return (
+    <>
+      <strong>
+        {verdict
+          ? `${formatLabel(verdict.outcome)}: your decision for ${name} was not applied`
+          : `Recheck your decision for ${name}`}
+      </strong>
+      <p>
+        You chose to {action.kind}{" "}
+        {summary === ERASED_SUMMARY ? summary.toLowerCase() : `“${summary}”`}{" "}
+        {verdict ? explainVerdict(verdict, summary) : explainUndermining(notice)}
+        {verdict?.outcome === "conflict" && " Your decision is saved for review."}
+      </p>
+      <FactChanges {...notice.facts} />
+    </>
+  );
+}
+
+/** Shows each recall and notice until the clinician confirms reading it. */
+export function UnreadNotices({ onRead, ...props }: NoticeProps & { onRead(): void }) {
+  const { session } = props.state;
+  const { recalls } = session.data;
+  const notices = listUnread(props.state);
+  const keys = [
+    ...recalls.map(({ packageId }) => packageId),
+    ...notices.map(formatNoticeKey),
+  ].join();
+  const [settledKeys, setSettledKeys] = useState(keys);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettledKeys(keys), SETTLE_DELAY_MS);
+    return () => clearTimeout(timer);
+  }, [keys]);
+
+  const renderReadButton = (markRead: (state: ActiveState) => void) => (
+    <button
+      type="button"
+      disabled={keys !== settledKeys}
+      onClick={({ detail: tapCount }) =>
+        tapCount < 2 && updateSession(session, markRead).then(onRead)
+      }
+    >
+      Mark as read
+    </button>
+  );
+
+  return (
+    <>
+      {recalls.map(({ packageId, memberName }) => (
+        <Notice key={packageId} tone="critical">
+          <strong>Package recalled: {memberName}</strong>
+          <p>
+            This member's identity was corrected, and the earlier package was deleted. Recheck
+            anything that you did on its advice.
+          </p>
+          {renderReadButton(({ session: { data } }) => {
+            data.recalls = data.recalls.filter((recall) => recall.packageId !== packageId);
+          })}
+        </Notice>
+      ))}
+      {notices.map((notice) => (
+        <Notice key={formatNoticeKey(notice)} tone={notice.verdict ? "warning" : "critical"}>
+          <NoticeText notice={notice} />
+          <div class="row">
+            <AdviceRequest {...props} notice={notice} />
+            {renderReadButton((state) => markNoticeRead(state, notice))}
+          </div>
+        </Notice>
+      ))}
+    </>
+  );
+}

@@ -1,0 +1,252 @@
+// Runs against `cireda demo`, which DemoTest in the cli module starts.
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+import type { Schemas } from "../main/shared/schemas";
+import type { LegacyState } from "../main/tablet/legacy";
+import type { ActiveState } from "../main/tablet/state";
+import { HOUR_MS, openCaseload, openDecided } from "./caseload";
+import { launchBrowser, saveScreenshot } from "./demo";
+import { clickButton, dumpStorage, signOut, waitForText } from "./pages";
+
+const PATIENT_DATA = /Berger|etformin|Called the prescriber/;
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+/** Runs in the browser, and rewrites the database in the format of release 0.3.0. */
+async function downgradeDatabase(): Promise<void> {
+  const awaitResult = <T>(request: IDBRequest<T>) =>
+    new Promise<T>((resolve) => request.addEventListener("success", () => resolve(request.result)));
+  const current = await awaitResult(indexedDB.open("cireda-tablet"));
+  const { session, outboxes }: ActiveState = await awaitResult(
+    current.transaction("state").objectStore("state").get("tablet"),
+  );
+  current.close();
+  const { deviceId, token, clinicianId, worksOffline, download } = session;
+  const entries = outboxes.flatMap((outbox) =>
+    outbox.entries.map(({ action, memberName, summary }) => ({ action, memberName, summary })),
+  );
+  const legacy: LegacyState = {
+    ...download,
+    deviceId,
+    token,
+    clinicianId,
+    worksOffline,
+    lastDownload: download?.clock,
+    outbox: { lastSequence: entries.length, entries },
+  };
+  await awaitResult(indexedDB.deleteDatabase("cireda-tablet"));
+  const request = indexedDB.open("cireda-tablet", 1);
+  request.onupgradeneeded = () => request.result.createObjectStore("state").put(legacy, "tablet");
+  (await awaitResult(request)).close();
+}
+
+describe("the tablet's session", { concurrency: 4 }, () => {
+  test("a revocation erases patients, and an unsent decision keeps its author", async (context) => {
+    const { tablet, link, callApi, signIn, id } = await openDecided(context, browser, true);
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "This tablet needs a new token");
+    assert.doesNotMatch(await tablet.content(), PATIENT_DATA);
+    const requestedUrls: string[] = [];
+    tablet.on("request", (request) => requestedUrls.push(request.url()));
+    link.setConnected(false);
+    await tablet.reload();
+    await waitForText(tablet, "This tablet needs a new token");
+    await saveScreenshot(tablet, "tablet-revoked");
+    assert.doesNotMatch(await dumpStorage(tablet), PATIENT_DATA);
+
+    link.setConnected(true);
+    await signIn(`${id}-b`, `${id}-2`);
+    await waitForText(tablet, "Nothing to send");
+    assert.doesNotMatch((await tablet.content()) + (await dumpStorage(tablet)), PATIENT_DATA);
+    assert(
+      !requestedUrls.some((url) => url.includes(`/devices/${id}/`)),
+      "the refused token was retried",
+    );
+    const { actions } = await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`);
+    assert.deepEqual(
+      actions.map(({ deviceId, clinicianId, outcome, note }) => [
+        deviceId,
+        clinicianId,
+        outcome,
+        note,
+      ]),
+      [[id, id, "applied", "Called the prescriber"]],
+    );
+  });
+
+  for (const isRevoked of [false, true]) {
+    test(`release 0.3.0's unsent decision is sent after the upgrade${isRevoked ? " and a handover" : ""}`, async (context) => {
+      const { tablet, callApi, signIn, id } = await openDecided(context, browser, true);
+      const appUrl = tablet.url();
+      await tablet.goto(new URL("/health", appUrl).href);
+      await tablet.evaluate(downgradeDatabase);
+      await tablet.goto(appUrl);
+      await waitForText(tablet, "Accepted, waiting to sync");
+      if (isRevoked) {
+        await callApi("/v1/credentials/revocations", { kind: "device", id });
+      }
+      await clickButton(tablet, "Go online");
+      if (isRevoked) {
+        await waitForText(tablet, "1 unsent decision");
+        await signIn(`${id}-b`);
+      }
+      await waitForText(tablet, "Nothing to send");
+      const { actions } = await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`);
+      assert.deepEqual(
+        actions.map(({ clinicianId, outcome }) => [clinicianId, outcome]),
+        [[id, "applied"]],
+      );
+    });
+  }
+
+  test("long-expired packages are erased offline", async (context) => {
+    const { tablet, link } = await openCaseload(context, browser);
+    link.setConnected(false);
+    await tablet.clock.setFixedTime(Date.now() + 30 * 24 * HOUR_MS);
+    await tablet.reload();
+    await waitForText(tablet, "Nothing downloaded");
+    assert.doesNotMatch((await tablet.content()) + (await dumpStorage(tablet)), PATIENT_DATA);
+  });
+
+  test("a sign-out leaves no readable name, note or token", async (context) => {
+    const { tablet, splitMember } = await openDecided(context, browser);
+    await splitMember("lab");
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "Package recalled");
+    await signOut(tablet);
+    const stored = await dumpStorage(tablet);
+    assert.doesNotMatch(stored, PATIENT_DATA);
+    assert.doesNotMatch(stored, /storageKey|"device\./);
+  });
+
+  test("a returning clinician gets their history and draft, and nobody else does", async (context) => {
+    const { tablet, card, signIn, id } = await openDecided(context, browser);
+    await clickButton(card, "Dismiss");
+    await card.getByLabel("Reason").fill("Unfinished");
+    await signOut(tablet);
+    await signIn(`${id}-b`);
+    await waitForText(tablet, "You have made no decisions");
+    assert.doesNotMatch((await tablet.content()) + (await dumpStorage(tablet)), /Unfinished/);
+    await signIn(id);
+    assert.equal(await card.getByLabel("Reason").inputValue(), "Unfinished");
+    await clickButton(tablet, "Recent decisions");
+    await waitForText(tablet, "Note: Called the prescriber");
+  });
+
+  test("a reload keeps the selected visit and a typed reason", async (context) => {
+    const { tablet, card } = await openCaseload(context, browser, [2, 30]);
+    const secondVisit = tablet.getByRole("navigation").getByRole("button").nth(1);
+    await secondVisit.click();
+    await clickButton(card, "Dismiss");
+    await card.locator("input[name=overrideReason]:focus").waitFor();
+    await tablet.keyboard.type("Nephrology agrees");
+    // Writes are ordered, so the draft is stored once this one is.
+    await clickButton(tablet, "Work offline");
+    await waitForText(tablet, "Go online");
+    await tablet.reload();
+    assert.equal(await card.getByLabel("Reason").inputValue(), "Nephrology agrees");
+    assert.equal(await secondVisit.getAttribute("aria-current"), "true");
+  });
+
+  test("clearing all site data ends the session and reports the loss", async (context) => {
+    const { tablet, card, signIn, id } = await openDecided(context, browser, true);
+    const session = await tablet.context().newCDPSession(tablet);
+    await session.send("Storage.clearDataForOrigin", {
+      origin: new URL(tablet.url()).origin,
+      storageTypes: "all",
+    });
+    await waitForText(tablet, "was cleared, with 1 unsent decision");
+    assert.doesNotMatch(await tablet.content(), PATIENT_DATA);
+    await signIn(id);
+    await card.waitFor();
+  });
+
+  test("a closed database connection loses nothing", async (context) => {
+    const { tablet, card } = await openDecided(context, browser, true);
+    await tablet.evaluate(() => {
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function (this: IDBDatabase, ...args) {
+        const started = transaction.apply(this, args as Parameters<typeof transaction>);
+        this.close();
+        return started;
+      };
+    });
+    await clickButton(card, "Defer");
+    await clickButton(card, "Confirm");
+    await waitForText(tablet, "2 decisions to send");
+  });
+
+  test("an intermediary's 401 or 403 is retried and erases nothing", async (context) => {
+    const { tablet, card } = await openDecided(context, browser, true);
+    const statuses = [401, 403];
+    await tablet.route("**/sync", (route) => {
+      const status = statuses.shift();
+      return status
+        ? route.fulfill({ status, json: { code: "unauthenticated" } })
+        : route.continue();
+    });
+    await clickButton(tablet, "Go online");
+    await waitForText(card, "Last accepted");
+  });
+
+  test("a deleted cache is repaired by the next sync", async (context) => {
+    const { tablet, card, link } = await openCaseload(context, browser);
+    await tablet.evaluate(() => caches.delete("cireda-tablet"));
+    await clickButton(tablet, "Sync now");
+    await tablet.evaluate(() =>
+      setInterval(
+        async () => document.body.toggleAttribute("data-cached", !!(await caches.match("app.js"))),
+        100,
+      ),
+    );
+    await tablet.locator("body[data-cached]").waitFor();
+    link.setConnected(false);
+    await tablet.reload();
+    await card.waitFor();
+  });
+
+  test("the app is installable, and says when its storage may be evicted", async (context) => {
+    const { tablet } = await openCaseload(context, browser);
+    // Chromium refuses persistence to a new profile.
+    await waitForText(tablet, "Not safe for long offline work");
+    const session = await tablet.context().newCDPSession(tablet);
+    const { errors, data = "{}" } = await session.send("Page.getAppManifest");
+    assert.deepEqual([errors, JSON.parse(data).display], [[], "standalone"]);
+  });
+
+  test("packages verify in a browser whose WebCrypto has no Ed25519", async (context) => {
+    const { tablet } = await openCaseload(context, browser);
+    await tablet.addInitScript(() => {
+      SubtleCrypto.prototype.importKey = () => Promise.reject(new Error("Unrecognized name"));
+    });
+    await tablet.reload();
+    await waitForText(tablet, "Signature verified");
+  });
+
+  test("the app opens on the current visit, and shows no technical text", async (context) => {
+    const { tablet, card, sendEgfr, id } = await openCaseload(context, browser, [-11, 1]);
+    const currentVisit = tablet.getByRole("navigation").getByRole("button").nth(1);
+    assert.equal(await currentVisit.getAttribute("aria-current"), "true");
+    await sendEgfr(20270105120000, 19);
+    await clickButton(tablet, "Sync now");
+    await waitForText(card, "19 mL/min/1.73 m2");
+    await clickButton(card, "Accept");
+    await clickButton(card, "Confirm");
+    await waitForText(card, "Last accepted on this tablet");
+    await tablet.route("**/sync", (route) =>
+      route.fulfill({
+        status: 503,
+        contentType: "application/problem+json",
+        json: { status: 503, code: "notReady", detail: "GET /v1/status says why" },
+      }),
+    );
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "Not synced");
+    assert.doesNotMatch(
+      await tablet.getByRole("main").innerText(),
+      new RegExp(`revision|/v1/|[{}]|on ${id}`),
+    );
+  });
+});
