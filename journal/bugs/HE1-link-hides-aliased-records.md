@@ -14,3 +14,5 @@ whose ids contain the patient id. A fact does not store the number under which i
 instead is what caused this bug.
 
 **Test.** `NumberAliasTest#aliasHoldsUntilItsNumberHasHadAnotherMember`. `#splitMovesTheRecordsThatWereSentUnderAnAlias` is expected to fail.
+
+**Since 0.4.0.** Fixed: see [splits-restore-records.md](../splits-restore-records.md).

@@ -10,3 +10,5 @@
 but not written: a resend on another node does not know which items its first attempt opened.
 
 **Test.** `SeparatedRecordTest#splitThatAConcurrentMergeRefusesOpensNoItem`, which is expected to fail.
+
+**Since 0.4.0.** Fixed: see [splits-restore-records.md](../splits-restore-records.md).

@@ -9,3 +9,5 @@
 **Fix.** None has been attempted. A shared claim of `ClaimKeys.hashResolution` for each open item, or a barrier before the plan, should fix it.
 
 **Test.** `SeparatedRecordTest#splitReopensADisputeThatIsResolvedAfterItsSnapshot`, which is expected to fail.
+
+**Since 0.4.0.** Fixed: see [splits-restore-records.md](../splits-restore-records.md).

@@ -10,3 +10,5 @@
 former date.
 
 **Test.** `RepeatedSplitTest#splitInTwoStepsKeepsTheDateOfDeath`, `SplitControlTest`.
+
+**Since 0.4.0.** The remainder is flagged: see [split-targets-and-placeholders.md](../split-targets-and-placeholders.md).

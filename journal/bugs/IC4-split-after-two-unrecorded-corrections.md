@@ -18,3 +18,5 @@ member's value. The right name for A is Clark in the first history and Jones in 
 now gives Jones: it loses an edit that had been overwritten, instead of giving A another person's name. Before this fix it gave Clark.
 
 **Test.** `SplitAfterUpgradeTest`. Its `splitRestoresAStewardsEditThatTheMovedPatientOverwrote` is expected to fail.
+
+**Since 0.4.0.** The remainder is flagged: see [split-targets-and-placeholders.md](../split-targets-and-placeholders.md).

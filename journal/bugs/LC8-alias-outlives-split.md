@@ -11,3 +11,5 @@ number were stored under the first, without a flag.
 first number are not moved.
 
 **Test.** `RepeatedSplitTest#splitSeparatesNumbersThatOneStatementListed`.
+
+**Since 0.4.0.** Fixed: see [splits-restore-records.md](../splits-restore-records.md).

@@ -16,3 +16,5 @@ source had under 0.1.0; no test covers that.
 
 **Test:** `ImportUpgradeTest` and `TwoUpgradesImportTest`, on data that the unchanged releases wrote: the cases east and west, and the merge.
 Expected to fail: `UnlinkAfterUpgradeTest#unlinkFollowsALinkThatWasReadInAnotherZone`. A fix needs the event to carry its earlier reading, as a record does.
+
+**Since 0.4.0.** The remainder is flagged: see [split-targets-and-placeholders.md](../split-targets-and-placeholders.md).

@@ -55,7 +55,10 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** The cli package is exempt: its subcommands start child processes by the name of its Main. */
+  /**
+   * The cli package is exempt: its subcommands start child processes by the name of its Main. So is
+   * the legacy package, which extends several services to the data of earlier releases.
+   */
   @Test
   void packagesHaveNoCycles() {
     slices()
@@ -63,6 +66,7 @@ class ArchitectureTest {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(resideInAPackage(ROOT + ".cli"), alwaysTrue())
+        .ignoreDependency(resideInAPackage(ROOT + ".core.service.legacy"), alwaysTrue())
         .check(CLASSES);
   }
 

@@ -216,11 +216,12 @@ public final class Environments {
     if (change.getRestoredBackupTime() != 0 && after.engineVersion() >= 3) {
       after = holdWatermarks(after, systemTime, writer);
     }
-    if (change.hasProgress()) {
+    for (SourceProgress progress :
+        change.hasProgress() ? List.of(change.getProgress()) : change.getSplitProgressList()) {
       Source source =
           applyProgress(
               after,
-              quarantine.getLatentItems().deferItems(change.getProgress(), systemTime, writer),
+              quarantine.getLatentItems().deferItems(progress, systemTime, writer),
               systemTime,
               writer);
       after = putSource(after, source, systemTime, writer);

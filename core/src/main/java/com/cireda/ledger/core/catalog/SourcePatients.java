@@ -8,12 +8,15 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -44,6 +47,19 @@ public final class SourcePatients {
     return stored == null
         ? SourcePatient.getDefaultInstance()
         : Messages.parse(SourcePatient.parser(), stored);
+  }
+
+  /** Lists the aliases that have the patient id {@code number}, with or without an authority. */
+  public List<SourcePatient> listAliases(String sourceId, String number) {
+    byte[] prefix = (sourceId + '\0' + number + '^').getBytes(StandardCharsets.UTF_8);
+    return FluentIterable.from(
+            RowScanner.parseRows(
+                SourcePatient.parser(),
+                RowScanner.scanRows(
+                    reader, Table.SOURCE_PATIENTS, prefix, Keys.getPrefixEnd(prefix), false)))
+        .append(get(sourceId, number))
+        .filter(patient -> !patient.getAliasOf().isEmpty())
+        .toList();
   }
 
   /** Lists those of {@code identifiers} about which their source had spoken by {@code asOf}. */

@@ -54,6 +54,9 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
             .forEach(row -> actions.addAll(row.getActionsList()));
       }
     }
+    update
+        .getAddedFactsList()
+        .forEach(fact -> facts.add(fact.toBuilder().setSystemTime(systemTime).build()));
     return new Imports(facts, actions);
   }
 }

@@ -73,13 +73,9 @@ final class Client {
                   assertThat(validation.apply(model))
                       .as("refusals of an admitted request")
                       .isEmpty();
-                  int preliminaryEntryCount = model.preliminaryEntryCount;
+
                   applyWrite(time, effect);
-                  if (model.preliminaryEntryCount == preliminaryEntryCount) {
-                    commitTimes.add(time);
-                  } else {
-                    coverage.recordSituation("dispute before a split");
-                  }
+                  commitTimes.add(time);
                 }));
         T reply = call.apply(ledger);
         assertThat(commitTimes).as("entries of an acknowledged write").hasSize(1);

@@ -4,7 +4,6 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,24 +83,17 @@ final class DisputeModel {
     }
   }
 
-  /**
-   * Disputes the revisions that are effective on both sides of a split, for the first source that
-   * lacks such an item. Returns whether there was one.
-   */
-  boolean separateRecords(List<Fact> moved, List<Fact> kept) {
-    String sourceId = null;
-    for (Fact row : moved.stream().sorted(Comparator.comparing(Fact::getSourceId)).toList()) {
+  /** Disputes the revisions that are effective on both sides of a split. */
+  void separateRecords(List<Fact> moved, List<Fact> kept) {
+    for (Fact row : moved) {
       for (Fact other : kept) {
-        if ((sourceId == null || sourceId.equals(row.getSourceId()))
-            && other.getSourceId().equals(row.getSourceId())
+        if (other.getSourceId().equals(row.getSourceId())
             && other.getRecordId().equals(row.getRecordId())
-            && other.getRevision() == row.getRevision()
-            && isOpenByItem.putIfAbsent(createItem(row, other), true) == null) {
-          sourceId = row.getSourceId();
+            && other.getRevision() == row.getRevision()) {
+          isOpenByItem.putIfAbsent(createItem(row, other), true);
         }
       }
     }
-    return sourceId != null;
   }
 
   boolean hasOpenItem(String sourceId) {

@@ -73,8 +73,8 @@ final class FactModel {
   }
 
   /** See {@link DisputeModel#separateRecords}. A claim's key includes its patient. */
-  boolean separateRecords(List<Identifier> moved, Set<Identifier> linked) {
-    return disputes.separateRecords(
+  void separateRecords(List<Identifier> moved, Set<Identifier> linked) {
+    disputes.separateRecords(
         listEffective(moved).stream()
             .filter(fact -> sources.get(fact.getSourceId()).getKind() != Source.Kind.CLAIMS)
             .toList(),

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
@@ -19,7 +20,9 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.timeline.Timeline;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +129,23 @@ final class IdentityLedger {
             new PatientService.Options(false, false));
   }
 
+  static Fact.Builder createResult(String patientId, String recordId) {
+    return Fact.newBuilder()
+        .setSourceId("lab")
+        .setPatientId(patientId)
+        .setRecordId(recordId)
+        .setType(Fact.Type.LAB)
+        .setValidFrom(NOW);
+  }
+
+  static List<Fact> listEffective(Snapshot snapshot, String memberId) {
+    return snapshot.readChart(
+        memberId,
+        chart ->
+            Timeline.of(chart, snapshot.asOf(), snapshot.getEnvironment().engineVersion())
+                .listEffective(Timeline::isObservation));
+  }
+
   void sendRows(Fact... rows) {
     String sourceId = rows[0].getSourceId();
     ledger
@@ -160,6 +180,16 @@ final class IdentityLedger {
     change.setChangeId("change" + changeCount++).setFromMemberId(fromId).setIntoMemberId(intoId);
     ledger.getIdentity().commitChange(ROOT, change.build());
     return change.getChangeId();
+  }
+
+  static List<QuarantineItem> listOpenItems(Snapshot snapshot, String sourceId) {
+    var items = new ArrayList<QuarantineItem>();
+    String lastId = "";
+    while (items.addAll(
+        snapshot.catalog().getQuarantine().listOpen(sourceId, lastId, snapshot.asOf(), 1000))) {
+      lastId = items.getLast().getQuarantineId();
+    }
+    return items;
   }
 
   Snapshot readSnapshot() {

@@ -6,10 +6,12 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -41,16 +43,42 @@ class NumberAliasTest {
   }
 
   @Test
-  @KnownIssue("HE1")
   void splitMovesTheRecordsThatWereSentUnderAnAlias() {
     ledger.putMember("a", MARY);
     resolveNumbers(MARY, "a^east", "b^west");
-    String recordPatientId = resolveNumbers(MARY, "b^west");
+    sendResult("own", "a^east");
+    sendResult("aliased", "b^west");
     linkNumber("b", "a");
 
     ledger.splitMember("a", listIdentifiers("b"), "b");
 
-    assertThat(ledger.readHolder(recordPatientId)).isEqualTo("b");
+    assertThat(listRecordIds("b")).containsExactly("aliased");
+    sendResult("aliased", "b^west");
+    assertThat(listRecordIds("a")).containsExactly("own");
+    assertThat(listRecordIds("b")).containsExactly("aliased");
+    assertThat(IdentityLedger.listOpenItems(ledger.readSnapshot(), "lab")).isEmpty();
+  }
+
+  @Test
+  void splitDisputesTheRecordsWithoutOneSentNumberAndFlagsBothMembers() {
+    ledger.putMember("a", MARY);
+    ledger.sendRows(IdentityLedger.createResult("a", "earlier").build());
+    resolveNumbers(MARY, "a^east", "b^west");
+    ledger.sendRows(IdentityLedger.createResult("a", "unnumbered").build());
+    sendResult("mixed", "a^east");
+    sendResult("mixed", "b^west");
+    linkNumber("b", "a");
+
+    ledger.splitMember("a", listIdentifiers("b"), "b");
+
+    List<QuarantineItem> items = IdentityLedger.listOpenItems(ledger.readSnapshot(), "lab");
+    assertThat(items)
+        .flatMap(QuarantineItem::getDisputedRecordIdsList)
+        .containsExactly("unnumbered", "mixed");
+    assertThat(items)
+        .filteredOn(item -> item.getDisputedRecordIdsCount() == 0)
+        .flatMap(QuarantineItem::getPatientIdsList)
+        .containsExactly("a", "b");
   }
 
   @Test
@@ -105,6 +133,19 @@ class NumberAliasTest {
     ledger.putMember("b", withBirthDate(birthDate));
 
     assertThat(resolveNumbers(UNSTATED, "b^west")).isEqualTo(expectedId);
+  }
+
+  private void sendResult(String recordId, String number) {
+    ledger.sendRows(
+        IdentityLedger.createResult(resolveNumbers(MARY, number), recordId)
+            .setFiling(Filing.newBuilder().setSentPatientId(number))
+            .build());
+  }
+
+  private List<String> listRecordIds(String memberId) {
+    return IdentityLedger.listEffective(ledger.readSnapshot(), memberId).stream()
+        .map(Fact::getRecordId)
+        .toList();
   }
 
   private void linkNumber(String patientId, String memberId) {

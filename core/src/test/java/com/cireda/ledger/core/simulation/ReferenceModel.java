@@ -56,8 +56,6 @@ final class ReferenceModel {
   long rulesActivatedAt;
 
   /** Counts the entries that only opened the disputes of a split, which needs a further one. */
-  int preliminaryEntryCount;
-
   private final Map<List<Object>, String> packageIds;
 
   /** What each merged-away member brought to its merge, in the order of the merges. */
@@ -151,9 +149,8 @@ final class ReferenceModel {
     }
     boolean isMerge = request.getKind() == IdentityChange.Kind.MERGE;
     MemberModel from = members.get(request.getFromMemberId());
-    if (!isMerge && facts.separateRecords(request.getIdentifiersList(), from.identifiers)) {
-      preliminaryEntryCount++;
-      return;
+    if (!isMerge) {
+      facts.separateRecords(request.getIdentifiersList(), from.identifiers);
     }
     MemberModel into =
         members.computeIfAbsent(

@@ -12,9 +12,9 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -59,13 +59,25 @@ class SeparatedRecordTest {
   }
 
   @Test
-  void splitDisputesMoreRecordsThanOneEntryHolds() {
-    sendRecords("lab", "b", 1, 10_000);
-    sendRecords("lab", "a", 1, 10_000);
+  void splitDisputesEveryRecordInItsOwnEntry() {
+    sendRecords("lab", "b", 1, 11_500);
+    sendRecords("lab", "a", 1, 11_500);
 
-    ledger.restoreMember("b");
+    String changeId = ledger.restoreMember("b");
 
-    assertThat(ledger.readSnapshot().getSource("lab").getQuarantinedCount()).isEqualTo(10_000);
+    Snapshot snapshot = ledger.readSnapshot();
+    List<QuarantineItem> items = IdentityLedger.listOpenItems(snapshot, "lab");
+    assertThat(items)
+        .hasSize(10_002)
+        .extracting(QuarantineItem::getSystemTime)
+        .containsOnly(
+            snapshot.catalog().getDirectory().getChange(changeId, snapshot.asOf()).getSystemTime());
+    assertThat(
+            items.stream()
+                .flatMap(item -> item.getDisputedRecordIdsList().stream())
+                .distinct()
+                .count())
+        .isEqualTo(11_500);
   }
 
   @Test
@@ -176,7 +188,6 @@ class SeparatedRecordTest {
   }
 
   @Test
-  @KnownIssue("HG5")
   void splitReopensADisputeThatIsResolvedAfterItsSnapshot() {
     sendSharedRevision();
     ledger.restoreMember("b");
@@ -193,12 +204,12 @@ class SeparatedRecordTest {
   }
 
   @Test
-  @KnownIssue("HF7")
   void splitThatAConcurrentMergeRefusesOpensNoItem() {
     ledger.putMember("c", IdentityLedger.MARY);
     sendSharedRevision();
 
-    var _ = catchThrowable(() -> splitWithRival(1, () -> ledger.mergeMember("a", "c")));
+    assertThat(catchThrowable(() -> splitWithRival(0, () -> ledger.mergeMember("a", "c"))))
+        .hasMessageContaining("is merged into 'c'");
 
     assertThat(listOpenItems("lab")).isEmpty();
   }
@@ -272,7 +283,6 @@ class SeparatedRecordTest {
   }
 
   private List<QuarantineItem> listOpenItems(String sourceId) {
-    var snapshot = ledger.readSnapshot();
-    return snapshot.catalog().getQuarantine().listOpen(sourceId, "", snapshot.asOf(), 100);
+    return IdentityLedger.listOpenItems(ledger.readSnapshot(), sourceId);
   }
 }

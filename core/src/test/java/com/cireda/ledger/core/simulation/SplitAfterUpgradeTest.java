@@ -6,9 +6,11 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.createUpdate;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
@@ -16,8 +18,10 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
-import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +64,7 @@ class SplitAfterUpgradeTest {
     splitAfterUpgrade();
 
     assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Jones", "Mary Clark");
+    assertThat(listCauses()).isEmpty();
   }
 
   @Test
@@ -94,14 +99,17 @@ class SplitAfterUpgradeTest {
 
   /** Release 0.2.0 stored the same rows as for two corrections of patient b. */
   @Test
-  @KnownIssue("IC4")
-  void splitRestoresAStewardsEditThatTheMovedPatientOverwrote() {
+  void splitFlagsAStewardsEditThatTheMovedPatientOverwrote() {
     editName("Mary Clark");
     renamePatient("b", "Mary Davis");
 
     splitAfterUpgrade();
 
-    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Clark", "Mary Davis");
+    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Jones", "Mary Davis");
+    assertThat(listCauses())
+        .singleElement()
+        .asString()
+        .contains("member 'a' is 'Mary Jones', but may be 'Mary Clark'");
   }
 
   @Test
@@ -123,6 +131,101 @@ class SplitAfterUpgradeTest {
           .as("sequence %d", bits)
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void splitRestoresARecordThatACopiedRetractionWithdrew() {
+    sendAllergyAndCopiedRetraction();
+
+    splitAfterUpgrade();
+
+    assertRestoredAllergy();
+  }
+
+  @Test
+  void upgradeRestoresARecordThatAnEarlierSplitLeftWithdrawn() {
+    sendAllergyAndCopiedRetraction();
+    new IdentityService(new Transactions(gateway, null), (_, _) -> {})
+        .commitChange(ROOT, createSplit());
+    BundleUpgradeTest.upgradeCluster(scenario);
+    assertThat(IdentityLedger.listEffective(readSnapshot(), "b")).isEmpty();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      new EarlierSplits(gateway).repairNextSplits();
+      assertRestoredAllergy();
+    }
+  }
+
+  @Test
+  void splitFlagsDatesOfDeathWithoutAnOrder() {
+    Identifier otherId = createIdentifier("c");
+    ledger
+        .getSetup()
+        .enrollMembers(
+            ROOT,
+            List.of(
+                createMember("a").toBuilder()
+                    .setDemographics(IdentityLedger.addDeath(MARY, 90_000))
+                    .addIdentifiers(otherId)
+                    .build()));
+    var proposal = new Proposal();
+    proposal
+        .editCatalog()
+        .addSourcePatientsBuilder()
+        .setIdentifier(createIdentifier("a"))
+        .setCurrent(IdentityLedger.addDeath(MARY, 90_000));
+    proposal
+        .editCatalog()
+        .addSourcePatientsBuilder()
+        .setIdentifier(otherId)
+        .setCurrent(IdentityLedger.addDeath(MARY, 90_100));
+    gateway.submitProposal(proposal);
+
+    splitAfterUpgrade();
+
+    assertThat(listCauses()).singleElement().asString().contains("date of death of member 'a'");
+  }
+
+  /** Stores "no known allergy" under patient a as the earlier releases did. */
+  private void sendAllergyAndCopiedRetraction() {
+    var retraction =
+        Fact.newBuilder()
+            .setSourceId(SOURCE_ID)
+            .setStatus(Fact.Status.RETRACTED)
+            .setPrefix(true)
+            .setRevision(2);
+    List<Fact> rows =
+        List.of(
+            Fact.newBuilder()
+                .setSourceId(SOURCE_ID)
+                .setPatientId("b")
+                .setRecordId("AL1/b/penicillin")
+                .setType(Fact.Type.ALLERGY)
+                .setRevision(1)
+                .build(),
+            retraction.setPatientId("a").setRecordId("AL1/a/").build(),
+            retraction.setPatientId("b").setRecordId("AL1/b/").build());
+    ledger
+        .getIngestion()
+        .ingestBatch(
+            sourcePrincipal,
+            SOURCE_ID,
+            _ ->
+                new IngestionService.Batch(
+                    SOURCE_ID, rows, OptionalLong.empty(), List.of(), List.of()));
+  }
+
+  private void assertRestoredAllergy() {
+    assertThat(IdentityLedger.listEffective(readSnapshot(), "b"))
+        .extracting(Fact::getRecordId)
+        .containsExactly("AL1/b/penicillin");
+    assertThat(listCauses()).singleElement().asString().contains("a split has restored it");
+  }
+
+  private List<String> listCauses() {
+    return IdentityLedger.listOpenItems(readSnapshot(), SOURCE_ID).stream()
+        .map(QuarantineItem::getCause)
+        .toList();
   }
 
   private void editName(String name) {
@@ -159,14 +262,17 @@ class SplitAfterUpgradeTest {
 
   private void splitAfterUpgrade() {
     BundleUpgradeTest.upgradeCluster(scenario);
-    var split =
-        IdentityChange.newBuilder()
-            .setChangeId("split")
-            .setKind(IdentityChange.Kind.SPLIT)
-            .setFromMemberId("a")
-            .setIntoMemberId("b")
-            .addIdentifiers(createIdentifier("b"));
-    ledger.getIdentity().commitChange(ROOT, split.build());
+    ledger.getIdentity().commitChange(ROOT, createSplit());
+  }
+
+  private static IdentityChange createSplit() {
+    return IdentityChange.newBuilder()
+        .setChangeId("split")
+        .setKind(IdentityChange.Kind.SPLIT)
+        .setFromMemberId("a")
+        .setIntoMemberId("b")
+        .addIdentifiers(createIdentifier("b"))
+        .build();
   }
 
   private static Member createMember(String memberId) {

@@ -5,7 +5,6 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.LedgerException;
@@ -50,18 +49,14 @@ class SplitTargetTest {
     Snapshot snapshot = ledger.readSnapshot();
     assertThat(snapshot.catalog().getSchedule().listCaseload("nurse", snapshot.asOf()))
         .containsOnlyKeys(expectedMemberId);
+    assertThat(IdentityLedger.listOpenItems(snapshot, "ehr"))
+        .singleElement()
+        .satisfies(item -> assertThat(item.getCause()).contains("visits of member 'referral'"));
   }
 
   @Test
   void splitIsRefusedAfterANewFactButNotAfterARedelivery() {
-    var row =
-        Fact.newBuilder()
-            .setSourceId("lab")
-            .setPatientId("a")
-            .setRecordId("result")
-            .setType(Fact.Type.LAB)
-            .setValidFrom(IdentityLedger.NOW)
-            .build();
+    var row = IdentityLedger.createResult("a", "result").build();
     var split =
         IdentityChange.newBuilder()
             .setChangeId("split")

@@ -191,6 +191,9 @@ final class PatientRegistrar {
     // Record ids may contain the patient id, so the record is translated again.
     Translation translation =
         patientIds.isEmpty() ? item.translation() : item.record().translate(patientIds);
+    if (item.format() == Format.HL7V2 || !patientIds.isEmpty()) {
+      translation.getObservations().replaceAll(fact -> addSentNumber(fact, registrations));
+    }
     // Every HL7 message has its own demographics; other formats describe a patient once.
     boolean isUnchecked =
         registrations.stream()
@@ -207,6 +210,21 @@ final class PatientRegistrar {
         .distinct()
         .forEach(translation::addError);
     return new LoadItem(item.file(), item.format(), item.record(), translation, disputeId);
+  }
+
+  /** Omits the number if the record names the patient of {@code fact} by several. */
+  private static Observation addSentNumber(Observation fact, List<Registration> registrations) {
+    List<String> numbers =
+        registrations.stream()
+            .filter(registration -> registration.getOutcome().patientId().equals(fact.patientId()))
+            .map(registration -> registration.statement)
+            .map(sent ->
+                sent.authority() == null
+                    ? sent.patientId()
+                    : sent.patientId() + '^' + sent.authority())
+            .distinct()
+            .toList();
+    return numbers.size() == 1 ? fact.withSentPatientId(numbers.getFirst()) : fact;
   }
 
   /**

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
@@ -182,7 +183,13 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
     var indexer = new ReviewIndexer(cluster);
-    tasks.schedulePeriodicTask("reviews", Duration.ofSeconds(1), () -> indexReviews(indexer));
+    tasks.schedulePeriodicTask(
+        "reviews", Duration.ofSeconds(1), () -> runOnOneMember(indexer::indexNewItems));
+    var earlierSplits = new EarlierSplits(cluster);
+    tasks.schedulePeriodicTask(
+        "earlier-splits",
+        Duration.ofMillis(250),
+        () -> runOnOneMember(earlierSplits::repairNextSplits));
     tasks.schedulePeriodicTask(
         "rules", Duration.ofMillis(100), rulePreparation::prepareStagedRules);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
@@ -234,13 +241,13 @@ final class NodeServices implements NodeRuntime {
   }
 
   /** The last ready member does it, since the first ones are the voters, and the busiest. */
-  private void indexReviews(ReviewIndexer indexer) {
+  private void runOnOneMember(Runnable task) {
     if (replicas.getTopology().members().reversed().stream()
         .map(Topology.Member::id)
         .filter(id -> reports.isReachable(id) && reports.getLast(id).getReady())
         .limit(1)
         .anyMatch(config.node().id()::equals)) {
-      indexer.indexNewItems();
+      task.run();
     }
   }
 

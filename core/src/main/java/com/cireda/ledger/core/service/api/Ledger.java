@@ -16,6 +16,7 @@ import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
+import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
@@ -55,8 +56,9 @@ public final class Ledger {
     latestVersions = new LatestVersionService(transactions);
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
-    identity = new IdentityService(transactions, IngestionService::planDisputes);
-    patients = new PatientService(transactions, RecordDirectory::findSystemTime);
+    identity = new IdentityService(transactions, SplitEffects::addEffects);
+    patients =
+        new PatientService(transactions, RecordDirectory::findSystemTime, SplitEffects::addEffects);
     reads = new ReadService(transactions);
     explanations = new ExplanationService(transactions);
     reviews = new ReviewService(transactions);
@@ -83,7 +85,7 @@ public final class Ledger {
         new SetupService(transactions),
         new AccessService(transactions),
         new RuleService(transactions),
-        new PatientService(transactions, RecordDirectory::findSystemTime),
+        new PatientService(transactions, RecordDirectory::findSystemTime, SplitEffects::addEffects),
         new DependencyService(transactions));
   }
 
@@ -97,7 +99,7 @@ public final class Ledger {
   public RepeatableServices getRepeatableServices(@Nullable String requestId) {
     var transactions = Transactions.ofRepeatable(cluster, requestId);
     return new RepeatableServices(
-        new IdentityService(transactions, IngestionService::planDisputes),
+        new IdentityService(transactions, SplitEffects::addEffects),
         new ReviewService(transactions),
         new IngestionService(cluster, transactions));
   }

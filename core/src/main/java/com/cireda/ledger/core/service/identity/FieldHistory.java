@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.UnrecordedCorrections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -18,9 +19,14 @@ import java.util.stream.Stream;
  */
 record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> patients) {
   Demographics.Builder replayWrites() {
+    return replayWrites(true);
+  }
+
+  /** See {@link UnrecordedCorrections} for {@code attributesOverwritten}. */
+  Demographics.Builder replayWrites(boolean attributesOverwritten) {
     Demographics.Builder person = Demographics.newBuilder();
     for (DemographicField field : DemographicField.values()) {
-      var unrecorded = new UnrecordedCorrections(snapshot, field);
+      var unrecorded = new UnrecordedCorrections(snapshot, field, attributesOverwritten);
       MemberVersion base = findLastRetainedWrite(field, unrecorded);
       field.setValue(person, field.getValue(base.member().getDemographics()));
       patients.stream()

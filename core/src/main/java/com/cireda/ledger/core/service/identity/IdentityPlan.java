@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.patient.DeathReports;
@@ -18,7 +19,9 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /**
  * A validated merge or split: both members as they will be.
@@ -33,6 +37,7 @@ import java.util.TreeSet;
  * @param change with the identifiers that move
  * @param placements of the merged members that a split concerns
  * @param patients those that a split moves or changes
+ * @param stewardItems by source id, what a split leaves to a steward, other than records
  */
 public record IdentityPlan(
     Snapshot snapshot,
@@ -40,7 +45,8 @@ public record IdentityPlan(
     Member from,
     Member into,
     List<Placement> placements,
-    List<SourcePatient> patients) {
+    List<SourcePatient> patients,
+    ListMultimap<String, QuarantineItem> stewardItems) {
   private static final int MAX_LINK_COUNT = 5000;
 
   public static IdentityPlan of(Snapshot snapshot, IdentityChange requested) {
@@ -102,15 +108,13 @@ public record IdentityPlan(
     }
   }
 
-  void claimChange(Proposal proposal) {
+  /** {@code splitEffects} adds what a split means for records. */
+  Proposal createProposal(BiConsumer<IdentityPlan, Proposal> splitEffects) {
+    var proposal = new Proposal();
     proposal.claimExclusive(ClaimKeys.hashChange(change.getChangeId()));
     proposal.claimExclusive(ClaimKeys.hashMember(from.getMemberId()));
     proposal.claimExclusive(ClaimKeys.hashMember(into.getMemberId()));
-  }
 
-  Proposal createProposal() {
-    var proposal = new Proposal();
-    claimChange(proposal);
     List<Identifier> moved = change.getIdentifiersList();
     boolean split = change.getKind() == IdentityChange.Kind.SPLIT;
     var sourceUpdate =
@@ -158,6 +162,9 @@ public record IdentityPlan(
     }
     registers.forEach(proposal::markChanged);
     addRelocations(proposal);
+    if (split) {
+      splitEffects.accept(this, proposal);
+    }
     return proposal;
   }
 
@@ -201,7 +208,8 @@ public record IdentityPlan(
                 .addAllIdentifiers(from.getIdentifiersList())
                 .addMergedFrom(from.getMemberId())),
         List.of(),
-        List.of());
+        List.of(),
+        ImmutableListMultimap.of());
   }
 
   private static IdentityPlan planSplit(Snapshot snapshot, IdentityChange requested, Member from) {
@@ -245,20 +253,29 @@ public record IdentityPlan(
                 .setOriginMemberId(demographics.getOriginId())
                 .build()
             : existing;
-    return new IdentityPlan(
-        snapshot,
-        requested,
+    Member remaining =
         raiseVersion(
             applyPlacements(from, placements)
                 .setDemographics(demographics.getKept())
                 .clearIdentifiers()
-                .addAllIdentifiers(kept)),
+                .addAllIdentifiers(kept));
+    Member target =
         raiseVersion(
             applyPlacements(into, placements)
                 .setDemographics(demographics.getTarget())
-                .addAllIdentifiers(requested.getIdentifiersList())),
+                .addAllIdentifiers(requested.getIdentifiersList()));
+    var items = new StewardItems(snapshot, requested);
+    items.checkVisits(placements, target);
+    items.checkDemographics(remaining, demographics.listKeptAlternatives());
+    items.checkDemographics(target, demographics.listTargetAlternatives());
+    return new IdentityPlan(
+        snapshot,
+        requested,
+        remaining,
+        target,
         placements,
-        demographics.listPatients());
+        demographics.listPatients(),
+        items.getItems());
   }
 
   /**

@@ -20,10 +20,9 @@ import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,48 +30,36 @@ import java.util.stream.Stream;
 /** Merges, splits and their traces. */
 public final class IdentityService {
   private final Transactions transactions;
-  private final DisputePlanner disputes;
+  private final BiConsumer<IdentityPlan, Proposal> splitEffects;
 
-  /** Plans the quarantine items for records that a change would leave with both members. */
-  public interface DisputePlanner {
-    Optional<Proposal> planDisputes(IdentityPlan plan);
-  }
-
-  public IdentityService(Transactions transactions, DisputePlanner disputes) {
+  /** {@code splitEffects} adds what a split means for records to its entry. */
+  public IdentityService(
+      Transactions transactions, BiConsumer<IdentityPlan, Proposal> splitEffects) {
     this.transactions = transactions;
-    this.disputes = disputes;
+    this.splitEffects = splitEffects;
   }
 
   public long commitChange(Principal user, IdentityChange requested) {
     return commitChange(user, requested, OptionalLong.empty());
   }
 
-  /**
-   * Applies a merge or split once, and returns its system time, also on a resend. A split's
-   * disputes take earlier entries, so it never applies without them.
-   */
+  /** Applies a merge or split once, and returns its system time, also on a resend. */
   public long commitChange(Principal user, IdentityChange requested, OptionalLong previewAsOf) {
-    if (previewAsOf.isPresent()) {
-      // The check must see every acknowledged write, which the local snapshot may lack.
+    if (requested.getKind() == IdentityChange.Kind.SPLIT) {
+      // Its plan must see every acknowledged write, which the local snapshot may lack.
       var _ = transactions.beginRead(user, OptionalLong.empty());
     }
     var original = new AtomicLong();
-    var isPreliminary = new AtomicBoolean();
+
     Function<Snapshot, Proposal> planner =
         snapshot -> {
-          isPreliminary.set(false);
           IdentityChange saved =
               snapshot.catalog().getDirectory().getChange(requested.getChangeId(), snapshot.asOf());
           if (saved == null) {
             var attributed = requested.toBuilder().setUserId(user.formatActor()).build();
             IdentityPlan plan = IdentityPlan.of(snapshot, attributed);
             previewAsOf.ifPresent(time -> PreviewCheck.requireUnchanged(plan, time));
-            // It checks the limits, which must refuse a change before its first item.
-            Proposal change = plan.createProposal();
-            Optional<Proposal> items = disputes.planDisputes(plan);
-            items.ifPresent(proposal -> plan.claimChange(proposal.markPreliminary()));
-            isPreliminary.set(items.isPresent());
-            return items.orElse(change);
+            return plan.createProposal(splitEffects);
           }
           if (!toRequest(saved).equals(toRequest(requested))) {
             throw new LedgerException(
@@ -83,10 +70,6 @@ public final class IdentityService {
           return new Proposal();
         };
     Position position = transactions.commitPlan(user, planner);
-    while (isPreliminary.getAndSet(false)) {
-      transactions.awaitSnapshot(position);
-      position = transactions.commitPlan(user, planner);
-    }
     return original.get() == 0 ? position.systemTime() : original.get();
   }
 

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +61,18 @@ public final class PatientService {
 
   private final Transactions transactions;
   private final RevisionTimes revisionTimes;
+  private final BiConsumer<IdentityPlan, Proposal> splitEffects;
 
   /** Finds when a revision of a record was first saved. */
   public interface RevisionTimes {
     OptionalLong findSystemTime(Snapshot snapshot, RecordKey record, long revision);
   }
 
-  public PatientService(Transactions transactions, RevisionTimes revisionTimes) {
+  public PatientService(
+      Transactions transactions,
+      RevisionTimes revisionTimes,
+      BiConsumer<IdentityPlan, Proposal> splitEffects) {
+    this.splitEffects = splitEffects;
     this.revisionTimes = revisionTimes;
     this.transactions = transactions;
   }
@@ -132,7 +138,7 @@ public final class PatientService {
                       IdentityPlan.of(
                               snapshot,
                               change.toBuilder().setUserId(principal.formatActor()).build())
-                          .createProposal();
+                          .createProposal(splitEffects);
                   changing.editCatalog().getPatientReplyBuilder().setChanged(true);
                   yield addPair(snapshot, pair, changing);
                 }

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -72,6 +73,52 @@ final class SplitDemographics {
 
   Demographics getTarget() {
     return targetDemographics;
+  }
+
+  /**
+   * Lists the other demographics that the data of a release before 0.3.0 permits for the split
+   * member.
+   */
+  List<Demographics> listKeptAlternatives() {
+    var alternatives = new ArrayList<>(listOtherDeaths(keptDemographics, kept));
+    var lineage = new Lineage(snapshot, from);
+    if (Iterators.getLast(lineage.iterateVersions()).systemTime()
+        >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+      return alternatives;
+    }
+    Demographics.Builder edited = new FieldHistory(snapshot, lineage, kept).replayWrites(false);
+    copyDeath(keptDemographics, edited);
+    // A value that changes although no patient leaves may be a steward's, who restated it.
+    Demographics.Builder unsplit =
+        new FieldHistory(snapshot, lineage, listStored(from.getIdentifiersList())).replayWrites();
+    Demographics.Builder restated = keptDemographics.toBuilder();
+    for (DemographicField field : DemographicField.values()) {
+      if (field.hasEqualValues(unsplit, keptDemographics)) {
+        field.setValue(restated, field.getValue(from.getDemographics()));
+      }
+    }
+    Collections.addAll(alternatives, edited.build(), restated.build());
+    return alternatives;
+  }
+
+  List<Demographics> listTargetAlternatives() {
+    return change.getDemographics().hasDeceasedAt()
+        ? List.of()
+        : listOtherDeaths(targetDemographics, moved);
+  }
+
+  /** Releases before 0.3.0 did not record which of several reports came first. */
+  private static List<Demographics> listOtherDeaths(
+      Demographics person, List<SourcePatient> patients) {
+    List<SourcePatient> reports = patients.stream().filter(DeathReports::isStanding).toList();
+    return reports.stream().anyMatch(report -> report.getDeathChangedAt() == 0)
+            && reports.stream()
+                .anyMatch(report -> DeathReports.hasEqualDeaths(report.getCurrent(), person))
+        ? reports.stream()
+            .map(report ->
+                person.toBuilder().setDeceasedAt(report.getCurrent().getDeceasedAt()).build())
+            .toList()
+        : List.of();
   }
 
   /** Returns the {@code originMemberId} of a new target. */

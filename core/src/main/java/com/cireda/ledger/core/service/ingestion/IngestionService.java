@@ -21,7 +21,6 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
-import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.service.records.ClaimDirectory;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
@@ -36,13 +35,13 @@ import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -270,29 +269,14 @@ public final class IngestionService {
     return transactions.commitPlan(principal, planner).systemTime();
   }
 
-  /** Plans the next entry of the disputes that must precede {@code plan}, if it lacks any. */
-  public static Optional<Proposal> planDisputes(IdentityPlan plan) {
-    Optional<Proposal> disputes = SeparatedRecords.proposeItems(plan);
-    disputes.ifPresent(proposal -> addRoutedMarkers(plan.snapshot(), proposal));
-    return disputes;
-  }
-
-  private static void addRoutedMarkers(Snapshot snapshot, Proposal proposal) {
-    List<Fact> markers = QuarantineMarkers.addMarkers(snapshot, List.of(), proposal);
-    if (!markers.isEmpty()) {
-      addRoutedFacts(
-          snapshot, markers.getFirst().getSourceId(), routeFacts(snapshot, markers), proposal);
-    }
-  }
-
-  private static List<HolderFacts> routeFacts(Snapshot snapshot, List<Fact> facts) {
+  static List<HolderFacts> routeFacts(Snapshot snapshot, List<Fact> facts) {
     return snapshot
         .catalog()
         .getDirectory()
         .routeFacts(facts, snapshot.asOf(), snapshot.getEnvironment());
   }
 
-  private static void addRoutedFacts(
+  static void addRoutedFacts(
       Snapshot snapshot, String sourceId, List<HolderFacts> groups, Proposal proposal) {
     long rulesActivatedAt = snapshot.getEnvironment().rulesActivatedAt();
     for (HolderFacts group : groups) {
@@ -417,6 +401,7 @@ public final class IngestionService {
               ? RecordDirectory.trackRecords(snapshot, rows, proposal)
               : ClaimDirectory.trackClaims(snapshot, rows, proposal);
       DecidedDisputes.closeItems(snapshot, batch.sourceId(), facts, proposal);
+      SeparatedRecords.claimMembers(snapshot, Iterables.concat(rows, facts), proposal);
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }
 

@@ -82,7 +82,7 @@ final class QuarantineMarkers {
     }
   }
 
-  private static boolean changesQuarantine(SourceProgress progress) {
+  static boolean changesQuarantine(SourceProgress progress) {
     return progress.getQuarantinedCount() > 0 || progress.getResolvedIdsCount() > 0;
   }
 

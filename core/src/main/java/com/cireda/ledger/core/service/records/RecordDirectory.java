@@ -59,6 +59,7 @@ public final class RecordDirectory {
       String violation = RecordLimits.findViolation(entries.getEntry(fact.getRecordId()), fact);
       if (violation == null) {
         accepted.add(facts.get(index));
+        AliasedRecords.trackRow(facts.get(index), entries);
         patientConflicts.checkRow(fact);
         result.add(fact);
         Restatements.keepRestatement(fact, facts.get(index).getFiling(), entries);
@@ -82,6 +83,7 @@ public final class RecordDirectory {
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
     AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
     OmittedItems.checkLists(snapshot, accepted, entries, proposal);
+    derived.removeIf(fact -> RestoredRecord.undoesRestoration(fact, entries));
     result.addAll(derived);
     return releases.replaceVariants(
         accepted,

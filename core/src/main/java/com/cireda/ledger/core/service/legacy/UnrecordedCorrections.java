@@ -1,4 +1,4 @@
-package com.cireda.ledger.core.service.identity;
+package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
@@ -10,7 +10,6 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -19,18 +18,24 @@ import java.util.Optional;
  * has accepted both the value that it replaced and the one that it wrote, and still stated its last
  * one at the upgrade.
  */
-final class UnrecordedCorrections {
+public final class UnrecordedCorrections {
   private final Snapshot beforeUpgrade;
   private final DemographicField field;
+  private final boolean attributesOverwritten;
   private final Map<Identifier, Optional<Correction>> lastCorrections = new HashMap<>();
 
-  UnrecordedCorrections(Snapshot snapshot, DemographicField field) {
+  /**
+   * Without {@code attributesOverwritten}, a value that a patient overwrote counts as a steward's.
+   */
+  public UnrecordedCorrections(
+      Snapshot snapshot, DemographicField field, boolean attributesOverwritten) {
+    this.attributesOverwritten = attributesOverwritten;
     long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
     beforeUpgrade = snapshot.rewindTo(Math.min(snapshot.asOf(), Math.max(upgradeTime, 1) - 1));
     this.field = field;
   }
 
-  Optional<Correction> findLast(Identifier identifier) {
+  public Optional<Correction> findLast(Identifier identifier) {
     return lastCorrections.computeIfAbsent(identifier, this::inferLast);
   }
 
@@ -38,8 +43,9 @@ final class UnrecordedCorrections {
    * Returns whether the patient may have written {@code version}. A steward's edit that the patient
    * then overwrote left the same rows, and so counts too.
    */
-  boolean isAuthor(Identifier identifier, MemberVersion version, MemberVersion previous) {
-    return findLast(identifier)
+  public boolean isAuthor(Identifier identifier, MemberVersion version, MemberVersion previous) {
+    return attributesOverwritten
+        && findLast(identifier)
             .filter(last -> last.getSystemTime() >= version.systemTime() - 1)
             .isPresent()
         && hasAccepted(getPatient(identifier), previous)
@@ -59,11 +65,14 @@ final class UnrecordedCorrections {
       if (!Keys.isMember(holder)) {
         return Optional.empty();
       }
-      var history = new MemberHistory(held, holder);
-      long linkTime = history.findLinkTime(List.of(identifier));
-      Iterator<MemberVersion> versions = history.streamVersions().iterator();
+      Iterator<MemberVersion> versions =
+          held.catalog()
+              .getDirectory()
+              .streamVersions(holder, held.asOf())
+              .takeWhile(linked -> linked.member().getIdentifiersList().contains(identifier))
+              .iterator();
       MemberVersion version = versions.next();
-      while (version.systemTime() > linkTime) {
+      while (versions.hasNext()) {
         MemberVersion previous = versions.next();
         if (isCurrentWrite(patient, version, previous)) {
           Demographics.Builder values = Demographics.newBuilder();
@@ -76,7 +85,7 @@ final class UnrecordedCorrections {
         }
         version = previous;
       }
-      held = beforeUpgrade.rewindTo(linkTime - 1);
+      held = beforeUpgrade.rewindTo(version.systemTime() - 1);
     }
   }
 

@@ -1,0 +1,125 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.patient.DemographicField;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Collects, by source id, the quarantine items for what a split cannot assign to one person. */
+final class StewardItems {
+  private final Snapshot snapshot;
+  private final IdentityChange split;
+  private final ListMultimap<String, QuarantineItem> items = LinkedListMultimap.create();
+
+  StewardItems(Snapshot snapshot, IdentityChange split) {
+    this.snapshot = snapshot;
+    this.split = split;
+  }
+
+  ListMultimap<String, QuarantineItem> getItems() {
+    return items;
+  }
+
+  /**
+   * Either of its two merges may be the wrong one, if a merged member has only another's
+   * identifiers.
+   */
+  void checkVisits(List<Separations.Placement> placements, Member target) {
+    for (Separations.Placement placement : placements) {
+      String memberId = placement.member().getMemberId();
+      var history = new MemberHistory(snapshot, memberId);
+      if (!memberId.equals(target.getMemberId())
+          && snapshot.catalog().getSchedule().findNextVisitStart(memberId, snapshot.asOf())
+              != Long.MAX_VALUE
+          && history.findOwnIdentifiers().isEmpty()
+          && !Collections.disjoint(
+              history.findLastUnmerged().member().getIdentifiersList(),
+              split.getIdentifiersList())) {
+        addItem(
+            target,
+            "visits of " + memberId,
+            "the visits of member '%s', which has no identifiers of its own, are now those of '%s'. If they are the other person's, save them with that memberId"
+                .formatted(memberId, placement.survivorId()),
+            false);
+      }
+    }
+  }
+
+  /**
+   * Opens an item for each field of {@code member} that differs in one of the {@code alternatives}.
+   */
+  void checkDemographics(Member member, List<Demographics> alternatives) {
+    for (DemographicField field : DemographicField.values()) {
+      checkField(
+          member,
+          alternatives,
+          field.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+          field::getValue,
+          field != DemographicField.NAME);
+    }
+    checkField(
+        member,
+        alternatives,
+        "date of death",
+        person -> Transactions.formatTime(person.getDeceasedAt()),
+        false);
+  }
+
+  private void checkField(
+      Member member,
+      List<Demographics> alternatives,
+      String fieldName,
+      Function<Demographics, String> getValue,
+      boolean affectsRules) {
+    String chosen = getValue.apply(member.getDemographics());
+    List<String> others =
+        alternatives.stream()
+            .map(getValue)
+            .filter(value -> !value.equals(chosen))
+            .distinct()
+            .toList();
+    if (!others.isEmpty()) {
+      addItem(
+          member,
+          fieldName + " of " + member.getMemberId(),
+          "the %s of member '%s' is '%s', but may be '%s': an earlier release did not record whose it was. Correct it with POST /v1/members if needed"
+              .formatted(fieldName, member.getMemberId(), chosen, String.join("' or '", others)),
+          affectsRules);
+    }
+  }
+
+  private void addItem(Member member, String subject, String cause, boolean affectsRules) {
+    var item =
+        QuarantineItem.newBuilder()
+            .setQuarantineId("split-" + Keys.computeDigest(split.getChangeId() + '\0' + subject))
+            .setCause(
+                "after split '" + split.getChangeId() + "', " + cause + "; then resolve this item");
+    if (!affectsRules) {
+      // A dispute flags only the rules that read its record, and no record has this id.
+      item.addDisputedRecordIds(subject);
+    }
+    member.getIdentifiersList().stream()
+        .filter(id -> snapshot.getEnvironment().sources().containsKey(id.getSourceId()))
+        .findFirst()
+        .ifPresent(id ->
+            items.put(
+                id.getSourceId(),
+                item.addPatientIds(id.getPatientId())
+                    .addAllTypes(
+                        affectsRules ? EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM) : Set.of())
+                    .build()));
+  }
+}

@@ -1,0 +1,80 @@
+package com.cireda.ledger.core.service.legacy;
+
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.ingestion.SplitEffects;
+import com.cireda.ledger.core.service.records.CrossWithdrawals;
+import com.cireda.ledger.core.service.records.RestoredRecord;
+import com.cireda.ledger.core.service.records.SplitSides;
+import com.google.common.collect.Lists;
+import java.util.List;
+
+/**
+ * Restores and disputes, once per cluster, the records that splits before release 0.4.0 left
+ * withdrawn. Each step is idempotent, so any node may start again. Not thread-safe.
+ */
+public final class EarlierSplits {
+  /** Its applied request marks the end of the work. */
+  private static final String REQUEST_ID = "earlier-splits";
+
+  private static final int CHANGES_PER_STEP = 1000;
+  private static final int RECORDS_PER_ENTRY = 1000;
+
+  private final Cluster cluster;
+  private final Transactions transactions;
+  private String lastChangeId = "";
+  private boolean isComplete;
+
+  public EarlierSplits(Cluster cluster) {
+    this.cluster = cluster;
+    transactions = new Transactions(cluster, null);
+  }
+
+  /** Does nothing before the upgrade's first entry, and after the last split. */
+  public void repairNextSplits() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    if (isComplete || snapshot.getEnvironment().engineVersion() < 4) {
+      return;
+    }
+    isComplete =
+        snapshot
+                .catalog()
+                .getAppliedRequests()
+                .findSystemTime(REQUEST_ID, snapshot.asOf())
+                .isPresent()
+            || repairPage(snapshot);
+  }
+
+  /** Returns whether no change remains. */
+  private boolean repairPage(Snapshot snapshot) {
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    List<IdentityChange> changes =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listChanges("", lastChangeId, upgradeTime - 1, CHANGES_PER_STEP);
+    for (IdentityChange change : changes) {
+      SplitSides.listSharedSources(snapshot.rewindTo(change.getSystemTime() - 1), change)
+          .forEach(this::repairSource);
+      lastChangeId = change.getChangeId();
+    }
+    if (changes.isEmpty() && !lastChangeId.isEmpty()) {
+      var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
+    }
+    return changes.isEmpty();
+  }
+
+  private void repairSource(SplitSides sides) {
+    for (List<RestoredRecord> records :
+        Lists.partition(CrossWithdrawals.listRestorations(sides), RECORDS_PER_ENTRY)) {
+      var _ =
+          transactions.commitPlan(
+              Principal.ROOT,
+              snapshot -> SplitEffects.planLateRestorations(snapshot, sides, records));
+    }
+  }
+}

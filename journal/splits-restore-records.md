@@ -1,0 +1,55 @@
+# A split restores what the other person's rows withdrew
+
+**Problem.** B has a penicillin allergy. An A40 wrongly merges B into A, A gets "no known drug allergy", and a steward splits them.
+B had no allergy and no flag, and importing it again did nothing (NEW1; a model reviewer reproduced it on three nodes). The gateway
+had stored its copy of A's row as B's own retraction, and a split only moved facts.
+
+## How to restore
+
+None of the rejected options was built; they were rejected by reading the code.
+
+| Option | Result |
+|---|---|
+| Replay the merge period's input for two members | Needs every row as sent. Claims and the data of earlier releases have none. |
+| Annul the withdrawal in the chart | Exact, but a record's highest revision could then fall, and the incremental evaluation assumes that it only rises. |
+| Store the old content at the next revision | Collides with the source's next revision. A retraction there would lose to the restored variant. |
+| **Store it at the withdrawal's own revision** | Chosen. An active variant already prevails there, and no revision of the source is used. |
+
+`CrossWithdrawals` builds the chart once with and once without the facts that the other side caused, and restores the difference. It
+needs no rule per record kind. A fact counts as caused by the other side if its derivation is `merge`, if it is a correction of the
+patient by a source that merged the two, or if a steward withdrew it in a dispute between them while they were one member. For earlier
+releases the cause is inferred from equal revisions. A copied retraction cannot be told from its original, so both people's lists are
+restored and disputed.
+
+The first draft stopped there. The survivor's next revision would then have withdrawn the record again and closed its dispute, so the
+directory entry now names the pair, and such a withdrawal is dropped.
+
+Visits, orders and lists from HL7 keep their rows, so the split reduces them again with the new members instead.
+
+## One entry
+
+Release 0.3.0 opened a split's disputes in earlier entries, because an entry changed one source's quarantine. A refused split left
+them open (HF7), and the same design would have left restored records behind too.
+
+| Option | Result |
+|---|---|
+| Close the items after a refusal | Misses a gateway's crash, and cannot take back a restoration. |
+| Split first, with a flag, and continue in later entries | Needs a resend or a background task to finish. |
+| **One entry with the items of several sources** | Chosen. It deletes the loop of preliminary entries. |
+
+The entry stays bounded because past 10,000 items or 8 MiB, 1,000 records share an item. That also explains the marker that a tester
+saw in `quarantined-facts` after a split with 55,000 shared records: each item adds a marker, and 110,000 revisions exceed one
+identifier's limit. The split claims the resolution of each item that it relies on (HG5), and a batch with a derived fact claims its
+member, so either sees the other. An A37 used to skip the disputes altogether; it now takes the same path.
+
+## Aliases
+
+Rows under an alias are stored under the patient that it stands for (HE1, LC8). The sent number is kept in the record's directory entry.
+Keeping it in the fact was rejected: a chart drops an equal redelivery, so a record sent under both numbers would seem to have one.
+A record with one sent number moves with it. Any other that was saved while the alias held is disputed, and a second item flags both
+members, because a dispute does not flag the person who lacks the record.
+
+## Earlier splits
+
+After the upgrade one node repeats the comparison for each earlier split, on the chart as it was before it, and restores what is
+still missing. Doing so while applying the upgrade's entry was rejected: it would read every such chart in one apply step.
