@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Something other than a fact that a record asks for or reports. */
@@ -50,8 +51,11 @@ public sealed interface Instruction {
   /**
    * A line that is text or a damaged row. It is quarantined for {@code cause} if and when {@code
    * patientId}, which it has in the patient's column, is linked to a member.
+   *
+   * @param enclosingIds the patient of the row in whose quoted field it is, if any
    */
-  record SkippedLine(String patientId, String cause) implements Instruction {}
+  record SkippedLine(String patientId, List<String> enclosingIds, String cause)
+      implements Instruction {}
 
   /** The sender's statement that it has sent everything through {@code time}. */
   record Watermark(Instant time) implements Instruction {}

@@ -111,6 +111,8 @@ class ImportCommandTest {
 
   @Test
   void aBulkExportAppliesDeletionsAndThenItsTransactionTime() throws IOException {
+    feed.admin.putSource(
+        feed.sourceId, new Source("clinic", null, "linked", "UTC", true, null, null));
     feed.writeFile("results", RESULT.formatted("kept") + RESULT.formatted("deleted"));
     feed.writeFile(
         "deletions",

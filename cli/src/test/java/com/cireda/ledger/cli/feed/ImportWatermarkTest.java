@@ -49,7 +49,9 @@ class ImportWatermarkTest {
             feed.runCommand("import", "--watermark", WATERMARK, feed.writeFile("a.ndjson", text))
                 .errorOutput())
         .contains("the watermark is unchanged");
-    assertThat(importExport(feed, "https://east.example/$export", text).errorOutput())
+    assertThat(
+            importExport(feed, "https://east.example/$export?_outputFormat=ndjson", text)
+                .errorOutput())
         .contains("the watermark is unchanged");
   }
 

@@ -84,9 +84,8 @@ class ListenerSpoolTest {
     startProcess("Listening", "mllp", "--port=0", declaration);
     process.destroyForcibly().waitFor();
 
-    try (var _ = startListener()) {
-      feed.runCommand("import", WATERMARK).requireSuccess();
-    }
+    startListener().close();
+    feed.runCommand("import", WATERMARK).requireSuccess();
 
     List<JsonNode> items = feed.readQuarantine();
     assertThat(items).hasSize(expectedItemCount);

@@ -356,11 +356,13 @@ class QuarantineItemTest {
 
   @Test
   void aQuotedLineThatMayBeARowNamesBothPatients() throws IOException {
+    feed.importText("b.csv", HEADER + "@b,3,lab,LOINC,33914-3,2026-03-05,90\n");
     feed.importText(
         "a.csv",
         HEADER.strip()
-            + ",note\n@a,1,lab,LOINC,33914-3,2026-03-05,24,\"low\n@b,2,vital,X,3,unknown,70,none\n");
-    assertThat(readItemField("patientIds")).containsExactly("@a", "@b");
+            + ",note\n@a,1,lab,LOINC,33914-3,2026-03-05,24,\"low\n@b,2,vital,X,3,unknown,70,none\"\n");
+
+    assertThat(readItemField("patientIds")).containsExactlyInAnyOrder("@a", "@b");
     assertThat(readItemField("types")).contains("lab", "vital");
   }
 

@@ -433,6 +433,9 @@ public final class Environments {
         .setTimeZone(configuration.getTimeZone())
         .setTimeZoneUnstated(configuration.getTimeZoneUnstated())
         .setMayEnroll(configuration.getMayEnroll())
+        .setCompleteExports(configuration.getCompleteExports())
+        .setUnterminatedFiles(configuration.getUnterminatedFiles())
+        .setAcknowledgedMllp(configuration.getAcknowledgedMllp())
         .build();
   }
 

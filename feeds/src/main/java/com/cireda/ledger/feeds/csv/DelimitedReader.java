@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.SequenceReader;
@@ -201,7 +202,13 @@ public final class DelimitedReader implements FeedReader {
           record = checkEnd(table, record, fields);
         }
         for (RowDetector.QuotedLine quoted : quotedLines) {
-          createSkippedLines(table, line, quoted.cells(), quoted.patientIds(), QUOTED_LINE_CAUSE)
+          List<String> enclosingIds = table.detector().listPatientIds(fields);
+          createSkippedLines(
+                  table,
+                  line,
+                  quoted.cells(),
+                  quoted.patientIds(),
+                  id -> new Instruction.SkippedLine(id, enclosingIds, QUOTED_LINE_CAUSE))
               .forEach(consumer);
         }
         consumer.accept(record);
@@ -240,26 +247,30 @@ public final class DelimitedReader implements FeedReader {
     }
     boolean hasStrayQuote = fields.isEmpty() || CharMatcher.is('"').countIn(title) % 2 != 0;
     List<String> cells = hasStrayQuote ? detector.splitCells(title) : fields;
+    String cause =
+        String.join(
+            ": ",
+            Iterables.concat(List.of(TITLE_CAUSE), detector.translator().apply(cells).getErrors()));
     return createSkippedLines(
         table,
         line,
         cells,
         detector.listPatientIds(cells),
-        String.join(
-            ": ",
-            Iterables.concat(
-                List.of(TITLE_CAUSE), detector.translator().apply(cells).getErrors())));
+        id -> new Instruction.SkippedLine(id, List.of(), cause));
   }
 
   private static List<FeedRecord> createSkippedLines(
-      Table table, long line, List<String> cells, List<String> patientIds, String cause) {
+      Table table,
+      long line,
+      List<String> cells,
+      List<String> patientIds,
+      Function<String, Instruction.SkippedLine> instructionFactory) {
     return patientIds.stream()
         .map(patientId ->
             FeedRecord.of(
                 line,
                 formatRows(table.separator(), table.names(), cells),
-                translation ->
-                    translation.addInstruction(new Instruction.SkippedLine(patientId, cause))))
+                translation -> translation.addInstruction(instructionFactory.apply(patientId))))
         .toList();
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * Finds what may be rows where the syntax has text: above the header, and inside a quoted field.
@@ -21,6 +22,7 @@ record RowDetector(
     int patientIndex,
     Function<List<String>, Translation> translator) {
   private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n?|\n");
+  private static final Pattern NUMBER_START = Pattern.compile("^\\s*+\\d");
   private static final int FILLED_COUNT_MIN = 5;
 
   /** A line of a quoted field, with the texts in it that may be a patient id. */
@@ -100,7 +102,8 @@ record RowDetector(
 
   /**
    * Between two stray quotes are the end of one row and the start of another, whose later columns
-   * the first would take. Unlike those, prose has a space after most separators.
+   * the first would take. Unlike those, text has no date or number, or a space after most
+   * separators.
    */
   private boolean includesRow(List<String> lines, int column) {
     List<String> joined = splitCells(lines.getLast() + lines.getFirst());
@@ -109,6 +112,7 @@ record RowDetector(
         || (column < names.size() - 1
             && splitCells(lines.getFirst()).size() >= names.size() - column
             && splitCells(lines.getLast()).size() > column
+            && joined.stream().anyMatch(NUMBER_START.asPredicate())
             && 2 * joined.stream().filter(cell -> cell.startsWith(" ")).count() < joined.size());
   }
 }

@@ -100,6 +100,7 @@ public final class MllpFrames {
     try {
       return input.read();
     } catch (IOException _) {
+      isAborted = true;
       return -1;
     }
   }

@@ -201,7 +201,7 @@ final class PatientRegistrar {
     String disputeId =
         item.record().describesPatient()
             ? updateDisputes(item, contradicted || (isUnchecked && item.hasErrors()))
-            : null;
+            : item.assignedId();
     if (contradicted) {
       translation.discardEffects();
     }

@@ -49,7 +49,9 @@ final class SkippedLines {
     var outcomes = patients.registerPatients(lookups, false, false);
     for (int index = 0; index < lines.size(); index++) {
       if (outcomes.get(index).status().equals("linked")) {
-        addError(lines.get(index), outcomes.get(index).patientId());
+        LoadItem item = lines.get(index);
+        findLine(item).orElseThrow().enclosingIds().forEach(item.translation()::addPossiblePatient);
+        addError(item, outcomes.get(index).patientId());
       }
     }
   }
