@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -120,7 +121,7 @@ class DeliveryPropertiesTest {
     int checkedRowCount = 0;
     for (Run run : runs) {
       if (!flaggedIds.contains(run.patientId())) {
-        List<Reading> required = listUnsupersededReadings(run.events());
+        List<Reading> required = listUnsupersededReadings(kind, run.events());
         List<Reading> effective = source.readReadings(run.patientId());
         violations.checkEqual(
             effective.containsAll(required) ? required : effective, required, run.input());
@@ -135,10 +136,10 @@ class DeliveryPropertiesTest {
    * A row is superseded by one with a later time. At an equal time it is superseded by a later
    * arrival, by a withdrawal or an ending, and, if it is an original, by any other action.
    */
-  private static List<Reading> listUnsupersededReadings(List<Event> delivered) {
+  private static List<Reading> listUnsupersededReadings(RecordKind kind, List<Event> delivered) {
     var readings = new ArrayList<Reading>();
     for (Event row : delivered) {
-      boolean isSuperseded = false;
+      boolean isSuperseded = kind == RecordKind.HL7_VISIT && updatesClosedVisit(row, delivered);
       for (Event other : delivered) {
         boolean winsTie =
             delivered.indexOf(other) > delivered.indexOf(row) || getRank(other) > getRank(row);
@@ -150,6 +151,16 @@ class DeliveryPropertiesTest {
       }
     }
     return readings;
+  }
+
+  /** An A08 undoes neither an A03 nor an A11, so a gap in the history can leave them standing. */
+  private static boolean updatesClosedVisit(Event row, List<Event> delivered) {
+    return row.action() == Event.Action.CHANGE
+        && delivered.stream()
+            .filter(other -> other.start().equals(row.start()) && other.action() != row.action())
+            .max(Comparator.comparing(Event::time).thenComparing(DeliveryPropertiesTest::getRank))
+            .filter(latest -> getRank(latest) > getRank(row))
+            .isPresent();
   }
 
   private static int getRank(Event event) {

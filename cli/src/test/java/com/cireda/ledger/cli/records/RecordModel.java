@@ -49,6 +49,7 @@ final class RecordModel {
           new Event(
               state.action(),
               time,
+              state.start(),
               kind.formatTemplate(state),
               state.action() == Action.WITHDRAW
                   ? Optional.empty()
