@@ -156,6 +156,8 @@
             <environmentVariables>
               <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=1 -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</JAVA_TOOL_OPTIONS>
             </environmentVariables>
+            <!-- The longest classes of cli are in its first packages. -->
+            <runOrder>alphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>

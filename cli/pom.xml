@@ -14,6 +14,8 @@
 
   <properties>
     <distribution.format>tar.gz</distribution.format>
+    <!-- These tests mostly wait for clusters, and take the longest. -->
+    <forkCount>0.3C</forkCount>
   </properties>
 
   <dependencies>
