@@ -1,10 +1,8 @@
 package com.cireda.ledger.feeds;
 
-import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Something other than a fact that a record asks for or reports. */
 public sealed interface Instruction {
@@ -26,25 +24,6 @@ public sealed interface Instruction {
       RENAME,
       LINK,
       UNLINK
-    }
-  }
-
-  /**
-   * Retracts a record, whose id contains the patient id, under each id that the source had merged
-   * with {@code patientId} by the time of {@code clock}.
-   */
-  record MergedIdRetraction(
-      String patientId,
-      UnaryOperator<String> recordIdFormatter,
-      UnaryOperator<String> prefixFormatter,
-      long revision,
-      Observation.Clock clock)
-      implements Instruction {
-    public Observation createRetraction(String holderId) {
-      return Observation.builder(holderId, recordIdFormatter.apply(holderId), revision)
-          .status("retracted")
-          .clock(clock.withPrefix(prefixFormatter.apply(holderId)))
-          .build();
     }
   }
 

@@ -180,18 +180,23 @@ class Hl7ReaderTest {
   }
 
   @Test
-  void anUpdateKeepsADischargeAndACancellationRemovesIt() throws IOException {
-    String discharged =
-        createVisit("A01", 1, "") + createVisit("A03", 2, "20260304") + createVisit("A08", 3, "");
-    assertThat(translateMessages(discharged).getEffective())
-        .extracting(Observation::code, Observation::validFrom, Observation::validTo)
-        .containsExactlyInAnyOrder(
-            tuple("IMP", "2026-03-01", "2026-03-04"), tuple("7984", "2026-03-05T07:00:00Z", null));
-    assertThat(translateMessages(discharged, createVisit("A13", 4, "20260304")).getEffective())
-        .hasSize(2)
-        .allMatch(fact -> fact.validTo() == null);
-    assertThat(translateMessages(discharged, createVisit("A11", 4, "")).getSingleEffective().type())
-        .isEqualTo("allergy");
+  void statesTheEventOfEachVisitMessage() throws IOException {
+    Translated result =
+        translateMessages(
+            createVisit("A01", 1, ""),
+            createVisit("A03", 2, "20260304"),
+            createVisit("A08", 3, ""),
+            createVisit("A13", 4, "20260304"),
+            createVisit("A11", 5, ""));
+    assertThat(result.observations())
+        .filteredOn(row -> row.recordId().startsWith("PV1/"))
+        .extracting("event.action", "validTo")
+        .containsExactly(
+            tuple("start", null),
+            tuple("change", "2026-03-04"),
+            tuple("change", null),
+            tuple("reopen", null),
+            tuple("cancel", null));
   }
 
   @Test
@@ -302,15 +307,17 @@ class Hl7ReaderTest {
   }
 
   @Test
-  void aDiscontinuedOrderStaysEndedWhenTheNewOrderIsResent() throws IOException {
+  void statesTheEventOfEachOrderMessage() throws IOException {
     String order = "ORC|%s|p1\rRXE||860975^^RXNORM\rTQ1|1||||||20260101";
     assertThat(
             translateMessages(
                     createMessage("RDE^O11", 1, order.formatted("DC")),
                     createMessage("RDE^O11", 2, order.formatted("NW")))
-                .getSingleEffective())
-        .extracting(Observation::type, Observation::validFrom, Observation::validTo)
-        .containsExactly("medicationOrder", "2026-01-01", "2026-03-05T07:00:00Z");
+                .observations())
+        .extracting("event.action", "validFrom", "validTo")
+        .containsExactly(
+            tuple("change", "2026-01-01", "2026-03-05T07:00:00Z"),
+            tuple("start", "2026-01-01", null));
   }
 
   @Test

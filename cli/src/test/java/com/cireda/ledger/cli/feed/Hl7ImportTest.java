@@ -130,8 +130,12 @@ class Hl7ImportTest {
         createMessage("ADT^A60", 2, allergy.formatted("@linked", "A")),
         createMessage("ADT^A40", 3, "PID|1||@second\rMRG|@first"),
         createMessage("ADT^A40", 4, "PID|1||@\rMRG|@second"),
-        createMessage("ADT^A24", 5, "PID|1||@\rPID|2||@linked"),
-        createMessage("ADT^A60", 6, allergy.formatted("@", "D")));
+        createMessage("ADT^A24", 5, "PID|1||@\rPID|2||@linked"));
+    feed.importText("deletion.hl7", createMessage("ADT^A60", 6, allergy.formatted("@", "D")));
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("under another patient id");
     assertThat(feed.readFactField("@", "patientId")).containsExactly(feed.sourceId + "linked");
   }
 

@@ -2,7 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.testing.KnownIssue;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -46,8 +46,30 @@ class RecordHistoriesTest {
     assertThat(histories.findDifferences()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyADeliveryOrdersTheRecordsOfOneSecond(boolean isOneFile) throws IOException {
+    feed.createSource("clinic");
+    List<RecordHistoryCase> cases =
+        RecordHistoryCase.readCases("same-second-histories.txt").stream()
+            .map(history ->
+                new RecordHistoryCase(
+                    history.title(),
+                    false,
+                    history.expected().split("\\|", -1)[isOneFile ? 0 : 1].strip(),
+                    history.records()))
+            .toList();
+    var histories =
+        new RecordHistories(feed.cluster.getDirectory(), feed.admin, feed.sourceId, cases);
+    List<List<String>> steps = histories.listSteps();
+    for (List<List<String>> file : Lists.partition(steps, isOneFile ? steps.size() : 1)) {
+      histories.importSteps(file);
+    }
+
+    assertThat(histories.findDifferences()).isEmpty();
+  }
+
   @Test
-  @KnownIssue("LF5")
   void anUpdateThatOvertakesItsReadmissionTakesEffect() throws IOException {
     RecordHistories.importRecords(
         feed,
@@ -60,7 +82,6 @@ class RecordHistoriesTest {
   }
 
   @Test
-  @KnownIssue("LF6")
   void differingListsOfOneSecondAfterADeletionAreFlagged() throws IOException {
     RecordHistories.importRecords(
         feed,
@@ -73,7 +94,6 @@ class RecordHistoriesTest {
   }
 
   @Test
-  @KnownIssue("LG5")
   void aLateCancellationBetweenEqualAdmissionsOfAnUpdatedVisitIsFlagged() throws IOException {
     RecordHistories.importRecords(
         feed,
@@ -86,7 +106,6 @@ class RecordHistoriesTest {
   }
 
   @Test
-  @KnownIssue("LG4")
   void aListRepeatsTheActiveOneOfTwoEntries() throws IOException {
     RecordHistories.importRecords(
         feed,

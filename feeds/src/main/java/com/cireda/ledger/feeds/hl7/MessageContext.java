@@ -27,7 +27,7 @@ final class MessageContext {
 
   final Translation translation;
 
-  /** The records that an IAM segment of a snapshot has listed as active. */
+  /** The records that an IAM segment has listed as active. */
   final Set<String> activeAllergyIds = new HashSet<>();
 
   private final @Nullable ZoneId zone;
@@ -86,11 +86,15 @@ final class MessageContext {
    * Returns {@code stated} as the namespace of a number or, if it is empty, the sending facility.
    */
   Observation.@Nullable Namespace getNamespace(String stated) {
-    String name =
-        getFirstNonEmpty(stated, getSegment("MSH").getCode(4), getSegment("MSH").getText(4, 2));
+    String name = getFirstNonEmpty(stated, getSender());
     return name.isEmpty()
         ? null
         : new Observation.Namespace(name, stated.isEmpty() ? "implied" : "exact");
+  }
+
+  /** Returns the sending facility, or empty text. */
+  String getSender() {
+    return getFirstNonEmpty(getSegment("MSH").getCode(4), getSegment("MSH").getText(4, 2));
   }
 
   /** Returns when the sender recorded the event, which survives a resend, or else MSH-7. */
@@ -191,18 +195,34 @@ final class MessageContext {
             from == to ? 0 : from, from == to ? 0 : to, null, null, sentAt, null));
   }
 
-  void addOrderedFact(Observation.Builder fact, Observation.Order order) {
-    translation.addObservation(
-        fact.order(order).build().withEarlierReading(new Observation.EarlierReading(null, null)));
+  /** Adds a row of a visit, an order or a list, which the ledger orders by its times. */
+  void addEvent(Observation.Builder fact, Observation.Event event) {
+    String recordedAt = getRecordedTime();
+    Optional<String> sentAt = findSentTime();
+    // A recorded date would put the event before the others of its day.
+    Observation.Clock clock =
+        sentAt
+            .filter(time ->
+                Times.isPartialDate(recordedAt)
+                    && toSecond(recordedAt) < toSecond(time)
+                    && toSecond(time) < Times.toEndInstant(recordedAt, zone).getEpochSecond())
+            .map(time -> createClock(getSegment("MSH"), 7, time))
+            .orElseGet(this::createRecordedClock);
+    addOrderedFact(
+        fact.event(event).clock(clock),
+        new Observation.Order(0, 0, null, null, sentAt.orElse(null), null));
   }
 
   /**
-   * Whether an earlier segment of this message gave {@code recordId} a revision above {@code
-   * revision}.
+   * The ledger numbers the revisions of events itself, and compares this only with release 0.1.0's.
    */
-  boolean hasHigherRevision(String recordId, long revision) {
-    return translation.getObservations().stream()
-        .anyMatch(earlier -> earlier.recordId().equals(recordId) && earlier.revision() > revision);
+  long getEventRevision() {
+    return toRevision(0, getRecordedTime(), 0);
+  }
+
+  private void addOrderedFact(Observation.Builder fact, Observation.Order order) {
+    translation.addObservation(
+        fact.order(order).build().withEarlierReading(new Observation.EarlierReading(null, null)));
   }
 
   /** Returns the segments from the current order's ORC up to the current segment. */

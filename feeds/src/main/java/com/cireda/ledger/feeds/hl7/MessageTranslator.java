@@ -228,11 +228,16 @@ final class MessageTranslator {
               case "RXA", "RXG", "PRB" ->
                   throw new InvalidRecordException(
                       segment.name() + " has clinical content that is not read");
-              case "AL1", "IAM" -> AdtSegments.translateSegment(segment, context);
-              // With an order or a result, these give its reason, which may only be suspected.
-              case "PV1", "DG1", "PR1" -> {
+              case "AL1", "IAM" -> ListSegments.translateItem(segment, context);
+              case "PV1" -> {
                 if (type.equals("ADT")) {
-                  AdtSegments.translateSegment(segment, context);
+                  VisitSegments.translateVisit(segment, context);
+                }
+              }
+              // With an order or a result, these give its reason, which may only be suspected.
+              case "DG1", "PR1" -> {
+                if (type.equals("ADT")) {
+                  ListSegments.translateItem(segment, context);
                 }
               }
               default -> {}

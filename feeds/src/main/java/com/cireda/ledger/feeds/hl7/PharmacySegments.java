@@ -49,13 +49,14 @@ final class PharmacySegments {
             .orElse(revisedAt);
     boolean ended = control == OrderControl.STOPPED || control == OrderControl.COMPLETED;
     boolean hasDrug = encoded.segment() != null || requested.segment() != null;
-    long revision;
+    long revision = context.getEventRevision();
+    String action;
     Observation.Builder fact;
     if (control == OrderControl.CANCELLED) {
-      revision = context.toRevision(1, revisedAt, 2);
+      action = "cancel";
       fact = Observation.builder(context.getPatientId(), recordId, revision).status("retracted");
     } else if (ended && !hasDrug) {
-      revision = context.toRevision(1, revisedAt, 2);
+      action = "end";
       fact =
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
@@ -65,17 +66,7 @@ final class PharmacySegments {
                       ? effectiveAt
                       : Course.addSupply(effectiveAt, null));
     } else {
-      boolean replacesOwnNumber =
-          order.getCode(1).equals("RO")
-              && context.translation.getObservations().stream()
-                  .anyMatch(earlier -> earlier.recordId().equals(recordId));
-      // A resent new order, whose MSH-7 is later, must not undo a change. A replacement follows the
-      // end of what it replaces.
-      revision =
-          context.toRevision(
-              control == OrderControl.NEW ? 0 : 1,
-              revisedAt,
-              ended ? 1 : replacesOwnNumber ? 3 : 0);
+      action = control == OrderControl.NEW ? "start" : "change";
       Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
       fact =
           startFact(
@@ -94,19 +85,13 @@ final class PharmacySegments {
           control,
           effectiveAt,
           context);
-      if (control == OrderControl.NEW) {
-        boolean followsEnd =
-            context.hasHigherRevision(recordId, context.toRevision(1, revisedAt, 0));
-        fact.reissueRevision(context.toRevision(1, revisedAt, followsEnd ? 3 : 0));
-      }
     }
     if (control == OrderControl.STOPPED) {
       fact.qualifier(Qualifiers.STOPPED);
     }
-    context.addFact(
-        fact.namespace(namespace).instance(instance).clock(context.createRecordedClock()),
-        revision,
-        false);
+    context.addEvent(
+        fact.namespace(namespace).instance(instance),
+        new Observation.Event("order", action, null, null, null));
   }
 
   private static void setPeriod(
@@ -153,6 +138,9 @@ final class PharmacySegments {
     boolean startsWithChange =
         control != OrderControl.NEW
             && context.toSecond(start) > changedAt - TimeUnit.DAYS.toSeconds(1);
+    courses.stream()
+        .limit(1)
+        .forEach(course -> course.listGapQualifiers(durationStart).forEach(fact::qualifier));
     fact.validFrom(start)
         .validTo(end)
         .inherits(statedStart.isEmpty() || startsWithChange ? "start" : null);

@@ -4,7 +4,6 @@ import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
-import com.cireda.ledger.feeds.Instruction.MergedIdRetraction;
 import com.google.common.collect.Comparators;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -97,11 +96,12 @@ final class Loader {
     if (!events.isEmpty()) {
       sendOpenBatch();
       finishRegistration();
-      // A repeated deletion covers the ids that were merged when it was first saved.
+      // An event reaches the ids that were merged when it was first saved.
       inFlight.stream()
           .filter(batch ->
               batch.items().stream()
-                  .anyMatch(sent -> !sent.listInstructions(MergedIdRetraction.class).isEmpty()))
+                  .flatMap(sent -> sent.translation().getObservations().stream())
+                  .anyMatch(row -> row.event() != null))
           .forEach(batch -> Tasks.joinTask(batch.task()));
       var items = new ArrayList<>(List.of(item));
       // A changed id joins the member of the old one.
@@ -174,24 +174,6 @@ final class Loader {
     registrar.clearCache();
   }
 
-  private void addRetractions(LoadItem item, MergedIdRetraction retraction) {
-    try {
-      for (String mergedId :
-          session
-              .getPatientClient(options)
-              .listMergedIds(
-                  retraction.createRetraction(retraction.patientId()),
-                  Instant.ofEpochSecond(retraction.clock().second()))) {
-        item.translation().addObservation(retraction.createRetraction(mergedId));
-      }
-    } catch (ApiException e) {
-      if (!SourceSession.isRefusal(e)) {
-        throw e;
-      }
-      item.translation().addError("the patient's merged ids cannot be read: " + e.getMessage());
-    }
-  }
-
   private void sendOpenBatch() {
     if (openItems.isEmpty()) {
       return;
@@ -213,11 +195,6 @@ final class Loader {
     Tasks.joinTask(registration.task());
     List<LoadItem> items = registration.items();
     registration = null;
-    for (LoadItem item : items) {
-      for (MergedIdRetraction retraction : item.listInstructions(MergedIdRetraction.class)) {
-        addRetractions(item, retraction);
-      }
-    }
     startBatch(items);
   }
 
@@ -253,6 +230,9 @@ final class Loader {
         keys.add(fact.recordId());
         if (fact.groupPrefix() != null) {
           keys.add(fact.groupPrefix());
+        }
+        if (fact.event() != null && fact.event().listId() != null) {
+          keys.add(fact.event().listId());
         }
         if (fact.tie() != null) {
           keys.add(TIE_KEY);

@@ -26,7 +26,6 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Matches rows with what earlier releases stored for the same input, under another record id,
@@ -187,38 +186,6 @@ public final class EarlierReleases {
                 .setStatus(Fact.Status.RETRACTED)
                 .build());
       }
-    }
-    return result;
-  }
-
-  /**
-   * Replaces the retraction of a list by that of each item, if the shift of release 0.1.0 puts one
-   * on the wrong side of it. {@link RecordVersions} then compares them one by one.
-   */
-  public List<Fact> expandListRetractions(List<Fact> rows, RecordEntries entries) {
-    var result = new ArrayList<Fact>(rows.size());
-    for (Fact row : rows) {
-      EarlierReading reading = row.getFiling().getEarlierReading();
-      List<Fact> covered =
-          row.getPrefix() && reading.hasRevision() && !row.getFiling().hasInstance()
-              ? entries.readPrefix(RecordKey.of(row))
-              : List.of();
-      if (covered.stream()
-              .noneMatch(stored ->
-                  (stored.getRevision() < row.getRevision())
-                      != (stored.getRevision() < reading.getRevision()))
-          || covered.stream().noneMatch(this::isFromFirstRelease)) {
-        result.add(row);
-        continue;
-      }
-      List<String> recordIds =
-          Stream.concat(covered.stream(), rows.stream())
-              .filter(item -> !item.getPrefix() && item.getRecordId().startsWith(row.getRecordId()))
-              .map(Fact::getRecordId)
-              .distinct()
-              .toList();
-      entries.loadEntries(recordIds);
-      recordIds.forEach(id -> result.add(row.toBuilder().clearPrefix().setRecordId(id).build()));
     }
     return result;
   }

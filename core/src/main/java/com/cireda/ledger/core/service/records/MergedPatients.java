@@ -2,22 +2,16 @@ package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
-import com.cireda.ledger.core.model.RecordHolders;
-import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,42 +27,6 @@ final class MergedPatients {
   MergedPatients(Snapshot snapshot, RecordEntries entries) {
     this.snapshot = snapshot;
     this.entries = entries;
-  }
-
-  /** For the ids that contain the patient id: those of some visits, of list items and of lists. */
-  List<Fact> followMerges(List<Fact> rows) {
-    var result = new ArrayList<Fact>(rows.size());
-    var batchIds = new HashSet<String>();
-    for (Fact row : rows) {
-      RecordInstance instance = row.getFiling().getInstance();
-      Fact filed = row;
-      if (instance.getRole() == RecordInstance.Role.UPDATE) {
-        Fact.Builder adopted = row.toBuilder();
-        if (row.getRecordId().startsWith("PV1/")) {
-          adopted.setRecordId(adoptId(row, "", row.getRecordId(), batchIds));
-        }
-        adopted
-            .getFilingBuilder()
-            .getInstanceBuilder()
-            .setId(adoptId(row, RecordInstances.SECOND_ID_PREFIX, instance.getId(), batchIds));
-        filed = adopted.build();
-      }
-      result.add(filed);
-      batchIds.add(filed.getRecordId());
-      batchIds.add(filed.getFiling().getInstance().getId());
-      if (row.getPrefix() && !row.getFiling().hasInstance()) {
-        Map<String, String> prefixes = mapMergedIds(row, row.getRecordId());
-        // A repeat must not reach a list that was merged after its first arrival.
-        if (!prefixes.isEmpty()
-            && entries.readRevisions(List.of(row.getRecordId())).stream()
-                .noneMatch(stored -> stored.getRevision() == row.getRevision())) {
-          prefixes.forEach((patientId, prefix) ->
-              result.add(row.toBuilder().setPatientId(patientId).setRecordId(prefix).build()));
-        }
-      }
-    }
-    entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
-    return result;
   }
 
   /**
@@ -187,39 +145,6 @@ final class MergedPatients {
     return RecordContents.isActive(version)
         ? ClaimMoves.wasSentAsCorrection(version, entries)
         : version.getStatus() == Fact.Status.RETRACTED;
-  }
-
-  /** Returns {@code id} with a merged patient id, if only that form is in use. */
-  private String adoptId(Fact row, String entryPrefix, String id, Set<String> batchIds) {
-    Collection<String> mergedIds = mapMergedIds(row, id).values();
-    if (mergedIds.isEmpty()) {
-      return id;
-    }
-    List<String> candidates = Stream.concat(Stream.of(id), mergedIds.stream()).toList();
-    entries.loadEntries(candidates.stream().map(entryPrefix::concat).toList());
-    return candidates.stream()
-        .filter(candidate ->
-            batchIds.contains(candidate)
-                || !entries
-                    .getStoredEntry(entryPrefix + candidate)
-                    .equals(RecordHolders.getDefaultInstance()))
-        .findFirst()
-        .orElse(id);
-  }
-
-  /** Maps each patient that the source had merged with the row's to its form of {@code id}. */
-  Map<String, String> mapMergedIds(Fact row, String id) {
-    var ids = new LinkedHashMap<String, String>();
-    int start = id.indexOf('/') + 1;
-    if (row.getFiling().hasClock() && start > 0 && id.startsWith(row.getPatientId() + '/', start)) {
-      for (String patientId :
-          MergedIds.listIds(snapshot, row, row.getFiling().getClock().getSecond())) {
-        ids.put(
-            patientId,
-            id.substring(0, start) + patientId + id.substring(start + row.getPatientId().length()));
-      }
-    }
-    return ids;
   }
 
   private List<String> listOtherIds(Fact row) {

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.EncodedEvents;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,10 +45,34 @@ public final class RecordDirectory {
     var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
     var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
-    List<Fact> facts =
-        hasFiling
-            ? fileRows(snapshot, rows, entries, releases, zoneChanges, proposal)
-            : zoneChanges.compareWithStored(rows, proposal);
+    List<Fact> events = List.of();
+    List<Fact> versions;
+    if (hasFiling) {
+      List<Fact> facts =
+          releases.adoptRecordIds(
+              releases.convertEarlierRevisions(EncodedEvents.addEvents(rows)), entries);
+      facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
+      events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
+      versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
+      versions = fileRows(snapshot, versions, entries, releases, zoneChanges, proposal);
+    } else {
+      versions = zoneChanges.compareWithStored(rows, proposal);
+    }
+    var result = new ArrayList<>(trackVersions(snapshot, versions, entries, releases, proposal));
+    if (!events.isEmpty()) {
+      result.addAll(RowLogs.addRows(snapshot, events, entries, proposal));
+    }
+    entries.proposeChanges();
+    return result;
+  }
+
+  /** Records {@code facts}, which have their final ids and revisions, in their entries. */
+  private static List<Fact> trackVersions(
+      Snapshot snapshot,
+      List<Fact> facts,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
     List<Fact> sent = facts.stream().map(RecordDirectory::removeFiling).toList();
     var finder = new RevisionFinder(entries, sent);
     var patientConflicts = new PatientConflicts(snapshot, entries, finder, proposal);
@@ -73,16 +98,14 @@ public final class RecordDirectory {
       // would contradict a record that arrives later with that revision.
       trackFact(snapshot, finder, retraction, entries, derived);
     }
-    for (Fact restatement : Restatements.listDue(entries, finder)) {
+    for (Fact restatement : Restatements.listDue(entries)) {
       result.add(restatement);
       patientConflicts.checkDerivedRow(restatement);
       trackFact(snapshot, finder, restatement, entries, derived);
     }
     derived.forEach(patientConflicts::checkDerivedRow);
-    entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
     AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
-    OmittedItems.checkLists(snapshot, accepted, entries, proposal);
     derived.removeIf(fact -> RestoredRecord.undoesRestoration(fact, entries));
     result.addAll(derived);
     return releases.replaceVariants(
@@ -99,14 +122,8 @@ public final class RecordDirectory {
       EarlierReleases releases,
       TimeZoneChanges zoneChanges,
       Proposal proposal) {
-    List<Fact> facts = releases.adoptRecordIds(releases.convertEarlierRevisions(rows), entries);
-    var merges = new MergedPatients(snapshot, entries);
-    facts = merges.followMerges(facts);
-    facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
-    facts = releases.withdrawUnqualified(facts, entries);
-    facts = releases.expandListRetractions(zoneChanges.alignRows(facts), entries);
+    List<Fact> facts = zoneChanges.alignRows(releases.withdrawUnqualified(rows, entries));
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
-    new UnidentifiedItems(entries, releases, merges).checkUpdates(facts, proposal);
     facts = zoneChanges.compareWithStored(facts, proposal);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);

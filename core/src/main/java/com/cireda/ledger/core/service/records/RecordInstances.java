@@ -488,17 +488,6 @@ final class RecordInstances {
     return Math.max(row.getRevision(), row.getFiling().getRestatementRevision());
   }
 
-  /** Returns the instances of the record to which {@link #assignRecordIds} assigned {@code row}. */
-  static List<RecordInstance> listFiledInstances(Fact row, RecordEntries entries) {
-    String id = getBaseId(row);
-    int suffixIndex = entries.getEntry(id).getInstancesCount() == 0 ? id.lastIndexOf('~') : -1;
-    String baseId = suffixIndex < 0 ? id : id.substring(0, suffixIndex);
-    entries.loadEntries(List.of(baseId));
-    return select(
-        entries.getEntry(baseId).getInstancesList(),
-        known -> row.getRecordId().equals(baseId + known.getStoredSuffix()));
-  }
-
   static String getBaseId(Fact row) {
     String baseId = row.getFiling().getInstance().getBaseId();
     return baseId.isEmpty() ? row.getRecordId() : baseId;

@@ -55,7 +55,8 @@ final class RecordLimits {
   static void proposeQuarantine(Fact fact, String violation, Proposal proposal) {
     RecordConflicts.proposeItem(
         RecordConflicts.createItem(
-            "record-limit-" + Hashing.sha256().hashBytes(fact.toByteArray()),
+            "record-limit-"
+                + Hashing.sha256().hashBytes(RecordDirectory.removeFiling(fact).toByteArray()),
             fact,
             List.of(),
             "record '"

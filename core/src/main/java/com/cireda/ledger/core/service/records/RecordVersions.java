@@ -15,14 +15,12 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.timeline.RecordKey;
-import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +81,13 @@ final class RecordVersions {
     var result = new ArrayList<Fact>(rows.size());
     var records = new HashMap<String, RecordVersions>();
     // The entries do not show the batch's prefix retractions yet.
-    var prefixRevisions = new HashMap<String, Long>();
+    var prefixRetractions = new HashMap<String, Fact>();
     for (Fact row : rows) {
       if (row.getPrefix()) {
-        prefixRevisions.merge(row.getRecordId(), row.getRevision(), Math::max);
+        prefixRetractions.merge(
+            row.getRecordId(),
+            row,
+            BinaryOperator.maxBy(Comparator.comparingLong(Fact::getRevision)));
       }
       records
           .computeIfAbsent(
@@ -94,7 +95,8 @@ final class RecordVersions {
               _ ->
                   new RecordVersions(
                       snapshot, entries, releases, proposal, row, row.getRecordId(), result))
-          .addRow(row, prefixRevisions.getOrDefault(row.getGroupPrefix(), 0L));
+          .addRow(
+              row, prefixRetractions.getOrDefault(row.getGroupPrefix(), Fact.getDefaultInstance()));
     }
     return result;
   }
@@ -130,7 +132,7 @@ final class RecordVersions {
                 record.loadClaimRevisions();
                 return record;
               })
-          .addRow(row, 0);
+          .addRow(row, Fact.getDefaultInstance());
     }
     return result;
   }
@@ -148,7 +150,7 @@ final class RecordVersions {
             .orElse(-1);
   }
 
-  private void addRow(Fact sent, long prefixRevision) {
+  private void addRow(Fact sent, Fact prefixRetraction) {
     Filing filing = sent.getFiling();
     if (sent.getPrefix()
         || highestRevision == Long.MAX_VALUE
@@ -163,43 +165,20 @@ final class RecordVersions {
       return;
     }
     LatestVersion current = findLatest(sent);
-    if (filing.getRestatementRevision() != 0
-        && current.getSentRevision() != current.getStoredRevision()) {
-      // Restatements reads the sent revision from the entry.
-      setLatest(current);
-    }
-
     Fact row =
         removeKnownReissue(
             filing.getInherits() == Inheritance.INHERITANCE_UNSPECIFIED
-                    || filing.getRestatementRevision() != 0
                 ? sent
                 : PartialVersions.completeRow(
-                    sent,
-                    new EarlierOrders(releases, listRevisions()).restoreStarts(sent.getPatientId()),
-                    stored -> getSentRevision(stored, sent)));
+                    sent, listRevisions(), stored -> getSentRevision(stored, sent)));
     Relation relation = compareVersions(row, current);
-    if (relation == Relation.OLDER && followsCancelledDischarge(row, current)) {
-      updateReopenedVisit(row, current);
-      return;
-    }
-    // The message that cancels an order may repeat its results.
-    if (prefixRevision > current.getSentRevision()
-        ? (isTiedWithChange(row, LatestVersion.newBuilder().setSentRevision(prefixRevision).build())
-                || (isActive(row)
-                    && filing.getOrder().getSentAt() != 0
-                    && row.hasValue()
-                    && row.getRevision() < prefixRevision
-                    && covers(filing.getOrder(), prefixRevision)))
-            && !isRepeat(row)
-        : relation == Relation.OLDER
-            && (isTiedWithChange(row, current) || isListedAfterEnding(row, current))) {
+    if (prefixRetraction.getRevision() > current.getSentRevision()
+        ? mayFollowCancellation(row, prefixRetraction)
+        : relation == Relation.OLDER && isTiedWithChange(row, current)) {
       relation = Relation.UNKNOWN;
     }
     switch (relation) {
       case NEWER -> {
-        checkFutureChange(sent);
-        checkRestart(sent);
         checkRepeatedRefusal(sent);
         addLatest(row, Math.max(row.getRevision(), highestRevision + 1), filing.getOrder());
       }
@@ -212,6 +191,24 @@ final class RecordVersions {
               RecordConflicts.UNKNOWN_ORDER_CAUSE,
               proposal);
     }
+  }
+
+  /**
+   * The message of {@code cancellation} may repeat its order's results, or replace them with a
+   * text.
+   */
+  private boolean mayFollowCancellation(Fact row, Fact cancellation) {
+    Filing filing = row.getFiling();
+    long revision = cancellation.getRevision();
+    boolean mayShareMessage = filing.getDelivery().equals(cancellation.getFiling().getDelivery());
+    if ((mayShareMessage && !row.hasValue()) || isRepeat(row)) {
+      return false;
+    }
+    return isTiedWithChange(row, LatestVersion.newBuilder().setSentRevision(revision).build())
+        || (isActive(row)
+            && filing.getOrder().getSentAt() != 0
+            && row.getRevision() < revision
+            && covers(filing.getOrder(), revision));
   }
 
   /**
@@ -233,7 +230,7 @@ final class RecordVersions {
             == change.getSentRevision() / SourceZones.REVISIONS_PER_SECOND;
     boolean isUnordered =
         order.getSentAt() == change.getOrder().getSentAt()
-            ? hasSameSecond || isReadmission(row)
+            ? hasSameSecond
             : hasSameSecond
                 && order.getSentAt() > change.getOrder().getSentAt()
                 && !covers(order, change.getSentRevision());
@@ -243,130 +240,6 @@ final class RecordVersions {
         && listRevisions().stream()
             .anyMatch(
                 stored -> isActive(stored) && stored.getRevision() != change.getStoredRevision());
-  }
-
-  /** As {@link #isTiedWithChange}, for a list item that {@link Restatements} would not apply. */
-  private boolean isListedAfterEnding(Fact row, LatestVersion change) {
-    long revision = row.getFiling().getRestatementRevision();
-    return revision != 0
-        && row.getFiling().hasClock()
-        && revision / SourceZones.REVISIONS_PER_SECOND
-            == change.getSentRevision() / SourceZones.REVISIONS_PER_SECOND
-        && listRevisions().stream()
-            .filter(stored -> stored.getRevision() == change.getStoredRevision())
-            .anyMatch(stored ->
-                isActive(stored) ? stored.hasValidTo() : revision <= change.getSentRevision())
-        && !isRedelivery(row);
-  }
-
-  /**
-   * A cancelled discharge has the scale of discharges, far above that of the later messages about
-   * the open visit.
-   */
-  private boolean followsCancelledDischarge(Fact row, LatestVersion current) {
-    VersionOrder order = row.getFiling().getOrder();
-    if (row.getType() != Fact.Type.ENCOUNTER
-        || !isActive(row)
-        || row.hasValidTo()
-        || !row.getFiling().hasClock()
-        || order.getSentAt() == 0
-        || row.getRevision() >= current.getSentRevision() / 2) {
-      return false;
-    }
-    return listRevisions().stream()
-        .filter(stored ->
-            stored.getRevision() == current.getStoredRevision()
-                && isActive(stored)
-                && !stored.hasValidTo())
-        // An earlier release stored no order, but the arrival is the upper bound of its time.
-        .mapToLong(stored ->
-            current.hasOrder() ? current.getOrder().getCurrentAt() : stored.getSystemTime())
-        .anyMatch(time ->
-            time != 0
-                && (order.getCurrentAt() > time
-                    || (order.getCurrentAt() == time && !isRepeat(row))));
-  }
-
-  /** Keeps the sent revision of {@code current}, so that the cancelled discharge stays older. */
-  private void updateReopenedVisit(Fact row, LatestVersion current) {
-    boolean isUnchanged = hasContent(row, stored -> stored.getRevision() == highestRevision);
-    addFact(renumberRow(row, isUnchanged ? highestRevision : highestRevision + 1));
-    setLatest(
-        current.toBuilder()
-            .setStoredRevision(highestRevision)
-            .setOrder(row.getFiling().getOrder())
-            .setRenumbered(true)
-            .build());
-  }
-
-  /** Whether {@code row} starts a cancelled visit again. An update of that visit does not. */
-  private boolean isReadmission(Fact row) {
-    return row.getType() == Fact.Type.ENCOUNTER
-        && row.getFiling().getOrder().getSentAt() != 0
-        && !PartialVersions.isChange(row)
-        && listRevisions().stream()
-            .anyMatch(stored ->
-                stored.getRevision() == highestRevision
-                    && stored.getStatus() == Fact.Status.RETRACTED)
-        && !isRedelivery(row);
-  }
-
-  /**
-   * The {@code cancellation} of a visit outranks the later updates of its admission, but not a
-   * later admission. One that equals the first, or is the only one, may be a resend.
-   */
-  private Relation compareWithAdmissions(Fact cancellation, LatestVersion current) {
-    Filing filing = cancellation.getFiling();
-    long sentAt = filing.getOrder().getSentAt();
-    long recordedBefore = TimeUnit.SECONDS.toMicros(filing.getClock().getSecond() + 1);
-    if (sentAt == 0
-        || !filing.hasClock()
-        || !filing.hasInstance()
-        || current.getOrder().getCurrentAt() < recordedBefore
-        || listRevisions().stream().noneMatch(stored -> stored.getType() == Fact.Type.ENCOUNTER)) {
-      return Relation.NEWER;
-    }
-    List<RecordInstance> instances = RecordInstances.listFiledInstances(cancellation, entries);
-    LongSummaryStatistics admissionTimes =
-        instances.stream()
-            .filter(known -> known.getRole() == RecordInstance.Role.ORIGINAL)
-            .mapToLong(RecordInstance::getSentAt)
-            .summaryStatistics();
-    if (admissionTimes.getMax() > sentAt) {
-      // Only the current version's recorded time is known.
-      boolean isDecided =
-          (admissionTimes.getMax() == current.getOrder().getSentAt()
-                  && !isResendInAnotherZone(current))
-              || isRepeat(cancellation);
-      return (isDecided && admissionTimes.getMin() <= sentAt) ? Relation.OLDER : Relation.UNKNOWN;
-    }
-    // Equal admissions share one instance. Without an update, current is one of them.
-    boolean precedesEqualAdmission =
-        current.getOrder().getSentAt() > sentAt
-            && instances.stream()
-                .allMatch(known ->
-                    known.getRole() == RecordInstance.Role.ORIGINAL
-                        || known.getContentDigest() == 0);
-    boolean isRecordedBetweenAdmissions =
-        admissionTimes.getMin() < recordedBefore && admissionTimes.getMax() >= recordedBefore;
-    return precedesEqualAdmission || isRecordedBetweenAdmissions
-        ? Relation.UNKNOWN
-        : Relation.NEWER;
-  }
-
-  /** Whether {@code version} has the input of another revision, after a change of time zone. */
-  private boolean isResendInAnotherZone(LatestVersion version) {
-    var zones = new SourceZones(snapshot, firstRow.getSourceId());
-    List<Fact> activeRevisions = listRevisions().stream().filter(RecordContents::isActive).toList();
-    return zones.hasChanged()
-        && activeRevisions.stream()
-            .filter(stored -> stored.getRevision() == version.getStoredRevision())
-            .limit(1)
-            .anyMatch(stored ->
-                activeRevisions.stream()
-                    .anyMatch(other ->
-                        other.getRevision() != stored.getRevision()
-                            && RecordContents.hasSameInput(zones, other, stored)));
   }
 
   /** A start may be inherited, and an earlier release may have read other content. */
@@ -381,43 +254,6 @@ final class RecordVersions {
                             row.getFiling().getInherits() == Inheritance.START
                                 ? row.toBuilder().setValidFrom(stored.getValidFrom()).build()
                                 : row)));
-  }
-
-  /** One record cannot hold the present drug and the one that will replace it. */
-  private void checkFutureChange(Fact sent) {
-    if (sent.getFiling().getInherits() == Inheritance.START
-        && sent.getValidFrom() > snapshot.asOf()
-        && listRevisions().stream()
-            .anyMatch(stored ->
-                stored.getRevision() == highestRevision
-                    && isActive(stored)
-                    && !stored.getCode().equals(sent.getCode()))) {
-      RecordConflicts.proposeQuarantine(
-          sent,
-          List.of(),
-          "changes its code at a future time, until which the earlier code applies; resolve this item then",
-          proposal);
-    }
-  }
-
-  /**
-   * An original without a start that follows the end of an equal one is a resend or a new course.
-   */
-  private void checkRestart(Fact sent) {
-    if (sent.getFiling().getInherits() == Inheritance.START
-        && sent.hasValidTo()
-        && !PartialVersions.isChange(sent)
-        && listRevisions().stream()
-            .anyMatch(stored ->
-                stored.getCode().equals(sent.getCode())
-                    && stored.hasValidTo()
-                    && stored.getValidTo() < sent.getValidFrom())) {
-      RecordConflicts.proposeQuarantine(
-          sent,
-          List.of(),
-          "was sent again without a start after it ended, and is effective again. If it is a resend, send its end; then resolve this item",
-          proposal);
-    }
   }
 
   /**
@@ -477,9 +313,7 @@ final class RecordVersions {
     }
     Relation relation = compareNumbers(row.getRevision(), current.getSentRevision());
     boolean isIncomparable =
-        covers(own, current.getSentRevision())
-            || covers(other, row.getRevision())
-            || (relation == Relation.OLDER && isReadmission(row));
+        covers(own, current.getSentRevision()) || covers(other, row.getRevision());
     if ((isIncomparable || relation == Relation.SAME)
         && own.getCurrentAt() != 0
         && other.getCurrentAt() != 0
@@ -506,9 +340,6 @@ final class RecordVersions {
 
     if (isIncomparable) {
       return compareSendings(row, current, relation);
-    }
-    if (relation == Relation.NEWER && !isActive(row)) {
-      return compareWithAdmissions(row, current);
     }
     // Earlier releases accepted revisions from future times, which no correction can outrank.
     if (relation != Relation.OLDER || !isCorrectionOfUnorderedVersion(row, current)) {
@@ -670,7 +501,8 @@ final class RecordVersions {
   }
 
   private void addOlder(Fact row, LatestVersion current) {
-    boolean mayComplete = mayCompleteChange(row, current);
+    boolean mayComplete =
+        current.getInherits() != Inheritance.INHERITANCE_UNSPECIFIED && !isRedelivery(row);
     boolean isTracked =
         row.getReissueRevision() != 0 || row.getFiling().getRestatementRevision() != 0;
     boolean mayDiffer =
@@ -697,35 +529,13 @@ final class RecordVersions {
               stored.getRevision() == highestRevision
                   && stored.getStatus() != Fact.Status.REASSIGNED)
           .findFirst()
-          .flatMap(stored ->
-              current.getInherits() == Inheritance.CONTENT
-                  ? PartialVersions.completeEnding(
-                      stored,
-                      row,
-                      listRevisions().stream()
-                          .filter(other -> getSentRevision(other, row) < current.getSentRevision())
-                          .toList(),
-                      other -> getSentRevision(other, row))
-                  : PartialVersions.completeStored(stored, row))
+          .flatMap(stored -> PartialVersions.completeStored(stored, row))
           .ifPresent(completed -> {
             addFact(renumberRow(completed, highestRevision + 1));
             setLatest(
                 current.toBuilder().setStoredRevision(highestRevision).setRenumbered(true).build());
           });
     }
-  }
-
-  /** A redelivery adds nothing to {@code change}, unless an earlier release stored the record. */
-  private boolean mayCompleteChange(Fact row, LatestVersion change) {
-    if (change.getInherits() == Inheritance.INHERITANCE_UNSPECIFIED
-        || row.getReissueRevision() > change.getSentRevision()) {
-      return false;
-    }
-    boolean isKnown =
-        isRedelivery(row) && listRevisions().stream().noneMatch(releases::isFromEarlierRelease);
-    return !isKnown
-        && !PartialVersions.precedesNewOrder(
-            row, change.getSentRevision(), listRevisions(), stored -> getSentRevision(stored, row));
   }
 
   private void addLatest(Fact row, long revision, VersionOrder order) {
@@ -742,7 +552,7 @@ final class RecordVersions {
               .setSentRevision(row.getRevision())
               .setOrder(order)
               .setInherits(
-                  PartialVersions.isChange(row) && row.getFiling().getRestatementRevision() == 0
+                  PartialVersions.isChange(row)
                       ? row.getFiling().getInherits()
                       : Inheritance.INHERITANCE_UNSPECIFIED)
               .setRenumbered(
@@ -778,38 +588,16 @@ final class RecordVersions {
     if (row.getReissueRevision() == 0 || !releases.hasUpgraded()) {
       return row;
     }
-    var orders = new EarlierOrders(releases, listRevisions());
     for (Fact stored : listRevisions()) {
-      boolean isShifted =
-          (getShift(row) != 0
-                  || (stored.getType() != Fact.Type.MEDICATION_ORDER
-                      && stored.getValidFrom() != row.getValidFrom()))
-              && releases.isFromFirstRelease(stored);
       if (isActive(stored)
-          && releases.isFromEarlierRelease(stored)
-          && (isShifted
-              || (stored.getReissueRevision() == 0
-                  && stored.getType() == Fact.Type.MEDICATION_ORDER))
+          && releases.isFromFirstRelease(stored)
+          && (getShift(row) != 0 || stored.getValidFrom() != row.getValidFrom())
           && (getSentRevision(stored, row) == row.getRevision()
               || Reissues.isSameReport(
-                  isShifted ? stored.toBuilder().setValidFrom(row.getValidFrom()).build() : stored,
-                  row))
-          && !orders.isNewOrder(stored)) {
+                  stored.toBuilder().setValidFrom(row.getValidFrom()).build(), row))) {
         return row.toBuilder().clearReissueRevision().build();
       }
     }
-    orders
-        .findOriginal(row.getPatientId())
-        .filter(original -> original.getReissueRevision() == 0)
-        .ifPresent(original ->
-            entries.putEntry(
-                entryId,
-                Reissues.addEarlierReport(
-                    entries.getEntry(entryId),
-                    original.toBuilder()
-                        .clearSystemTime()
-                        .setReissueRevision(original.getRevision())
-                        .build())));
     return row;
   }
 
@@ -851,14 +639,7 @@ final class RecordVersions {
     if (getShift(row) == 0 || !releases.isFromFirstRelease(stored)) {
       return stored.getRevision();
     }
-    // The revision of a list item falls by 1 per second. Its restatement, like a change, has the
-    // usual scale.
-    long restatementRevision = row.getFiling().getRestatementRevision();
-    boolean hasOtherScale =
-        restatementRevision != 0
-            && stored.getRevision() > LongMath.mean(row.getRevision(), restatementRevision);
-    return stored.getRevision()
-        - getShift(row) * (hasOtherScale ? -SourceZones.REVISIONS_PER_SECOND : 1);
+    return stored.getRevision() - getShift(row);
   }
 
   /** Returns what release 0.1.0 added to the revisions of the row's source. */

@@ -76,18 +76,6 @@ final class Reissues {
         : known.toBuilder().setReissues(state).build();
   }
 
-  /**
-   * Records a {@code report} that is already stored. Its reissue revision must precede every
-   * change.
-   */
-  static RecordHolders addEarlierReport(RecordHolders known, Fact report) {
-    ReissueState.Builder state =
-        (known.hasReissues() ? known.getReissues() : createState(known)).toBuilder();
-    lowerFirstRevision(state, report.getReissueRevision());
-    addReport(state, report);
-    return known.toBuilder().setReissues(state).build();
-  }
-
   /** Every revision that precedes the state is active. */
   private static ReissueState createState(RecordHolders known) {
     var state = ReissueState.newBuilder();

@@ -1,0 +1,106 @@
+package com.cireda.ledger.feeds.hl7;
+
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Qualifiers;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Translates the visit of an ADT message. */
+final class VisitSegments {
+  private static final Map<String, String> ENCOUNTER_CLASSES =
+      Map.of("I", "IMP", "E", "EMER", "O", "AMB", "R", "AMB", "P", "PRENC");
+
+  private static final Pattern VISIT_EVENTS = Pattern.compile("A(0[1-46-8]|11|13)");
+
+  private VisitSegments() {}
+
+  /** A blank PV1-45 or PV1-36 means "unchanged". */
+  static void translateVisit(Hl7Segment visit, MessageContext context) {
+    String event = context.getEvent();
+    if (!VISIT_EVENTS.matcher(event).matches() || visit.getCode(2).equals("N")) {
+      return; // The others describe the person, a plan or a move within a stay.
+    }
+    String visitId = getVisitId(context);
+    boolean hasStart = event.equals("A01") || event.equals("A04") || !visit.getText(44).isEmpty();
+    boolean deletesEnd = event.equals("A08") && visit.isNull(45);
+    boolean changesEnd =
+        event.equals("A03") || event.equals("A13") || !visit.getText(45).isEmpty() || deletesEnd;
+    boolean isOutpatient = Set.of("O", "R", "P").contains(visit.getCode(2));
+    if (!event.equals("A11")
+        && (hasStart ? isOutpatient && visitId.isEmpty() : isOutpatient || !changesEnd)) {
+      context.translation.addUnsupported("PV1 that neither starts nor ends a stay");
+      return;
+    }
+    if (visitId.isEmpty()) {
+      throw new InvalidRecordException(
+          "PV1-19, PID-18 and PV1-44 are blank, so the visit cannot be identified");
+    }
+    String recordId = "PV1/" + visitId;
+    Observation.Namespace namespace = context.getNamespace(visit.getAuthority(19, 0));
+    String recordedAt = context.getRecordedTime();
+    long revision = context.getEventRevision();
+    boolean isAdmission = event.equals("A01") || event.equals("A04");
+    var instance = Observation.Instance.of(isAdmission ? "original" : "update", "", "");
+    if (event.equals("A11")) {
+      context.addEvent(
+          Observation.builder(context.getPatientId(), recordId, revision)
+              .status("retracted")
+              .namespace(namespace)
+              .instance(instance),
+          new Observation.Event("visit", "cancel", null, null, null));
+      return;
+    }
+    String occurredAt = context.getSegment("EVN").findTime(6).orElse(recordedAt);
+    String admittedAt =
+        visit
+            .findTime(44)
+            .or(() -> Optional.of(occurredAt).filter(_ -> isAdmission))
+            .orElseThrow(() -> new InvalidRecordException("PV1-44 (admit time) is blank"));
+    String dischargedAt =
+        event.equals("A13")
+            ? null
+            : visit.findTime(45).orElse(event.equals("A03") ? occurredAt : null);
+    String patientClass = visit.requireText(2, "patient class").toUpperCase(Locale.ROOT);
+    Coding coding =
+        ENCOUNTER_CLASSES.containsKey(patientClass)
+            ? Coding.of(Coding.ACT_CODE, ENCOUNTER_CLASSES.get(patientClass), null)
+            : Coding.of("HL70004", patientClass, null);
+    Observation.Builder fact =
+        coding
+            .startObservation("encounter", context.getPatientId(), recordId, revision)
+            .namespace(namespace)
+            .validFrom(admittedAt)
+            .validTo(dischargedAt)
+            .instance(instance);
+    boolean reopens = event.equals("A13") || deletesEnd;
+    Optional<String> disposition = reopens ? Optional.empty() : findDisposition(visit);
+    disposition.ifPresent(fact::qualifier);
+    boolean statesDisposition =
+        disposition.isPresent() || !visit.getText(36).isEmpty() || visit.isNull(36);
+    String action = reopens ? "reopen" : isAdmission ? "start" : "change";
+    context.addEvent(fact, new Observation.Event("visit", action, null, null, !statesDisposition));
+  }
+
+  /** PV1-36 is a code, or from version 2.7 on a coded value with an alternate code. */
+  private static Optional<String> findDisposition(Hl7Segment visit) {
+    return Stream.of(1, 2, 4, 5)
+        .flatMap(component -> Qualifiers.findDisposition(visit.getText(36, component)).stream())
+        .findFirst();
+  }
+
+  /** Returns the id of the current visit, or empty text. */
+  static String getVisitId(MessageContext context) {
+    Hl7Segment visit = context.getSegment("PV1");
+    // An account number or an admit time is unique only within the patient.
+    String fallback =
+        MessageContext.getFirstNonEmpty(context.getSegment("PID").getText(18), visit.getText(44));
+    return MessageContext.getFirstNonEmpty(
+        visit.getText(19), fallback.isEmpty() ? "" : context.getPatientId() + "/" + fallback);
+  }
+}

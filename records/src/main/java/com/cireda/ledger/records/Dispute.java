@@ -1,0 +1,36 @@
+package com.cireda.ledger.records;
+
+import com.cireda.ledger.core.model.Fact;
+import java.util.List;
+
+/**
+ * Readings that stay effective although {@code row} may have replaced them.
+ *
+ * @param key with a record, identifies the dispute for as long as it lasts
+ */
+public record Dispute(String key, Cause cause, Fact row, List<Reading> readings) {
+  /** What the rows leave undetermined. */
+  public enum Cause {
+    UNKNOWN_ORDER("has versions with one time and no known order, and each is effective"),
+    RESEND(
+        "was sent again after it ended or was cancelled, which may be a resend, and is effective"),
+    OTHER_PATIENT(
+        "was also sent, changed or withdrawn under another patient id, and stays effective"),
+    AMBIGUOUS_TARGET(
+        "may be the record that a change or deletion was meant for, and stays effective"),
+    OTHER_SENDER("was denied by a facility other than one that reported it, and stays effective"),
+    OMITTED("is missing from a later list, which may be partial, and stays effective"),
+    FUTURE_CHANGE("changes its code at a future time, and is effective with both codes");
+
+    private final String description;
+
+    Cause(String description) {
+      this.description = description;
+    }
+
+    /** Returns the rest of a sentence that starts with the record. */
+    public String getDescription() {
+      return description;
+    }
+  }
+}

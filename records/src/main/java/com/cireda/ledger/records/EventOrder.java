@@ -1,0 +1,106 @@
+package com.cireda.ledger.records;
+
+import com.cireda.ledger.core.model.RecordEvent;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+
+/** Sorts events, and lists the orders that their keys leave possible. */
+final class EventOrder {
+  /** The content only makes the result independent of the order of arrival. */
+  private static final Comparator<RowEvent> CANONICAL_ORDER =
+      Comparator.comparing(RowEvent::key, OrderingKey.TIME_ORDER)
+          .thenComparing(event -> !event.isOriginal())
+          .thenComparing(
+              event -> event.fact().toByteString(), ByteString.unsignedLexicographicalComparator());
+
+  private EventOrder() {}
+
+  /** Returns groups whose times put each of their events before every event of a later group. */
+  static List<List<RowEvent>> groupEvents(List<RowEvent> events) {
+    List<RowEvent> sorted = events.stream().sorted(CANONICAL_ORDER).toList();
+    LongSummaryStatistics shifts =
+        events.stream()
+            .mapToLong(event -> event.key().second() - event.key().readSecond())
+            .summaryStatistics();
+    var startIndexes = new ArrayList<Integer>();
+    for (int index = 0; index < sorted.size(); index++) {
+      OrderingKey key = sorted.get(index).key();
+      startIndexes.add(index);
+      for (int earlier = index - 1;
+          earlier >= 0
+              && sorted.get(earlier).key().second()
+                  >= key.second() - (shifts.getMax() - shifts.getMin());
+          earlier = Math.min(earlier, startIndexes.getLast()) - 1) {
+        OrderingKey earlierKey = sorted.get(earlier).key();
+        boolean isTied =
+            OrderingKey.TIME_ORDER.compare(earlierKey, key) == 0
+                || !precedes(sorted.get(earlier), sorted.get(index));
+        while (isTied && startIndexes.getLast() > earlier) {
+          startIndexes.removeLast();
+        }
+      }
+    }
+    startIndexes.add(sorted.size());
+    return IntStream.range(1, startIndexes.size())
+        .mapToObj(index -> sorted.subList(startIndexes.get(index - 1), startIndexes.get(index)))
+        .toList();
+  }
+
+  /**
+   * Returns, for up to {@code maxCount} events that may be the group's last, an order that ends
+   * with it.
+   */
+  static List<List<RowEvent>> listOrders(List<RowEvent> group, int maxCount) {
+    if (group.size() == 1) {
+      return List.of(group);
+    }
+    var predecessors = new ArrayList<BitSet>();
+    var withSuccessor = new BitSet();
+    for (RowEvent event : group) {
+      var indexes = new BitSet();
+      IntStream.range(0, group.size())
+          .filter(index -> precedes(group.get(index), event))
+          .forEach(indexes::set);
+      predecessors.add(indexes);
+      withSuccessor.or(indexes);
+    }
+    // Deliveries that contradict each other can form a cycle.
+    boolean isCyclic = withSuccessor.cardinality() == group.size();
+    return IntStream.range(0, group.size())
+        .filter(last -> isCyclic || !withSuccessor.get(last))
+        .limit(maxCount)
+        .mapToObj(last ->
+            IntStream.range(0, group.size())
+                .boxed()
+                .sorted(
+                    Comparator.<Integer, Boolean>comparing(index -> index == last)
+                        .thenComparing(index -> predecessors.get(last).get(index))
+                        .thenComparingInt(index -> predecessors.get(index).cardinality()))
+                .map(group::get)
+                .toList())
+        .toList();
+  }
+
+  /**
+   * A seed has no sending time. Within its second, it precedes only the row that it may have been
+   * read from.
+   */
+  private static boolean precedes(RowEvent first, RowEvent second) {
+    if (first.getDetails().getSynthetic()
+        && first.getDetails().getReadingKey().isEmpty()
+        && !second.getDetails().getSynthetic()
+        && first.key().second() == second.key().second()) {
+      return first.getAction() != RecordEvent.Action.SEED || isOpen(first) == isOpen(second);
+    }
+    return first.key().precedes(second.key());
+  }
+
+  private static boolean isOpen(RowEvent event) {
+    return event.hasContent() && !event.fact().hasValidTo();
+  }
+}

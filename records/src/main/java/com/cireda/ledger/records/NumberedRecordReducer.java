@@ -1,0 +1,161 @@
+package com.cireda.ledger.records;
+
+import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.records.WithdrawalPolicy.Content;
+import com.cireda.ledger.records.WithdrawalPolicy.Decision;
+import com.cireda.ledger.records.WithdrawalPolicy.Evidence;
+import com.cireda.ledger.records.WithdrawalPolicy.Mark;
+import com.cireda.ledger.records.WithdrawalPolicy.Order;
+import com.cireda.ledger.records.WithdrawalPolicy.Patient;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Assigns the events of one visit or order number to its records. A source may use a number again.
+ */
+abstract class NumberedRecordReducer extends Reducer {
+  private static final int MAX_DISPUTED_RECORD_COUNT = 15;
+
+  NumberedRecordReducer(ReductionContext context) {
+    super(context);
+  }
+
+  /** Whether {@code event} starts another use of the number instead of changing {@code record}. */
+  abstract boolean startsAnotherRecord(RecordState record, RowEvent event);
+
+  /** Applies an event other than a cancellation to a record that has an earlier event. */
+  abstract void changeRecord(RecordState record, RowEvent event);
+
+  @Override
+  final void applyEvent(RowEvent event) {
+    List<RecordState> targets = findTargets(event);
+    if (targets.isEmpty() || (targets.size() > 1 && event.hasContent())) {
+      applyUnmatched(event);
+      return;
+    }
+    for (RecordState record : targets) {
+      if (event.getAction() == RecordEvent.Action.CANCEL) {
+        record.applyChange(event, _ -> RecordState.WITHDRAWN);
+      } else if (event.hasContent() && startsAnotherRecord(record, event)) {
+        startRecord(event);
+      } else if (event.getAction() == RecordEvent.Action.START
+          && !record.isEffective()
+          && (record.statements.isEmpty() || isRepeat(record, event))) {
+        disputeRestart(record, event);
+        addStatement(record, event);
+      } else {
+        if (!context.isSameMember(record.getPatientId(), event.getPatientId())) {
+          record.origin = event;
+        }
+        changeRecord(record, event);
+        addStatement(record, event);
+      }
+    }
+  }
+
+  /**
+   * Prefers the records of the event's own patient id, then its member's, then one that it moves.
+   */
+  private List<RecordState> findTargets(RowEvent event) {
+    String label = event.getLabel();
+    List<RecordState> candidates =
+        selectRecords(
+            records, record -> mayBeEqual(record.label, label) && mayChange(record, event));
+    candidates =
+        preferRecords(
+            candidates,
+            record -> context.isSameMember(record.getPatientId(), event.getPatientId()));
+    candidates =
+        preferRecords(candidates, record -> !label.isEmpty() && record.label.equals(label));
+    candidates = preferRecords(candidates, record -> isRepeat(record, event));
+    candidates =
+        preferRecords(candidates, record -> record.getPatientId().equals(event.getPatientId()));
+    var latestUses = new LinkedHashMap<List<String>, RecordState>();
+    candidates.forEach(
+        record -> latestUses.put(List.of(record.getPatientId(), record.label), record));
+    boolean hasOnePatient =
+        candidates.stream().map(RecordState::getPatientId).distinct().count() == 1;
+    return hasOnePatient ? List.copyOf(latestUses.values()) : List.of();
+  }
+
+  private boolean mayChange(RecordState record, RowEvent event) {
+    Patient patient = relatePatients(record, event);
+    boolean isRepeat = patient != Patient.SAME_ID && isRepeat(record, event);
+    if (event.isOriginal() && isRepeat && patient != Patient.OTHER_MEMBER) {
+      return true; // A resend under the member's other id.
+    }
+    // A change that restates the code and the start may correct the patient.
+    boolean restatesRecord = isRepeat && !event.inheritsStart() && record.isEffective();
+    Mark mark =
+        event.isOriginal() ? Mark.ORIGINAL : restatesRecord ? Mark.PATIENT_CORRECTION : Mark.CHANGE;
+    Content content =
+        !event.hasContent()
+            ? Content.UNSTATED
+            : isRepeat || hasStart(record, event) ? Content.MATCHING : Content.DIFFERENT;
+    return WithdrawalPolicy.decide(
+            new Evidence(patient, WithdrawalPolicy.Key.SAME, mark, content, Order.LATER))
+        == Decision.WITHDRAW;
+  }
+
+  /** Whether an earlier event of {@code record} has stated the start of {@code event}. */
+  static boolean hasStart(RecordState record, RowEvent event) {
+    return record.statements.stream().anyMatch(event::hasSameStart);
+  }
+
+  /** Keeps the event as a record of its own, and disputes those that it may be meant for. */
+  private void applyUnmatched(RowEvent event) {
+    List<RecordState> doubtful =
+        records.reversed().stream()
+            .filter(RecordState::isEffective)
+            .filter(record ->
+                !event.isOriginal()
+                    || (!event.inheritsStart()
+                        && !event.getDetails().getSynthetic()
+                        && mayBeEqual(record.label, event.getLabel())
+                        && isRepeat(record, event)))
+            .limit(MAX_DISPUTED_RECORD_COUNT)
+            .toList();
+    orphanCount += event.isOriginal() ? 0 : 1;
+    startRecord(event);
+    Dispute.Cause cause =
+        doubtful.stream()
+                .allMatch(
+                    record -> context.isSameMember(record.getPatientId(), event.getPatientId()))
+            ? Dispute.Cause.AMBIGUOUS_TARGET
+            : Dispute.Cause.OTHER_PATIENT;
+    for (RecordState record : doubtful) {
+      record.addDoubt(cause, event);
+      records.getLast().addDoubt(cause, event);
+    }
+  }
+
+  private void startRecord(RowEvent event) {
+    RecordState record = addRecord(event);
+    record.applyChange(event, _ -> event.hasContent() ? event.fact() : RecordState.WITHDRAWN);
+    addStatement(record, event);
+  }
+
+  private static void addStatement(RecordState record, RowEvent event) {
+    if (event.hasContent()) {
+      record.statements.add(event);
+    }
+  }
+
+  /**
+   * Whether an earlier event of {@code record} has stated the code and the start of {@code event}.
+   */
+  static boolean isRepeat(RecordState record, RowEvent event) {
+    return event.hasContent()
+        && record.statements.stream()
+            .anyMatch(earlier ->
+                earlier.fact().getCode().equals(event.fact().getCode())
+                    && (event.inheritsStart() || earlier.hasSameStart(event)));
+  }
+
+  /** Keeps the record as it is, for a resend, and as {@code event} starts it again. */
+  static void disputeRestart(RecordState record, RowEvent event) {
+    record.setVersions(Stream.of(record.versions.getFirst(), event.fact()));
+    record.addDoubt(Dispute.Cause.RESEND, event);
+  }
+}

@@ -1,0 +1,74 @@
+package com.cireda.ledger.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordEvent;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Folds new medication orders, their changes, and their ends. */
+final class OrderReducer extends NumberedRecordReducer {
+  OrderReducer(ReductionContext context) {
+    super(context);
+  }
+
+  @Override
+  boolean startsAnotherRecord(RecordState record, RowEvent event) {
+    return event.isOriginal() && hasEndedBefore(record, event) && !isRepeat(record, event);
+  }
+
+  @Override
+  void changeRecord(RecordState record, RowEvent event) {
+    if (event.getAction() == RecordEvent.Action.END) {
+      record.applyChange(event, order -> endOrder(order, event.fact()));
+      return;
+    }
+    if (event.getAction() == RecordEvent.Action.START && isRepeat(record, event)) {
+      if (hasEndedBefore(record, event)) {
+        disputeRestart(record, event);
+        return;
+      }
+      if (!record.latest.isOriginal() || record.versions.size() > 1) {
+        return; // A resend does not undo a change.
+      }
+    }
+    if (changesCodeInFuture(record, event)) {
+      record.setVersions(Stream.of(record.versions.getFirst(), event.fact()));
+      record.addDoubt(Dispute.Cause.FUTURE_CHANGE, event);
+    } else {
+      record.applyChange(event, order -> changeOrder(order, event));
+    }
+  }
+
+  /** Whether the order ran out before {@code event} starts, or a change has cut it shorter. */
+  private static boolean hasEndedBefore(RecordState record, RowEvent event) {
+    Fact row = event.fact();
+    return record.versions.stream()
+        .allMatch(order ->
+            order.hasValidTo()
+                && (order.getValidTo() < row.getValidFrom()
+                    || (!record.latest.isOriginal()
+                        && (!row.hasValidTo() || order.getValidTo() < row.getValidTo()))));
+  }
+
+  private boolean changesCodeInFuture(RecordState record, RowEvent event) {
+    return event.inheritsStart()
+        && event.fact().getValidFrom()
+            > Math.max(
+                context.systemTime(),
+                TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond() + 1))
+        && record
+            .streamEffective()
+            .anyMatch(order -> !order.getCode().equals(event.fact().getCode()));
+  }
+
+  private static Fact changeOrder(Fact order, RowEvent event) {
+    Fact row = event.fact();
+    return event.isOriginal() && !order.getCode().equals(row.getCode())
+        ? row
+        : completeStart(event, order);
+  }
+
+  private static Fact endOrder(Fact order, Fact ending) {
+    return FactContents.isActive(order) ? PartialFacts.applyEnding(ending, order) : order;
+  }
+}

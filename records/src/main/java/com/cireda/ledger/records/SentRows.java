@@ -1,0 +1,214 @@
+package com.cireda.ledger.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.RevisionClock;
+import com.cireda.ledger.core.model.Sending;
+import com.cireda.ledger.core.model.SentRow;
+import com.google.common.hash.Hashing;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/** The rows of one {@link RowLog}, with equal content stored once. */
+public final class SentRows {
+  /** Every change of a log reads, reduces and rewrites all of it. */
+  public static final int MAX_SENDING_COUNT = 4000;
+
+  public static final int MAX_CONTENT_BYTES = 2 << 20;
+  private static final int MAX_DELIVERY_COUNT = 3;
+
+  private final Map<Fact, NavigableMap<Long, Sending>> sendingsByContent = new LinkedHashMap<>();
+  private int sendingCount;
+  private long contentBytes;
+
+  public SentRows(List<SentRow> rows) {
+    rows.forEach(this::addRow);
+  }
+
+  /** Separates the content of {@code row} from the times and the position of its sending. */
+  public static SentRow createRow(
+      Fact row, ZoneId zone, List<String> mergedPatientIds, List<String> linkedPatientIds) {
+    Filing filing = row.getFiling();
+    Sending.Builder sending =
+        Sending.newBuilder()
+            .setRecordedSecond(filing.getClock().getSecond())
+            .setSentAt(filing.getOrder().getSentAt())
+            .setSystemTime(row.getSystemTime())
+            .addAllMergedPatientIds(mergedPatientIds)
+            .addAllLinkedPatientIds(linkedPatientIds);
+    sending
+        .addPositionsBuilder()
+        .setDeliveryHash(
+            Hashing.murmur3_128().hashUnencodedChars(filing.getDelivery().getId()).asLong())
+        .setOffset(filing.getDelivery().getOffset())
+        .setRowIndex(filing.getDelivery().getRowIndex());
+    if (filing.getClock().getZone() == RevisionClock.Zone.SOURCE) {
+      sending.setTimeZone(zone.getId()).setLocalSentAt(filing.getClock().getLocalSentAt());
+    }
+    Fact.Builder content =
+        row.toBuilder()
+            .clearRevision()
+            .clearReissueRevision()
+            .clearFormerReading()
+            .clearSystemTime()
+            .clearGroupPrefix();
+    content
+        .getFilingBuilder()
+        .clearClock()
+        .clearOrder()
+        .clearDelivery()
+        .clearEarlierReading()
+        .clearRestatementRevision();
+    if (filing.getInherits() == Inheritance.START) {
+      sending.setValidFrom(row.getValidFrom()).setValidFromDate(row.getValidFromDate());
+      content.clearValidFrom().clearValidFromDate();
+    }
+    return SentRow.newBuilder().setFact(content).addSendings(sending).build();
+  }
+
+  public boolean isEmpty() {
+    return sendingCount == 0;
+  }
+
+  public List<SentRow> listRows() {
+    return sendingsByContent.entrySet().stream()
+        .map(row ->
+            SentRow.newBuilder()
+                .setFact(row.getKey())
+                .addAllSendings(row.getValue().values())
+                .build())
+        .toList();
+  }
+
+  /** Whether the log is within its limits, or already has {@code row}. */
+  public boolean hasCapacityFor(SentRow row) {
+    return (sendingCount < MAX_SENDING_COUNT && contentBytes < MAX_CONTENT_BYTES)
+        || sendingsByContent
+            .getOrDefault(row.getFact(), Collections.emptyNavigableMap())
+            .containsKey(row.getSendings(0).getRecordedSecond());
+  }
+
+  public void addRow(SentRow row) {
+    NavigableMap<Long, Sending> sendings =
+        sendingsByContent.computeIfAbsent(row.getFact(), _ -> new TreeMap<>());
+    contentBytes += sendings.isEmpty() ? row.getFact().getSerializedSize() : 0;
+    sendingCount -= sendings.size();
+    row.getSendingsList()
+        .forEach(sending ->
+            sendings.merge(sending.getRecordedSecond(), sending, SentRows::mergeSendings));
+    sendingCount += sendings.size();
+  }
+
+  /**
+   * If {@code row} is a stored one that was read in an earlier time zone, corrects that one's
+   * content and returns true. Its order stays as it was.
+   */
+  public boolean correctTimes(SentRow row, ZoneId zone, BiPredicate<Fact, Fact> hasSameInput) {
+    Sending sending = row.getSendings(0);
+    long second = OrderingKey.of(sending, zone).second();
+    for (SentRow stored : listRows()) {
+      if (!stored.getFact().getFiling().equals(row.getFact().getFiling())
+          || !stored.getFact().getRecordId().equals(row.getFact().getRecordId())
+          || !stored.getFact().getPatientId().equals(row.getFact().getPatientId())
+          || !hasSameInput.test(stored.getFact(), row.getFact())) {
+        continue;
+      }
+      for (Sending earlier : stored.getSendingsList()) {
+        boolean isReread =
+            !earlier.getTimeZone().equals(sending.getTimeZone())
+                || !stored.getFact().equals(row.getFact());
+        if (isReread && OrderingKey.of(earlier, zone).second() == second) {
+          removeSending(stored.getFact(), earlier);
+          addRow(
+              row.toBuilder()
+                  .setSendings(0, earlier.toBuilder().setValidFrom(sending.getValidFrom()))
+                  .build());
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Adds {@code content} as an event that follows every stored one, at the latest one's time. */
+  public void appendRow(Fact content, ZoneId zone) {
+    Sending latest =
+        sendingsByContent.values().stream()
+            .flatMap(sendings -> sendings.values().stream())
+            .max(
+                Comparator.comparing(
+                    sending -> OrderingKey.of(sending, zone), OrderingKey.TIME_ORDER))
+            .orElseThrow();
+    // A delivery of the ledger's own orders it, and no row that arrives later.
+    Sending.Position.Builder position =
+        Sending.Position.newBuilder()
+            .setDeliveryHash(
+                Hashing.murmur3_128().hashBytes(content.toByteArray()).asLong() + sendingCount);
+    sendingsByContent
+        .values()
+        .forEach(sendings ->
+            sendings.computeIfPresent(
+                latest.getRecordedSecond(),
+                (_, sending) -> sending.toBuilder().addPositions(position).build()));
+    removeSending(content, latest);
+    addRow(
+        SentRow.newBuilder()
+            .setFact(content)
+            .addSendings(latest.toBuilder().clearPositions().addPositions(position.setOffset(1)))
+            .build());
+  }
+
+  void removeSending(Fact content, Sending sending) {
+    NavigableMap<Long, Sending> sendings = sendingsByContent.get(content);
+    if (sendings != null && sendings.remove(sending.getRecordedSecond()) != null) {
+      sendingCount--;
+      if (sendings.isEmpty()) {
+        sendingsByContent.remove(content);
+        contentBytes -= content.getSerializedSize();
+      }
+    }
+  }
+
+  /**
+   * Keeps the earliest sending time, and its first and last position in each of a few deliveries.
+   */
+  private static Sending mergeSendings(Sending stored, Sending repeat) {
+    if (repeat.getSentAt() != stored.getSentAt()) {
+      return repeat.getSentAt() > stored.getSentAt()
+          ? stored
+          : stored.toBuilder()
+              .setSentAt(repeat.getSentAt())
+              .clearPositions()
+              .addAllPositions(repeat.getPositionsList())
+              .build();
+    }
+    Sending.Position position = repeat.getPositions(0);
+    var positions = new ArrayList<>(stored.getPositionsList());
+    List<Sending.Position> copies =
+        Stream.concat(positions.stream(), Stream.of(position))
+            .filter(other -> other.getDeliveryHash() == position.getDeliveryHash())
+            .sorted(
+                Comparator.comparingLong(Sending.Position::getOffset)
+                    .thenComparingInt(Sending.Position::getRowIndex))
+            .toList();
+    if (positions.contains(position)
+        || (copies.size() == 1 && positions.size() >= MAX_DELIVERY_COUNT)) {
+      return stored;
+    }
+    positions.add(position);
+    if (copies.size() > 2) {
+      positions.remove(copies.get(1));
+    }
+    return stored.toBuilder().clearPositions().addAllPositions(positions).build();
+  }
+}

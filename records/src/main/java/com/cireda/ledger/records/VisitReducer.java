@@ -1,0 +1,79 @@
+package com.cireda.ledger.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordEvent;
+
+/** Folds admissions, updates, discharges and their cancellations. */
+final class VisitReducer extends NumberedRecordReducer {
+  /** Qualifies one end of a visit, so another end does not inherit it. */
+  private static final String NOT_DISCHARGED = "notDischarged";
+
+  VisitReducer(ReductionContext context) {
+    super(context);
+  }
+
+  @Override
+  boolean startsAnotherRecord(RecordState record, RowEvent event) {
+    return event.getAction() != RecordEvent.Action.REOPEN
+        && (event.isOriginal() || !event.fact().hasValidTo())
+        && !isRepeat(record, event)
+        && record.versions.stream()
+            .allMatch(
+                visit -> visit.hasValidTo() && visit.getValidTo() <= event.fact().getValidFrom());
+  }
+
+  @Override
+  void changeRecord(RecordState record, RowEvent event) {
+    if (event.isOriginal() && !record.latest.isOriginal() && isResend(record, event)) {
+      return;
+    }
+    if (event.getAction() == RecordEvent.Action.CHANGE
+        && !event.fact().hasValidTo()
+        && !record.isEffective()
+        && !hasStart(record, event)) {
+      // It updates the cancelled visit, or another one whose admission is missing.
+      disputeRestart(record, event);
+      return;
+    }
+    record.applyChange(event, visit -> changeVisit(visit, record, event));
+  }
+
+  private static Fact changeVisit(Fact visit, RecordState record, RowEvent event) {
+    Fact row = event.fact();
+    if (event.getAction() == RecordEvent.Action.REOPEN) {
+      return row;
+    }
+    if (!FactContents.isActive(visit)) {
+      // Senders go on updating a cancelled visit.
+      return event.isOriginal() || row.hasValidTo() ? row : visit;
+    }
+    Fact.Builder changed = row.toBuilder();
+    if (visit.hasValidTo() && !row.hasValidTo()) {
+      if (event.isOriginal() || isResend(record, event)) {
+        return row.getValidFrom() > visit.getValidFrom() && !isRepeat(record, event) ? row : visit;
+      }
+      if (row.getValidFrom() > visit.getValidTo()) {
+        return row;
+      }
+      changed.setValidTo(visit.getValidTo()).setValidToDate(visit.getValidToDate());
+    }
+    if (event.getDetails().getInheritsQualifiers()) {
+      visit.getQualifiersList().stream()
+          .filter(qualifier -> !row.getQualifiersList().contains(qualifier))
+          .filter(qualifier ->
+              !qualifier.equals(NOT_DISCHARGED) || visit.getValidTo() == changed.getValidTo())
+          .forEach(changed::addQualifiers);
+    }
+    return changed.build();
+  }
+
+  private static boolean isResend(RecordState record, RowEvent event) {
+    return record.statements.stream()
+        .filter(
+            earlier -> earlier.isOriginal() == event.isOriginal() && earlier.hasSameStart(event))
+        .map(RowEvent::fact)
+        .anyMatch(earlier ->
+            earlier.getCode().equals(event.fact().getCode())
+                && earlier.getValidTo() == event.fact().getValidTo());
+  }
+}
