@@ -18,7 +18,9 @@ import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.History;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
@@ -234,6 +236,10 @@ final class FixtureCoverage {
       case REVIEWS -> parseMessage(ReviewItems.parser(), value);
       case ACTION_REVIEWS -> parseMessage(ReviewItem.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
+      case UNLINKED_CHARTS, DISTINCT_PATIENTS, OPEN_REVIEW_ROWS, CLOSED_REVIEW_ROWS, LIST_INDEXES ->
+          List.of();
+      case MATCH_CANDIDATES -> parseMessage(Identifier.parser(), value);
+      case INDEX_BUILDS -> parseMessage(IndexBuild.parser(), value);
       case DISPUTES -> parseMessage(QuarantineIds.parser(), value);
       case CLINICIAN_NOTICE_TIMES, READ_NOTICES, STORAGE_SECRET -> List.of();
       case NOTICES, CLINICIAN_NOTICES -> parseMessage(DeviceNotices.parser(), value);

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -30,6 +31,8 @@ public final class Catalog {
   private final Function<String, RuleBundle> compiler;
   private final LostIntervals lostIntervals;
   private final Directory directory;
+  private final ProbableMatches probableMatches;
+  private final IndexBuilds indexBuilds;
   private final Schedule schedule;
   private final Credentials credentials;
   private final ReviewIndex reviewIndex;
@@ -52,6 +55,8 @@ public final class Catalog {
     this.compiler = compiler;
     lostIntervals = new LostIntervals(reader);
     directory = new Directory(reader);
+    probableMatches = new ProbableMatches(reader, directory, position.systemTime());
+    indexBuilds = new IndexBuilds(reader);
     schedule = new Schedule(reader, directory);
     reviewIndex = new ReviewIndex(reader);
     credentials = new Credentials(reader);
@@ -78,8 +83,14 @@ public final class Catalog {
     UnclassifiedCodeHistory.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
     Environment environment = environments.get(systemTime);
-    for (HolderFacts facts :
-        directory.routeFacts(change.getUnroutedFactsList(), systemTime, environment)) {
+    List<HolderFacts> routed =
+        directory.routeFacts(change.getUnroutedFactsList(), systemTime, environment);
+    if (engineVersion >= 4) {
+      probableMatches.applyChange(
+          change, Lists.transform(routed, HolderFacts::getHolder), systemTime, writer);
+      indexBuilds.applyChange(change, systemTime, writer);
+    }
+    for (HolderFacts facts : routed) {
       slices
           .computeIfAbsent(getPartition(facts.getHolder()), _ -> Slice.newBuilder())
           .addFacts(facts);
@@ -130,6 +141,14 @@ public final class Catalog {
 
   public UnclassifiedCodeHistory getUnclassifiedCodes() {
     return new UnclassifiedCodeHistory(reader);
+  }
+
+  public ProbableMatches getProbableMatches() {
+    return probableMatches;
+  }
+
+  public IndexBuilds getIndexBuilds() {
+    return indexBuilds;
   }
 
   public Schedule getSchedule() {

@@ -122,7 +122,7 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
     };
   }
 
-  private static Set<String> splitName(String name) {
+  static Set<String> splitName(String name) {
     String folded =
         IGNORED_IN_NAME.matcher(Normalizer.normalize(name, Normalizer.Form.NFKD)).replaceAll("");
     return NAME_SEPARATOR

@@ -28,6 +28,8 @@ public enum Table {
   REVIEW_RESOLUTIONS(11),
   /** System time to {@code AuditRecord}. */
   AUDIT(12),
+  /** The keys that {@code ListIndex} encodes, with no value. */
+  LIST_INDEXES(106),
   /** Settings of a state machine. */
   SETTINGS(13),
   /** Member and system time to {@code InheritedActions}. */
@@ -94,6 +96,23 @@ public enum Table {
   STRONG_IDS(55),
   /** Catalog: the rows of {@link #STRONG_IDS} that have named more than one holder. */
   SHARED_STRONG_IDS(56),
+  /** Catalog: unlinked holder to the system time at which it was known to have facts. */
+  UNLINKED_CHARTS(100),
+  /**
+   * Catalog: blocking key, system time and holder to its {@code Identifier}. Each blocking key also
+   * has a row of its own, with no value.
+   */
+  MATCH_CANDIDATES(101),
+  /**
+   * Catalog: member and holder to the system time at which they were stated to be different people.
+   */
+  DISTINCT_PATIENTS(102),
+  /** Catalog: index number to its latest {@code IndexBuild}. */
+  INDEX_BUILDS(103),
+  /** Catalog: each indexed key of {@link #REVIEWS} with open items to their count. */
+  OPEN_REVIEW_ROWS(104),
+  /** Catalog: system time to the key that then left {@link #OPEN_REVIEW_ROWS}. */
+  CLOSED_REVIEW_ROWS(105),
   /** Catalog: visit id to a history of {@code Visit}. */
   VISITS(37),
   /** Catalog: clinician, start and visit id to a history of {@code Visit}. */

@@ -1,0 +1,181 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.MatchPolicy;
+import com.cireda.ledger.core.patient.MatchPolicy.Person;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Streams;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds the unlinked source patients with facts that are probably a member. Only those patients are
+ * indexed, and the index only grows: each candidate is compared as of the read's system time.
+ */
+public final class ProbableMatches {
+  private static final int MAX_MATCH_COUNT = 100;
+
+  /** {@code chartCreatedAt} is the system time at which the patient was known to have facts. */
+  public record Match(Identifier identifier, MatchPolicy.Basis basis, long chartCreatedAt) {}
+
+  private final KeyValueReader reader;
+  private final Directory directory;
+  private final UnmatchedMemberCache unmatchedMembers;
+  private volatile boolean isEmpty;
+
+  ProbableMatches(KeyValueReader reader, Directory directory, long openedAt) {
+    this.reader = reader;
+    this.directory = directory;
+    unmatchedMembers = new UnmatchedMemberCache(openedAt);
+    isEmpty = reader.scan(Table.MATCH_CANDIDATES, Keys.FIRST, Keys.LAST, 1, false).isEmpty();
+  }
+
+  public List<Match> listMatches(Member member, long asOf) {
+    if (isEmpty || unmatchedMembers.contains(member, asOf)) {
+      return List.of();
+    }
+    var person =
+        Person.of(
+            member.getDemographics(),
+            directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf).stream()
+                .flatMap(patient -> patient.getStrongIdsList().stream())
+                .toList());
+    List<Match> matches =
+        MatchPolicy.listBlockingKeys(person).stream()
+            .flatMap(blockingKey -> streamCandidates(blockingKey, asOf))
+            .distinct()
+            .flatMap(id -> findMatch(member.getMemberId(), person, id, asOf).stream())
+            .limit(MAX_MATCH_COUNT)
+            .toList();
+    if (matches.isEmpty()) {
+      unmatchedMembers.add(member, asOf);
+    }
+    return matches;
+  }
+
+  /** Returns whether facts for {@code holder} must be reported in {@code unlinked_holders}. */
+  public boolean isNewUnlinkedChart(String holder) {
+    return !Keys.isMember(holder) && reader.get(Table.UNLINKED_CHARTS, Keys.encode(holder)) == null;
+  }
+
+  /** Returns whether a steward had stated by {@code asOf} that the two are different people. */
+  public boolean isDistinct(String memberId, Identifier identifier, long asOf) {
+    byte[] statedAt = reader.get(Table.DISTINCT_PATIENTS, encodePair(memberId, identifier));
+    return statedAt != null && Keys.decodeNumber(statedAt) <= asOf;
+  }
+
+  private Stream<Identifier> streamCandidates(String blockingKey, long asOf) {
+    byte[] prefix = Keys.encode(blockingKey);
+    if (reader.get(Table.MATCH_CANDIDATES, prefix) == null) {
+      return Stream.empty();
+    }
+    Iterable<Row> rows =
+        RowScanner.scanRows(
+            reader,
+            Table.MATCH_CANDIDATES,
+            Keys.getSuccessor(prefix),
+            Keys.append(prefix, asOf + 1),
+            false);
+    return Streams.stream(rows).map(row -> Messages.parse(Identifier.parser(), row.value()));
+  }
+
+  private Optional<Match> findMatch(String memberId, Person member, Identifier id, long asOf) {
+    if (directory.getLinkedMemberId(id, asOf) != null || isDistinct(memberId, id, asOf)) {
+      return Optional.empty();
+    }
+    byte[] createdAt = reader.get(Table.UNLINKED_CHARTS, Keys.encode(Keys.formatHolder(id)));
+    return MatchPolicy.findMatch(
+            member, toPerson(directory.getSourcePatients().getVersion(id, asOf)))
+        .map(basis -> new Match(id, basis, Keys.decodeNumber(Objects.requireNonNull(createdAt))));
+  }
+
+  /** {@code routedHolders} are those of the entry's facts that the catalog routed. */
+  void applyChange(
+      CatalogChange change, List<String> routedHolders, long systemTime, KeyValueWriter writer) {
+    var newHolders = new LinkedHashSet<>(change.getUnlinkedHoldersList());
+    newHolders.addAll(routedHolders);
+    newHolders.removeIf(holder -> !isNewUnlinkedChart(holder));
+    var patients = new LinkedHashMap<String, SourcePatient>();
+    for (String holder : newHolders) {
+      writer.put(Table.UNLINKED_CHARTS, Keys.encode(holder), Keys.encode(systemTime));
+      patients.put(holder, getStoredPatient(holder));
+    }
+    for (SourcePatient patient : change.getSourcePatientsList()) {
+      String memberId = directory.getLinkedMemberId(patient.getIdentifier(), systemTime - 1);
+      String holder = Keys.formatHolder(patient.getIdentifier());
+      if (memberId != null) {
+        unmatchedMembers.invalidateMember(memberId, systemTime);
+      } else if (newHolders.contains(holder) || !isNewUnlinkedChart(holder)) {
+        patients.put(holder, patient);
+      }
+    }
+    patients.forEach((holder, patient) ->
+        indexPatient(
+            patient,
+            newHolders.contains(holder)
+                ? SourcePatient.getDefaultInstance()
+                : getStoredPatient(holder),
+            systemTime,
+            writer));
+    for (Member member : change.getMembersList()) {
+      unmatchedMembers.invalidateMember(member.getMemberId(), systemTime);
+    }
+    Link pair = change.getDistinctPatient();
+    if (change.hasDistinctPatient()
+        && !isDistinct(pair.getMemberId(), pair.getIdentifier(), systemTime)) {
+      writer.put(
+          Table.DISTINCT_PATIENTS,
+          encodePair(pair.getMemberId(), pair.getIdentifier()),
+          Keys.encode(systemTime));
+    }
+  }
+
+  private void indexPatient(
+      SourcePatient patient, SourcePatient indexed, long systemTime, KeyValueWriter writer) {
+    Person person = toPerson(patient);
+    Person indexedPerson = toPerson(indexed);
+    if (person.birthDate().isEmpty() || person.equals(indexedPerson)) {
+      return;
+    }
+    unmatchedMembers.invalidateBirthDate(person.birthDate(), systemTime);
+    List<String> indexedKeys = MatchPolicy.listBlockingKeys(indexedPerson);
+    for (String blockingKey : MatchPolicy.listBlockingKeys(person)) {
+      if (!indexedKeys.contains(blockingKey)) {
+        isEmpty = false;
+        writer.put(Table.MATCH_CANDIDATES, Keys.encode(blockingKey), new byte[0]);
+        writer.put(
+            Table.MATCH_CANDIDATES,
+            Keys.append(
+                Keys.encode(blockingKey, systemTime), Keys.formatHolder(patient.getIdentifier())),
+            patient.getIdentifier().toByteArray());
+      }
+    }
+  }
+
+  private static Person toPerson(SourcePatient patient) {
+    return Person.of(patient.getCurrent(), patient.getStrongIdsList());
+  }
+
+  private SourcePatient getStoredPatient(String holder) {
+    String[] ids = holder.split("\0", 2);
+    return directory.getSourcePatients().get(ids[0], ids[1]);
+  }
+
+  private static byte[] encodePair(String memberId, Identifier identifier) {
+    return Keys.encode(memberId, Keys.formatHolder(identifier));
+  }
+}
