@@ -13,7 +13,10 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
@@ -71,6 +74,39 @@ public final class DeviceClient {
             reply.status() == 200,
             reply.parseBody(SyncReply.class),
             Wire.PackageBundle.getDefaultInstance());
+  }
+
+  /** Keeps up to 500 {@code notices} from the clinician's later syncs on any device. */
+  public void markNoticesRead(List<SyncReply.Notice> notices) {
+    record NoticeKey(String deviceId, long sequence, Instant systemTime) {}
+    List<NoticeKey> keys =
+        notices.stream()
+            .map(notice ->
+                new NoticeKey(
+                    Objects.requireNonNullElse(notice.deviceId(), deviceId),
+                    notice.sequence(),
+                    notice.systemTime()))
+            .toList();
+    postJson("read-notices", Map.of("notices", keys));
+  }
+
+  /**
+   * Has the next sync carry the person whom {@code cited} was downloaded for, as an audited access
+   * if they have no visit. Returns their member id, which a merge or split may have changed.
+   */
+  public String requestAccess(SyncRequest.Held cited, String reason) {
+    return postJson(
+            "access",
+            Map.of("memberId", cited.memberId(), "packageId", cited.packageId(), "reason", reason))
+        .parseBody(JsonNode.class)
+        .required("memberId")
+        .asText();
+  }
+
+  private Reply postJson(String operation, Object body) {
+    return transport.execute(
+        Request.of(
+            "POST", Request.formatPath("/v1/devices/%s/%s", deviceId, operation), token, body));
   }
 
   public KeySet fetchKeys() {

@@ -36,14 +36,14 @@ public record SyncReply(
       changes = Json.getOrEmpty(changes);
     }
 
-    /** Returns this verdict with its changes only counted. */
+    /** Returns this verdict with its changes only counted, and without the replacing advice. */
     public Result withoutFacts() {
       return new Result(
           sequence,
           outcome,
           reason,
           systemTime,
-          replacement,
+          replacement == null ? null : replacement.withoutSummary(),
           detail,
           List.of(),
           changesOmitted + changes.size(),
@@ -57,7 +57,14 @@ public record SyncReply(
       Recommendation.@Nullable Evidence before,
       Recommendation.@Nullable Evidence after) {}
 
-  /** An applied action that a split or a retraction undermined at {@code systemTime}. */
+  /**
+   * An action of {@code deviceId} that needs its clinician's attention since {@code systemTime}.
+   *
+   * @param cause split or retraction if it was applied and undermined; otherwise conflict or
+   *     restore
+   * @param deviceId null, like {@code packageId}, in a notice that an earlier release stored
+   * @param reason why it was not applied
+   */
   public record Notice(
       long sequence,
       String memberId,
@@ -69,25 +76,36 @@ public record SyncReply(
       Instant systemTime,
       List<FactChange> changes,
       int changesOmitted,
-      boolean changesUnknown) {
+      boolean changesUnknown,
+      @Nullable String deviceId,
+      @Nullable String packageId,
+      @Nullable String reason) {
     public Notice {
       changes = Json.getOrEmpty(changes);
     }
 
     /** Returns this notice with its changes only counted. */
     public Notice withoutFacts() {
+      return withoutFacts(summary);
+    }
+
+    /** Also replaces the summary, which can quote a fact. */
+    public Notice withoutFacts(String newSummary) {
       return new Notice(
           sequence,
           memberId,
           memberName,
           recommendationId,
           kind,
-          summary,
+          newSummary,
           cause,
           systemTime,
           List.of(),
           changesOmitted + changes.size(),
-          changesUnknown);
+          changesUnknown,
+          deviceId,
+          packageId,
+          reason);
     }
   }
 
@@ -99,7 +117,12 @@ public record SyncReply(
       @Nullable Integer identityVersion,
       @Nullable Decision decision,
       @Nullable Instant withdrawnAt,
-      @Nullable List<String> withdrawalCauses) {}
+      @Nullable List<String> withdrawalCauses) {
+    private Replacement withoutSummary() {
+      return new Replacement(
+          version, severity, null, identityVersion, decision, withdrawnAt, withdrawalCauses);
+    }
+  }
 
   /** A decision on {@code version} of a recommendation. */
   public record Decision(

@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,30 @@ import org.jspecify.annotations.Nullable;
  *     package
  * @param lastVerdictTime the system time of the last retained verdict, which a restore may have
  *     lost
+ * @param cited earlier packages of which the device keeps facts or summaries
+ * @param clinicianNotices whether notices cover the clinician's other devices, and conflicts
  */
 public record SyncRequest(
     List<Action> actions,
     List<Held> held,
     @Nullable String packages,
     @Nullable Instant noticesAfter,
-    @Nullable Instant lastVerdictTime) {
+    @Nullable Instant lastVerdictTime,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Held> cited,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean clinicianNotices) {
+  public SyncRequest {
+    cited = Json.getOrEmpty(cited);
+  }
+
+  public SyncRequest(
+      List<Action> actions,
+      List<Held> held,
+      @Nullable String packages,
+      @Nullable Instant noticesAfter,
+      @Nullable Instant lastVerdictTime) {
+    this(actions, held, packages, noticesAfter, lastVerdictTime, List.of(), false);
+  }
+
   public SyncRequest(
       List<Action> actions,
       List<Held> held,

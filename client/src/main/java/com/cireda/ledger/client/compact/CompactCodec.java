@@ -53,6 +53,7 @@ public final class CompactCodec {
             .setFirstSequence(
                 request.actions().isEmpty() ? 0 : request.actions().getFirst().sequence())
             .setOmitPackages("none".equals(request.packages()))
+            .setClinicianNotices(request.clinicianNotices())
             .addAllHeldDigests(heldDigests);
     Map<Citation, Integer> citationIndexes = new HashMap<>();
     for (Action action : request.actions()) {
@@ -73,12 +74,8 @@ public final class CompactCodec {
       }
       wire.addActions(encodeAction(action).setCitationIndex(index));
     }
-    for (SyncRequest.Held held : request.held()) {
-      wire.addHeld(
-          Wire.HeldPackage.newBuilder()
-              .setMemberId(held.memberId())
-              .setPackageId(held.packageId()));
-    }
+    request.held().forEach(held -> wire.addHeld(encodeHeld(held)));
+    request.cited().forEach(cited -> wire.addCited(encodeHeld(cited)));
     if (request.noticesAfter() != null) {
       wire.setNoticesAfter(toMicros(request.noticesAfter()));
     }
@@ -99,6 +96,12 @@ public final class CompactCodec {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Wire.HeldPackage.Builder encodeHeld(SyncRequest.Held held) {
+    return Wire.HeldPackage.newBuilder()
+        .setMemberId(held.memberId())
+        .setPackageId(held.packageId());
   }
 
   private static Wire.Action.Builder encodeAction(Action action) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.client.tablet;
 
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.api.SyncRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A device's actions: those that await a verdict, and decided ones kept in case of a restore. */
@@ -130,6 +132,14 @@ final class Outbox {
         (entry.result() != null && memberIds.contains(entry.action().memberId()))
             ? entry.withResult(entry.result().withoutFacts())
             : entry);
+  }
+
+  /** Streams the packages whose conflicts have facts or replacing advice, newest first. */
+  Stream<SyncRequest.Held> streamCited() {
+    return entries.reversed().values().stream()
+        .filter(entry ->
+            entry.result() != null && !entry.result().equals(entry.result().withoutFacts()))
+        .map(entry -> new SyncRequest.Held(entry.action().memberId(), entry.action().packageId()));
   }
 
   private static boolean isPlaceholder(Action action) {

@@ -109,6 +109,12 @@ final class PackageStore {
         .toList();
   }
 
+  void removeAll() {
+    payloadsByMember.clear();
+    entriesByMember.clear();
+    jwsByMember.clear();
+  }
+
   void removeRecalled(List<SyncReply.Recall> recalls) {
     for (SyncReply.Recall recall : recalls) {
       payloadsByMember.computeIfPresent(

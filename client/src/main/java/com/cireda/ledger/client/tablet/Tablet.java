@@ -39,6 +39,8 @@ public final class Tablet {
   private static final int TEXT_BYTES_MAX = 16 * 1024;
   private static final int RESEND_COUNT_MAX = 8;
   private static final int HELD_COUNT_MAX = 10_000;
+  private static final int READ_COUNT_MAX = 500;
+  private static final Duration EXPIRED_RETENTION = Duration.ofDays(7);
   private static final Duration KEY_MAX_AGE = Duration.ofHours(12);
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
@@ -56,6 +58,9 @@ public final class Tablet {
 
   /** A failed save may have stored its state, with other sequences than those in memory. */
   private boolean hasFailedSave;
+
+  /** Packages up to this system time were issued before a revocation or a reassignment. */
+  private Instant accessEndTime = Instant.MIN;
 
   /** Serializes syncs. The monitor guards the state and is never held across a request. */
   private final ReentrantLock syncLock = new ReentrantLock();
@@ -84,14 +89,16 @@ public final class Tablet {
   }
 
   public synchronized List<PackageView> getPackages() {
-    return packages.getPackages().stream().map(createViewFactory()).toList();
+    Function<MemberPackage, PackageView> factory = createViewFactory();
+    return packages.getPackages().stream().map(factory).toList();
   }
 
   public synchronized Optional<PackageView> findPackage(String memberId) {
-    return packages.findPackage(memberId).map(createViewFactory());
+    Function<MemberPackage, PackageView> factory = createViewFactory();
+    return packages.findPackage(memberId).map(factory);
   }
 
-  /** Reads the clock, and stores the reading if it makes anything stale. */
+  /** Reads the clock, deletes long-expired packages, and stores a reading that ages any other. */
   private Function<MemberPackage, PackageView> createViewFactory() {
     Instant deviceTime = clock.instant();
     Instant previous = latestDeviceTime.plusMillis(clockLagMillis);
@@ -102,6 +109,9 @@ public final class Tablet {
     latestDeviceTime = deviceTime;
     Instant now = deviceTime.plusMillis(clockLagMillis);
     if (packages.getPackages().stream()
+        .anyMatch(held -> now.isAfter(held.expiresAt().plus(EXPIRED_RETENTION)))) {
+      deletePackages();
+    } else if (packages.getPackages().stream()
         .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
       saveState(outbox, packages);
     }
@@ -110,11 +120,22 @@ public final class Tablet {
 
   /** Returns the applied decisions that were later undermined, until they are marked as read. */
   public synchronized List<SyncReply.Notice> getUnreadNotices() {
-    return notices.unread();
+    return notices.unread().stream().filter(notice -> notice.reason() == null).toList();
   }
 
+  /** Returns the clinician's unapplied decisions on any device, until they are marked as read. */
+  public synchronized List<SyncReply.Notice> getUnreadConflicts() {
+    return notices.unread().stream().filter(notice -> notice.reason() != null).toList();
+  }
+
+  /** Hides {@code notice} here, and after the next sync from the clinician's other devices. */
   public synchronized void markNoticeRead(SyncReply.Notice notice) {
-    saveState(outbox, packages, notices.withRead(notice), latestDeviceTime, clockLagMillis);
+    saveState(
+        outbox,
+        packages,
+        notices.withRead(notice, client.getDeviceId()),
+        latestDeviceTime,
+        clockLagMillis);
   }
 
   /** Returns the current clinician's pending and retained actions, in sequence order. */
@@ -141,9 +162,17 @@ public final class Tablet {
    * Durably queues a decision on {@code recommendation} as {@code shown} presented it.
    *
    * @throws IllegalArgumentException if the reason or the note exceeds 16 KiB
+   * @throws IllegalStateException if a sync has found a revocation or reassignment since {@code
+   *     shown}
    */
   public synchronized Action recordDecision(
       MemberPackage shown, Recommendation recommendation, Decision decision) {
+    if (!shown.systemTime().isAfter(accessEndTime)) {
+      throw new IllegalStateException(
+          "the access of this package's clinician to device "
+              + client.getDeviceId()
+              + " has ended");
+    }
     checkText("overrideReason", decision.overrideReason());
     checkText("note", decision.note());
     var action =
@@ -193,6 +222,7 @@ public final class Tablet {
       while (resendCount <= RESEND_COUNT_MAX) {
         switch (sendSync(download, results, recalls)) {
           case COMPLETE -> {
+            sendReadMarks();
             return new SyncReport(null, results, recalls, visitsOmittedFrom);
           }
           case PARTIAL -> resendCount = 0;
@@ -212,9 +242,37 @@ public final class Tablet {
         | UnavailableException
         | InvalidPackageException
         | UncheckedIOException e) {
+      if (e instanceof ApiException refusal && isTokenRefusal(refusal)) {
+        applyRevocation();
+      }
       return new SyncReport(e, results, recalls, null);
     } finally {
       syncLock.unlock();
+    }
+  }
+
+  /** An intermediary's 401 must not delete anything. */
+  private static boolean isTokenRefusal(ApiException failure) {
+    return failure.getProblem().path("status").asInt() == 401
+        && failure.getCode().equals("unauthenticated");
+  }
+
+  private synchronized void applyRevocation() {
+    switchClinician(notices.clinicianId());
+  }
+
+  private synchronized List<SyncReply.Notice> listUnsentReads() {
+    return notices.listUnsentReads();
+  }
+
+  private void sendReadMarks() {
+    while (!listUnsentReads().isEmpty()) {
+      List<SyncReply.Notice> sent = listUnsentReads().stream().limit(READ_COUNT_MAX).toList();
+      client.markNoticesRead(sent);
+      synchronized (this) {
+        notices = notices.withUnsentReads(listUnsentReads().stream().skip(sent.size()).toList());
+        saveState(outbox, packages);
+      }
     }
   }
 
@@ -227,6 +285,7 @@ public final class Tablet {
   private Progress sendSync(
       boolean download, List<SyncReply.Result> results, List<SyncReply.Recall> recalls) {
     SyncRequest request;
+    HeldContent heldContent;
     BatchLimit.Batch batch;
     boolean lastBatch;
     long sentThrough;
@@ -241,20 +300,19 @@ public final class Tablet {
       request =
           new SyncRequest(
               actions,
-              listHeld(),
+              joinPackages(packages.getHeld().stream(), undeleted.stream()),
               download && lastBatch ? null : "none",
               notices.getCursor(),
-              outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null));
+              outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null),
+              joinPackages(outbox.streamCited(), notices.streamCited()),
+              /* clinicianNotices= */ true);
+      heldContent =
+          request.packages() == null ? new HeldContent(packages.getBundle()) : HeldContent.NONE;
     }
     DecodedReply decoded;
     try {
       long startNanos = System.nanoTime();
-      decoded =
-          client.sendCompactSync(
-              request,
-              request.packages() == null
-                  ? new HeldContent(packages.getBundle())
-                  : HeldContent.NONE);
+      decoded = client.sendCompactSync(request, heldContent);
       batchLimit.recordSuccess(batch, Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (UnavailableException e) {
       if (!e.isSplitAdvised()) {
@@ -284,12 +342,6 @@ public final class Tablet {
     if (isReassigned) {
       return Progress.RESEND; // The request had the earlier clinician's noticesAfter.
     }
-    if (request.noticesAfter() == null
-        && request.held().isEmpty()
-        && reply.acknowledgedThrough() > sentThrough) {
-      rewindNotices(reply.systemTime());
-      return Progress.PARTIAL;
-    }
     boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
     if (!decided) {
       return Progress.RESEND;
@@ -301,19 +353,9 @@ public final class Tablet {
     return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
   }
 
-  /** A conflict's facts outlive its member's package, and a recall must erase them too. */
-  private List<SyncRequest.Held> listHeld() {
-    Stream<SyncRequest.Held> cited =
-        outbox.getEntries().reversed().stream()
-            .filter(entry -> entry.result() != null && !entry.result().changes().isEmpty())
-            .map(OutboxEntry::action)
-            .filter(action -> packages.findPackage(action.memberId()).isEmpty())
-            .map(action -> new SyncRequest.Held(action.memberId(), action.packageId()));
-    return Stream.of(packages.getHeld().stream(), undeleted.stream(), cited)
-        .flatMap(Function.identity())
-        .distinct()
-        .limit(HELD_COUNT_MAX)
-        .toList();
+  private static List<SyncRequest.Held> joinPackages(
+      Stream<SyncRequest.Held> first, Stream<SyncRequest.Held> second) {
+    return Stream.concat(first, second).distinct().limit(HELD_COUNT_MAX).toList();
   }
 
   private List<SyncReply.Result> listOwnResults(SyncReply reply) {
@@ -322,11 +364,6 @@ public final class Tablet {
     return reply.results().stream()
         .filter(result -> sequences.contains(result.sequence()))
         .toList();
-  }
-
-  /** A new installation asks for the notices about the decisions of the earlier one. */
-  private synchronized void rewindNotices(Instant systemTime) {
-    notices = notices.withCursor(systemTime.minus(Outbox.RETENTION));
   }
 
   private synchronized Progress rewindOutbox(long acknowledgedThrough) {
@@ -369,17 +406,26 @@ public final class Tablet {
                 .anyMatch(recall -> recall.reason().equals("deviceReassigned"))
             : reply.clinicianId() != null && !earlierId.equals(reply.clinicianId());
     if (isReassigned) {
-      outbox.hideEntries(Objects.requireNonNullElse(earlierId, ""));
-      notices = notices.withClinician(reply.clinicianId());
-      // After a restore, the cluster does not know to whom a lost package was issued.
-      deleteRecalled(
-          packages.getHeld().stream()
-              .map(held ->
-                  new SyncReply.Recall(held.memberId(), held.packageId(), "deviceReassigned"))
-              .toList());
-      saveState(outbox, packages);
+      switchClinician(reply.clinicianId());
     }
     return isReassigned;
+  }
+
+  private synchronized void switchClinician(@Nullable String nextId) {
+    accessEndTime = Objects.requireNonNullElse(notices.receivedThrough(), accessEndTime);
+    // Without either id, the entries could never be revealed again.
+    if (notices.clinicianId() != null || nextId != null) {
+      outbox.hideEntries(Objects.requireNonNullElse(notices.clinicianId(), ""));
+    }
+    notices = notices.withClinician(nextId);
+    // After a restore, the cluster does not know to whom a lost package was issued.
+    deletePackages();
+  }
+
+  private synchronized void deletePackages() {
+    undeleted.addAll(packages.getHeld());
+    packages.removeAll();
+    saveState(outbox, packages);
   }
 
   /** A recalled package must not be shown again, even if the rest of the reply is unusable. */
@@ -389,6 +435,7 @@ public final class Tablet {
           recall -> undeleted.add(new SyncRequest.Held(recall.memberId(), recall.packageId())));
       packages.removeRecalled(recalls);
       outbox.eraseFacts(recalls);
+      notices = notices.withoutRecalled(recalls);
       saveState(outbox, packages);
     }
   }
@@ -403,7 +450,11 @@ public final class Tablet {
     synchronized (this) {
       Outbox newOutbox = outbox.copy();
       newOutbox.recordResults(reply.body());
-      NoticeInbox newNotices = notices.withReply(reply.body());
+      newOutbox.eraseFacts(reply.body().recalls());
+      NoticeInbox newNotices =
+          notices
+              .withReply(reply.body(), client.getDeviceId())
+              .withoutRecalled(reply.body().recalls());
       // A replaced token's reply also names the new clinician, but has no packages or notices.
       if ((hasPackages && !newPackages.getPackages().isEmpty())
           || !reply.body().notices().isEmpty()) {

@@ -22,8 +22,10 @@ class NoticeInboxTest {
             List.of(),
             notice.systemTime(),
             "second",
-            Map.of("first", handoverTime));
+            Map.of("first", handoverTime),
+            Map.of());
 
-    assertThat(inbox.withRead(notice).withClinician("first").getCursor()).isEqualTo(handoverTime);
+    assertThat(inbox.withRead(notice, "d-1").withClinician("first").getCursor())
+        .isEqualTo(handoverTime);
   }
 }

@@ -1,0 +1,187 @@
+package com.cireda.ledger.cli.operations;
+
+import static com.cireda.ledger.cli.operations.RestoredClientTest.recordDecision;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.client.tablet.TabletStorage;
+import com.cireda.ledger.testing.Polling;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the Java tablet shows when its token, its clinician or a member's identity changes. */
+@Order(SharedCluster.BEFORE_START)
+class TabletHandoverTest {
+  private static RestorableCluster cluster;
+
+  private final TabletStorage storage = new MemoryTabletStorage();
+
+  /** Of the test's member, clinician and first device. */
+  private String id;
+
+  private Tablet tablet;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new RestorableCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void recordUnsentDecision(TestInfo test) {
+    id = test.getTestMethod().orElseThrow().getName();
+    cluster.createCaseload(id);
+    tablet = syncTablet(id, id, storage);
+    recordDecision(tablet, "note");
+  }
+
+  @Test
+  void aRevocationErasesPackagesAndEndsDecidingButKeepsUnsentActions() {
+    MemberPackage shown = tablet.getPackages().getFirst().payload();
+    cluster.getAdmin().post("/v1/credentials/revocations", Map.of("kind", "device", "id", id));
+
+    assertThat(tablet.sync().failure()).hasMessageContaining("401");
+    assertThat(tablet.getPackages()).isEmpty();
+    assertThat(tablet.getOutbox()).isEmpty();
+    assertThatIllegalStateException()
+        .isThrownBy(() ->
+            tablet.recordDecision(
+                shown, shown.recommendations().getFirst(), Decision.of("accept")));
+    assertThat(new Tablet(registerDevice(id, id), storage, InstantSource.system()).getPackages())
+        .isEmpty();
+    assertThat(syncTablet(id, id, storage).getOutbox())
+        .singleElement()
+        .asString()
+        .contains("applied");
+  }
+
+  @Test
+  void longExpiredPackagesAreErased() {
+    var later = InstantSource.offset(InstantSource.system(), Duration.ofDays(30));
+
+    assertThat(new Tablet(registerDevice(id, id), storage, later).getPackages()).isEmpty();
+    assertThat(new Tablet(registerDevice(id, id), storage, InstantSource.system()).getPackages())
+        .isEmpty();
+  }
+
+  @Test
+  void aSplitErasesTheReplacementOfAConflict() {
+    cluster.sendEgfr(id, 2);
+    tablet.sync();
+    assertThat(tablet.getOutbox().toString()).contains("Metformin");
+
+    splitMember();
+    tablet.sync();
+    assertThat(storage.loadState().toString()).doesNotContain("Metformin");
+  }
+
+  @Test
+  void aSplitErasesTheFactsOfUnreadNotices() {
+    tablet.sync();
+    cluster.sendEgfr(id, 2);
+    tablet.sync();
+    assertThat(tablet.getUnreadNotices().getFirst().changes()).isNotEmpty();
+
+    splitMember();
+    tablet.sync();
+    assertThat(tablet.getUnreadNotices()).hasSize(2).allMatch(notice -> notice.changes().isEmpty());
+  }
+
+  @Test
+  void aConflictFollowsItsClinicianUntilItIsRead() {
+    cluster.sendEgfr(id, 2);
+    Tablet successor = syncTablet(id, "successor", storage);
+
+    Tablet second = syncTablet(id + "-2", id, new MemoryTabletStorage());
+    new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
+        .waitUntil(
+            "the conflict is indexed",
+            () -> second.sync().failure() == null && !second.getUnreadConflicts().isEmpty());
+    assertThat(second.getUnreadConflicts().getFirst().reason()).isEqualTo("superseded");
+    successor.sync();
+    assertThat(successor.getUnreadConflicts()).isEmpty();
+
+    second.markNoticeRead(second.getUnreadConflicts().getFirst());
+    second.sync();
+    assertThat(syncTablet(id + "-3", id, new MemoryTabletStorage()).getUnreadConflicts()).isEmpty();
+  }
+
+  @Test
+  void onlyItsClinicianCanOpenAMemberThroughAPackage() {
+    var cited = new SyncRequest.Held(id, tablet.getPackages().getFirst().payload().packageId());
+
+    assertThat(registerDevice(id + "-2", id).requestAccess(cited, "Recheck")).isEqualTo(id);
+    assertThatThrownBy(() -> registerDevice(id, "successor").requestAccess(cited, "Recheck"))
+        .hasMessageContaining("404");
+  }
+
+  @Test
+  void aRelayNeedsTheGrantOfItsOriginDevice() {
+    String path = "/v1/devices/carrier/";
+    var carrier =
+        new AdminClient(
+            cluster.getTransport(), cluster.getAdmin().registerDevice("carrier", "successor"));
+    JsonNode ownGrant = carrier.post(path + "storage-key", Map.of()).required("relayGrant");
+
+    assertThatThrownBy(() ->
+            carrier.post(
+                path + "relay",
+                Map.of("originDeviceId", id, "relayGrant", ownGrant, "actions", List.of())))
+        .hasMessageContaining("403");
+  }
+
+  private void splitMember() {
+    cluster
+        .getAdmin()
+        .post(
+            "/v1/identity/splits",
+            Map.of(
+                "changeId",
+                id,
+                "memberId",
+                id,
+                "identifiers",
+                List.of(new Identifier("lab", id)),
+                "intoMemberId",
+                id + "-b",
+                "reason",
+                "Another person"));
+  }
+
+  private static DeviceClient registerDevice(String deviceId, String clinicianId) {
+    return new DeviceClient(
+        cluster.getTransport(), deviceId, cluster.getAdmin().registerDevice(deviceId, clinicianId));
+  }
+
+  private static Tablet syncTablet(String deviceId, String clinicianId, TabletStorage storage) {
+    var synced = new Tablet(registerDevice(deviceId, clinicianId), storage, InstantSource.system());
+    assertThat(synced.sync().failure()).isNull();
+    return synced;
+  }
+}
