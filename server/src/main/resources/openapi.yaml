@@ -2149,11 +2149,6 @@ components:
             holds the source's watermark.
         disputedRecordIds: {type: array, items: {type: string}, description: "Saved records of its patients that may be wrong. A request can name up to 256, of one patient."}
         latent: {type: boolean, description: "The item opens only once its one patient id is linked. Past 2 KiB of items per unlinked id, content is archived instead. Not returned by reads."}
-        disputedRecordIds:
-          description: "Present on a dispute: these records of `patientIds` are effective, but may be wrong. An id that ends with a slash is a prefix."
-          type: array
-          readOnly: true
-          items: {type: string}
         holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
         corrects:
           description: Records that the row may correct; at most 40,000 in a batch. Their patients are added to `patientIds`, if the item has any and a `content`. More than 16 set `holdsWatermark`. Not returned by reads.

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
@@ -49,6 +50,13 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
 
   public Environment getEnvironment() {
     return catalog.getEnvironments().get(asOf);
+  }
+
+  /** Names a fact that has no display, unless an earlier engine version gave this answer. */
+  public Fact addCodeName(Fact fact) {
+    Environment environment = getEnvironment();
+    String name = environment.engineVersion() >= 4 ? environment.rules().findCodeName(fact) : "";
+    return name.isEmpty() ? fact : fact.toBuilder().setCodeName(name).build();
   }
 
   public @Nullable Member findMember(String memberId) {

@@ -141,6 +141,11 @@ record AnswerChecks(Coverage coverage) {
         .isEqualTo(expected);
   }
 
+  /** A read derives the name from the terminology, which the model lacks. */
+  private static Fact removeCodeName(Fact fact) {
+    return fact.toBuilder().clearCodeName().build();
+  }
+
   void checkFacts(ReferenceModel model, String memberId, FactFilter filter, List<FactView> views) {
     var identifiers = model.members.get(memberId).identifiers;
     List<Fact> facts =
@@ -149,6 +154,7 @@ record AnswerChecks(Coverage coverage) {
             : model.facts.listEffective(identifiers);
     assertThat(views)
         .filteredOn(view -> view.fact().getStatus() != Fact.Status.REASSIGNED)
+        .map(view -> new FactView(removeCodeName(view.fact()), view.contradicted()))
         .containsExactlyInAnyOrderElementsOf(
             facts.stream()
                 .filter(fact ->
@@ -225,6 +231,7 @@ record AnswerChecks(Coverage coverage) {
     assertThat(trace.change().getSystemTime()).isEqualTo(change.time());
     assertThat(trace.facts())
         .filteredOn(fact -> fact.getStatus() != Fact.Status.REASSIGNED)
+        .map(AnswerChecks::removeCodeName)
         .containsExactlyInAnyOrderElementsOf(change.facts());
     assertThat(change.versionsByMember().keySet())
         .containsAll(trace.versions().stream().map(RecommendationVersion::getMemberId).toList());

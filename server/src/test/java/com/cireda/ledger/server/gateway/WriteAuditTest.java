@@ -74,7 +74,7 @@ class WriteAuditTest {
     node.post(
         "/v1/sources/" + patient.labId + "/patients",
         ADMIN,
-        "{'enroll': true, 'patients': [{'patientId': 'new'}]}");
+        "{'enroll': true, 'patients': [{'patientId': 'new-%s'}]}".formatted(id));
     record Write(String operationId, String detail, String body, List<String> pathIds) {
       Write(String operationId, String detail, String body, String... pathIds) {
         this(operationId, detail, body, List.of(pathIds));
@@ -114,7 +114,7 @@ class WriteAuditTest {
             new Write(
                 "applyIdentityEvent",
                 "-lab/new",
-                "{'kind': 'rename', 'patientId': 'new', 'otherPatientId': 'ID', 'occurredAt': 'NOW'}",
+                "{'kind': 'merge', 'patientId': 'ID', 'otherPatientId': 'new-ID', 'occurredAt': 'NOW'}",
                 patient.labId),
             new Write(
                 "enrolMembers",
@@ -170,7 +170,9 @@ class WriteAuditTest {
               .formatted(http.getNumber(), log.getNumber(), peer.getNumber()),
           "n2");
     }
-    checkLocalOperation("revokeOwnToken", "{}");
+    String since = node.getSystemTime();
+    Response reply = sendRequest("revokeOwnToken", "{}", since);
+    assertThat(getOnlyRecord("revokeOwnToken", since).get("systemTime")).isEqualTo(reply.json().get("systemTime"));
   }
 
   /** Sends the write twice under one key, and returns its only record. */

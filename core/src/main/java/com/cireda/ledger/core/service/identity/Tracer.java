@@ -102,7 +102,14 @@ final class Tracer {
         new MemberTracer(memberId, member.getIdentityVersion(), identifiers).traceMember();
       }
     });
-    return pager.toPage(snapshot, new Trace(change, facts, versions, traceRecalls(), actions));
+    return pager.toPage(
+        snapshot,
+        new Trace(
+            change,
+            facts.stream().map(snapshot::addCodeName).toList(),
+            versions,
+            traceRecalls(),
+            actions));
   }
 
   private List<Trace.TracedPackage> traceRecalls() {

@@ -41,6 +41,10 @@ public record DisputedReading(String readingId, List<Fact> facts) {
     return listReadings(item, new EffectiveFacts(snapshot, sourceId, List.of(item), List.of()));
   }
 
+  DisputedReading withCodeNames(Snapshot snapshot) {
+    return new DisputedReading(readingId, facts.stream().map(snapshot::addCodeName).toList());
+  }
+
   private static DisputedReading of(List<Fact> facts) {
     var hasher = Hashing.sha256().newHasher();
     facts.forEach(fact -> hasher.putBytes(fact.toByteArray()));

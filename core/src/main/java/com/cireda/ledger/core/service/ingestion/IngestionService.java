@@ -213,7 +213,11 @@ public final class IngestionService {
         "listQuarantine",
         item.getPatientIdsList().stream()
             .map(patientId -> snapshot.getHolder(sourceId, patientId)));
-    return new AsOf<>(snapshot.asOf(), DisputedReading.readReadings(snapshot, sourceId, item));
+    return new AsOf<>(
+        snapshot.asOf(),
+        DisputedReading.readReadings(snapshot, sourceId, item).stream()
+            .map(reading -> reading.withCodeNames(snapshot))
+            .toList());
   }
 
   private static QuarantineItem getItem(Snapshot snapshot, String sourceId, String quarantineId) {

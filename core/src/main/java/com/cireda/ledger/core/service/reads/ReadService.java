@@ -189,11 +189,6 @@ public final class ReadService {
         snapshot, memberId, page, event -> snapshot.listActions(memberId, event));
   }
 
-  private static Fact addCodeName(Environment environment, Fact fact) {
-    String name = environment.engineVersion() >= 4 ? environment.rules().findCodeName(fact) : "";
-    return name.isEmpty() ? fact : fact.toBuilder().setCodeName(name).build();
-  }
-
   private static Page<FactView> selectFacts(
       Snapshot snapshot,
       String holder,
@@ -205,14 +200,13 @@ public final class ReadService {
       throw PageRequest.createCursorError();
     }
     int startIndex = cursor.group(1) == null ? 0 : Integer.parseInt(cursor.group(1));
-    Environment environment = snapshot.getEnvironment();
     Function<RecordHistory, Iterable<FactView>> listViews =
         record ->
             FluentIterable.from(record.getRevisions())
                 .filter(
                     fact -> includesRecord.test(RecordKey.of(fact)) && filter.matches(fact, record))
-                .transform(fact ->
-                    new FactView(addCodeName(environment, fact), record.isContradicted(fact)));
+                .transform(
+                    fact -> new FactView(snapshot.addCodeName(fact), record.isContradicted(fact)));
     ScanLimit limit = ScanLimit.ofPage(page.limit());
     return snapshot.readChart(
         holder,
