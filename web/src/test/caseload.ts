@@ -7,11 +7,8 @@ import { clickButton, openPage, waitForText } from "./pages";
 
 export const HOUR_MS = 3_600_000;
 
-/**
- * Creates sources, a device and a member of their own, who takes metformin at an eGFR of 24, and
- * opens the tablet app under the device's token.
- */
-export async function openCaseload(context: TestContext, browser: Browser, visitHours = [2]) {
+/** Creates sources, a device and a member of their own, who takes metformin at an eGFR of 24. */
+export async function createCaseload(context: TestContext, browser: Browser, visitHours = [2]) {
   const id = randomUUID().slice(0, 8);
   const api = await openPage(context, browser, new URL("/health", TABLET_URL));
   const callApi = <Reply = Schemas["Registration"]>(path: string, body?: object, options = {}) =>
@@ -81,6 +78,23 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
     })),
   });
 
+  return {
+    id,
+    api,
+    identifiers,
+    sourceTokens,
+    callApi,
+    registerDevice,
+    getTime,
+    sendFacts,
+    sendEgfr,
+  };
+}
+
+/** As `createCaseload`, and opens the tablet app under the device's token. */
+export async function openCaseload(context: TestContext, browser: Browser, visitHours = [2]) {
+  const caseload = await createCaseload(context, browser, visitHours);
+  const { id, api, callApi, registerDevice, getTime } = caseload;
   const link = await startTabletLink(context);
   link.url.hash = await issueSignInFragment(api, "device", id);
   const tablet = await openPage(context, browser, link.url, 1180);
@@ -88,16 +102,10 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
   await card.waitFor();
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
   return {
-    id,
+    ...caseload,
     tablet,
     card,
     link,
-    callApi,
-    registerDevice,
-    getTime,
-    sendFacts,
-    sendEgfr,
-    identifiers,
     async signIn(clinicianId: string, deviceId = id, page = tablet) {
       await registerDevice(clinicianId, deviceId);
       await page.goto(page.url() + (await issueSignInFragment(api, "device", deviceId)));

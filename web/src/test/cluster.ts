@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -26,6 +26,7 @@ export class TestCluster {
   readonly rootDirectory = mkdtempSync(join(tmpdir(), "cireda-web-"));
   readonly basePort = Number(getVariable("CIREDA_BASE_PORT"));
   directory = join(this.rootDirectory, "cluster");
+  #balancer?: ChildProcess;
   #backupPath = "";
   #backupCount = 0;
   readonly #startTime = new Date().toISOString();
@@ -49,7 +50,28 @@ export class TestCluster {
     );
   }
 
+  /** Starts HAProxy at `origin` with the documented configuration. */
+  startBalancer(origin: string): void {
+    const nodeVariables = this.readClusterFile().nodes.map(({ id, url }) => [
+      `CIREDA_${id.toUpperCase()}`,
+      new URL(url).host,
+    ]);
+    this.#balancer = spawn(
+      getVariable("CIREDA_HAPROXY"),
+      ["-db", "-n", "256", "-f", "../docs/haproxy.cfg"],
+      {
+        env: {
+          ...Object.fromEntries(nodeVariables),
+          CIREDA_LISTEN: new URL(origin).host,
+          CIREDA_CA: join(this.directory, "ca.pem"),
+        },
+        stdio: "ignore",
+      },
+    );
+  }
+
   async deleteNodes(): Promise<void> {
+    this.#balancer?.kill();
     await this.runCommand("stop");
     rmSync(this.rootDirectory, { recursive: true, maxRetries: 5 });
   }

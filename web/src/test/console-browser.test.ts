@@ -122,7 +122,13 @@ describe("the console", { concurrency: 3 }, () => {
       .getByLabel("Rules that have fired")
       .selectOption({ label: "Metformin renal: 1 version, withdrawn" });
 
-    await page.getByRole("region", { name: "Packages" }).getByRole("link").first().click();
+    await page
+      .getByRole("region", { name: "Packages" })
+      .getByRole("row")
+      .last()
+      .getByRole("link")
+      .first()
+      .click();
     await waitForText(page, new RegExp(`Signature verified Issued .* to ${id} on ${id}`));
     await waitForText(page.getByRole("article", { name: "metformin-renal" }), "24 mL/min");
     await saveScreenshot(page, "package");
@@ -166,7 +172,7 @@ describe("the console", { concurrency: 3 }, () => {
     await previewSplit(page, id, "demo-2");
     await waitForText(page, /existing member Walter Nguyen \(Born \d{4}-/);
     await page.getByText("Demographics of a new target").click();
-    await page.getByLabel("Name").fill("Somebody Else");
+    await page.getByLabel("Name", { exact: true }).fill("Somebody Else");
     await clickButton(page, "Preview");
     await waitForText(page.getByRole("alert"), "already belongs to Walter Nguyen");
     assert.equal(await page.getByText("Perform split").count(), 0);
@@ -223,6 +229,9 @@ test("the rule editor keeps edits, previews all effects and loses no update", as
   const second = await openConsole(context, browser, "admin", "rules");
   const bundle = await second.getByLabel("Bundle").inputValue();
   const rule = / {2}- id: metformin-renal\n.*?\n\n/s.exec(bundle)?.[0] ?? "";
+  const otherRule = / {2}- id: statin-gap\n.*?\n\n/s.exec(bundle)?.[0] ?? "";
+  const third = await openConsole(context, browser, "admin", "rules");
+  await third.getByLabel("Bundle").fill(`# A comment\n${bundle}`);
 
   await previewBundle(second, "rules:\n  - [\n");
   await waitForText(second.getByRole("alert"), /line/i);
@@ -240,17 +249,33 @@ test("the rule editor keeps edits, previews all effects and loses no update", as
   await second.goBack();
   assert.equal(await second.getByLabel("Bundle").inputValue(), edited);
 
+  await clickButton(second, "Preview changes");
+  await waitForText(second, /Changes metformin-renal .* from version/);
+
   const unusedRule = rule
     .replace("metformin-renal", "added")
     .replace("last.below(45.0)", "last.below(0.5)");
-  await previewBundle(first, bundle.replace(rule, rule + unusedRule));
-  await waitForText(first, "No recommendation changes");
+  await previewBundle(
+    first,
+    bundle.replace(otherRule, unusedRule + otherRule.replace(/version: \d+/, "$&0")),
+  );
+  await waitForText(first, "Adds added");
   await clickButton(first, "Activate for all members");
   await waitForText(first, "The bundle is active.");
-  await clickButton(second, "Preview changes");
   await clickButton(second, "Activate for all members");
   await waitForText(second.getByRole("alert"), "another bundle was activated");
+  await waitForText(second.getByRole("alert"), "Adds added");
   const { rules } = await callAsAdmin<Schemas["ActiveRules"]>(first, "/v1/rules");
   assert(rules.some(({ ruleId }) => ruleId === "added"));
   assert.equal(await second.getByLabel("Bundle").inputValue(), edited);
+
+  await clickButton(third, "Validate");
+  await waitForText(third.getByRole("alert"), "Your edits are outdated");
+  await saveScreenshot(third, "rules-outdated");
+  await clickButton(third, "Apply my edits");
+  const rebased = await third.getByLabel("Bundle").inputValue();
+  assert.equal(rebased, `# A comment\n${await first.getByLabel("Bundle").inputValue()}`);
+  await previewBundle(third, rebased.replace(unusedRule, ""));
+  await waitForText(third, "Removes added");
+  await waitForText(third, "No recommendation changes");
 });

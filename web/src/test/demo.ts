@@ -39,6 +39,16 @@ export async function saveScreenshot(page: Page, name: string): Promise<void> {
   await page.screenshot({ path: `target/screenshots/${name}.png` });
 }
 
+/** Saves the whole page at desktop and phone widths, and checks that it fits a phone. */
+export async function checkLayout(page: Page, name: string): Promise<void> {
+  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+  for (const width of [390, 1360]) {
+    await page.setViewportSize({ width, height: 800 });
+    await page.screenshot({ path: `target/screenshots/${name}-${width}.png`, fullPage: true });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+  }
+}
+
 /** Calls the API from the origin of `page`, as the admin unless `token` is given. */
 export function callAsAdmin<Reply>(
   page: Page,

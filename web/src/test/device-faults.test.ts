@@ -1,6 +1,5 @@
 // Started by TabletAppFaultTest in the cli module.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
@@ -13,27 +12,10 @@ const cluster = new TestCluster();
 const origin = `https://${PUBLIC_NAME}:${cluster.basePort + 98}`;
 // Chromium reads the user's trusted authorities from this directory of $HOME.
 const trustDirectory = join(cluster.rootDirectory, ".pki/nssdb");
-const balancerStop = new AbortController();
 
 before(async () => {
   await cluster.startNodes(`--public-name=${PUBLIC_NAME}`);
-  const caFile = join(cluster.directory, "ca.pem");
-  const nodeVariables = cluster
-    .readClusterFile()
-    .nodes.map(({ id, url }) => [`CIREDA_${id.toUpperCase()}`, new URL(url).host]);
-  const balancer = spawn(
-    getVariable("CIREDA_HAPROXY"),
-    ["-db", "-n", "256", "-f", "../docs/haproxy.cfg"],
-    {
-      env: {
-        ...Object.fromEntries(nodeVariables),
-        CIREDA_LISTEN: new URL(origin).host,
-        CIREDA_CA: caFile,
-      },
-      stdio: "ignore",
-    },
-  );
-  balancerStop.signal.onabort = () => balancer.kill();
+  cluster.startBalancer(origin);
   mkdirSync(trustDirectory, { recursive: true });
   await runCertutil("-N", "--empty-password");
   await trustAuthority("cireda");
@@ -48,7 +30,6 @@ async function trustAuthority(name: string): Promise<void> {
 }
 
 after(async () => {
-  balancerStop.abort();
   await cluster.deleteNodes();
 });
 

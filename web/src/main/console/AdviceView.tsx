@@ -1,5 +1,6 @@
 import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
+import { DecisionAuthor } from "./conflicts";
 
 export function AdviceView({ advice }: { advice: Schemas["Advice"] }) {
   return (
@@ -7,7 +8,15 @@ export function AdviceView({ advice }: { advice: Schemas["Advice"] }) {
       <FreshnessNotice advice={advice} />
       {advice.recommendations.length === 0 && <p class="panel">No standing recommendation.</p>}
       {sortBySeverity(advice.recommendations).map((item) => (
-        <RecommendationCard key={item.ruleId} recommendation={item} isStale={item.stale} />
+        <RecommendationCard key={item.ruleId} recommendation={item} isStale={item.stale}>
+          {item.decision && (
+            <DecisionAuthor
+              memberId={advice.memberId}
+              ruleId={item.ruleId}
+              decision={item.decision}
+            />
+          )}
+        </RecommendationCard>
       ))}
     </>
   );

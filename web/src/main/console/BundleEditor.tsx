@@ -1,27 +1,20 @@
+import { merge } from "node-diff3";
 import { useRef, useState } from "preact/hooks";
-import { Form, type FormValues, Notice, Panel } from "../shared/components";
+import { Form, type FormValues, Notice, Panel, Time } from "../shared/components";
 import { formatCount } from "../shared/format";
-import { appendQuery } from "../shared/http";
+import { ApiError, appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { useDraft } from "./drafts";
 import { iteratePages } from "./queries";
-import { type RuleEffects, RulePreview, sumEffects } from "./RulePreview";
+import { RuleDifferences, type RuleEffects, RulePreview, sumEffects } from "./RulePreview";
 import { callApi, sendWrite } from "./session";
 
-const DRAFT_KEY = "cireda-console-rule-draft";
+type ActiveRules = Schemas["ActiveRules"];
 
-/** A bundle's text, and the activation that it is or was edited from. */
-type Draft = Pick<Schemas["ActiveRules"], "bundle" | "activatedAt">;
-
-/** Keeps the draft in session storage, so that it survives navigation and reloads. */
-function useDraft() {
-  const [draft, setDraft] = useState<Draft | null>(() =>
-    JSON.parse(sessionStorage.getItem(DRAFT_KEY) ?? "null"),
-  );
-  function saveDraft(next: Draft | null) {
-    setDraft(next);
-    sessionStorage.setItem(DRAFT_KEY, JSON.stringify(next));
-  }
-  return [draft, saveDraft] as const;
+/** A bundle's edited text, and the rules that it was edited from. */
+interface Draft {
+  bundle: string;
+  base: ActiveRules;
 }
 
 function NumberedTextArea(props: { label: string; text: string; onEdit(text: string): void }) {
@@ -46,16 +39,31 @@ function NumberedTextArea(props: { label: string; text: string; onEdit(text: str
   );
 }
 
-export function BundleEditor({ active, reloadActive }: { active: Draft; reloadActive(): void }) {
-  const [draft, saveDraft] = useDraft();
+/** Applies the edits of `draft` to `active`. Lines that both changed get conflict markers. */
+function rebaseDraft({ bundle, base }: Draft, active: ActiveRules): Draft {
+  const { result } = merge(bundle.split("\n"), base.bundle.split("\n"), active.bundle.split("\n"), {
+    label: { a: "your edits", b: "active rules" },
+  });
+  return { bundle: result.join("\n"), base: active };
+}
+
+export function BundleEditor({
+  active,
+  reloadActive,
+}: {
+  active: ActiveRules;
+  reloadActive(): void;
+}) {
+  const [draft, saveDraft] = useDraft<Draft>("rules");
   const [message, setMessage] = useState("");
-  const [effects, setEffects] = useState<RuleEffects>();
-  const { bundle, activatedAt } = draft ?? active;
+  const [preview, setPreview] = useState<RuleEffects & { rules: Schemas["Rule"][] }>();
+  const { bundle, base } = draft ?? { bundle: active.bundle, base: active };
+  const isOutdated = base.bundle !== active.bundle;
 
   function replaceDraft(next: Draft | null) {
     saveDraft(next);
     setMessage("");
-    setEffects(undefined);
+    setPreview(undefined);
   }
 
   function discardDraft() {
@@ -65,15 +73,28 @@ export function BundleEditor({ active, reloadActive }: { active: Draft; reloadAc
 
   async function checkBundle({ getText }: FormValues) {
     replaceDraft(draft);
+    // The server would blame an outdated draft for the versions that another activation raised.
+    if ((await callApi<ActiveRules>("/v1/rules")).bundle !== base.bundle) {
+      reloadActive();
+      return;
+    }
     const { rules } = await callApi<Schemas["RuleList"]>("/v1/rules/validate", bundle);
     setMessage(`The bundle is valid and has ${formatCount(rules.length, "rule")}.`);
     if (getText("step") === "preview") {
-      setEffects(await sumEffects(iteratePages("/v1/rules/preview", bundle)));
+      setPreview({ rules, ...(await sumEffects(iteratePages("/v1/rules/preview", bundle))) });
     }
   }
 
   async function activateBundle() {
-    await sendWrite(appendQuery("/v1/rules/activate", { replaces: activatedAt }), bundle);
+    await sendWrite(
+      appendQuery("/v1/rules/activate", { replaces: base.activatedAt }),
+      bundle,
+    ).catch((error) => {
+      if (error instanceof ApiError) {
+        reloadActive();
+      }
+      throw error;
+    });
     discardDraft();
     setMessage("The bundle is active.");
   }
@@ -84,7 +105,7 @@ export function BundleEditor({ active, reloadActive }: { active: Draft; reloadAc
         <NumberedTextArea
           label="Bundle (YAML)"
           text={bundle}
-          onEdit={(text) => replaceDraft({ bundle: text, activatedAt })}
+          onEdit={(text) => replaceDraft({ bundle: text, base })}
         />
         <div class="row">
           <button type="submit">Validate</button>
@@ -101,9 +122,22 @@ export function BundleEditor({ active, reloadActive }: { active: Draft; reloadAc
         </div>
       </Form>
       {message && <Notice tone="success">{message}</Notice>}
-      {effects && (
+      {isOutdated && (
+        <Notice tone="critical">
+          <p>
+            Your edits are outdated: another bundle was activated{" "}
+            <Time value={active.activatedAt} />.
+          </p>
+          <RuleDifferences before={base} after={active} />
+          <button type="button" onClick={() => replaceDraft(rebaseDraft({ bundle, base }, active))}>
+            Apply my edits to the active rules
+          </button>
+        </Notice>
+      )}
+      {preview && !isOutdated && (
         <>
-          <RulePreview {...effects} />
+          <RuleDifferences before={active} after={{ rules: preview.rules, bundle }} />
+          <RulePreview {...preview} />
           <Form onSubmit={activateBundle}>
             <button type="submit" class="primary">
               Activate for all members

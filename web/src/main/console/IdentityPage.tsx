@@ -4,8 +4,10 @@ import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
+import { hasPermission } from "./session";
 import { TraceView } from "./TraceView";
 import { MemberLink, Table } from "./tables";
+import { subtractMillisecond } from "./times";
 
 export function TracePage({ changeId }: { changeId: string }) {
   return (
@@ -15,7 +17,7 @@ export function TracePage({ changeId }: { changeId: string }) {
     >
       {(trace, reload) => {
         const { kind, fromMemberId, intoMemberId, actor, reason, systemTime } = trace.change;
-        const before = new Date(Date.parse(systemTime) - 1).toISOString();
+        const before = subtractMillisecond(systemTime);
         return (
           <>
             <header class="row">
@@ -53,6 +55,7 @@ function ChangeTable({ changes }: { changes: Schemas["IdentityChange"][] }) {
         From: (change) => <MemberLink memberId={change.fromMemberId} />,
         To: (change) => <MemberLink memberId={change.intoMemberId} />,
         Reason: (change) => change.reason,
+        By: (change) => change.actor,
         Time: (change) => <Time value={change.systemTime} />,
       }}
     />
@@ -63,7 +66,9 @@ export function IdentityPage() {
   return (
     <>
       <h1>Identity</h1>
-      <p class="muted">To split a member, open the member and choose “Split this member”.</p>
+      {hasPermission("correctData") && (
+        <p class="muted">To split a member, open the member and choose “Split this member”.</p>
+      )}
       <Panel title="Merges and splits">
         <PagedQuery<Schemas["IdentityChangePage"]> path="/v1/identity/changes?limit=100">
           {(pages) => <ChangeTable changes={pages.flatMap((page) => page.changes)} />}

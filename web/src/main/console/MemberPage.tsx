@@ -1,24 +1,34 @@
 import { useState } from "preact/hooks";
 import { Badge, Notice, Panel, Time } from "../shared/components";
-import { formatCount, formatDemographics, formatLabel, formatWithdrawal } from "../shared/format";
+import {
+  formatCauses,
+  formatCount,
+  formatDemographics,
+  formatLabel,
+  formatWithdrawal,
+} from "../shared/format";
 import { appendQuery, encodePath } from "../shared/http";
 import { Evidence } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { AdviceView } from "./AdviceView";
+import { ActionTable } from "./actions";
+import { type Edit, EditAt, EditText, formatEditsPath, formatIdentifier, loadEdits } from "./edits";
 import { PackageList } from "./PackagePage";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
-import { callApi } from "./session";
+import { callApi, hasPermission } from "./session";
 import { TimeControls } from "./TimeControls";
 import { Timeline } from "./Timeline";
-import { ActionTable, MemberLink } from "./tables";
+import { MemberLink, Table } from "./tables";
 
 interface Snapshot {
   memberId: string;
   asOf: string;
 }
 
-function VersionItem({ version }: { version: Schemas["Version"] }) {
+type EditedSnapshot = Snapshot & { edits: Edit[] };
+
+function VersionItem({ version, edits }: { version: Schemas["Version"]; edits: Edit[] }) {
   return (
     <details class="version">
       <summary>
@@ -31,9 +41,10 @@ function VersionItem({ version }: { version: Schemas["Version"] }) {
         {version.withdrawnAt && (
           <p>{formatWithdrawal(version.withdrawnAt, version.withdrawalCauses)}</p>
         )}
+        <EditAt edits={edits} systemTime={version.withdrawnAt} />
         <small>
-          Caused by {version.causes.map(formatLabel).join(", ").toLowerCase()} · rule version{" "}
-          {version.ruleVersion} · identity version {version.identityVersion} ·{" "}
+          Issued after {formatCauses(version.causes)} · rule version {version.ruleVersion} ·
+          identity version {version.identityVersion} ·{" "}
           <a href={formatRoute("members", version.memberId, { asOf: version.systemTime })}>
             Open the member as of then
           </a>
@@ -44,21 +55,24 @@ function VersionItem({ version }: { version: Schemas["Version"] }) {
   );
 }
 
-function VersionList({ memberId, asOf, ruleId }: Snapshot & { ruleId: string }) {
+function VersionList({ memberId, asOf, edits, ruleId }: EditedSnapshot & { ruleId: string }) {
   const path = encodePath`/v1/members/${memberId}/recommendations/${`${memberId}:${ruleId}`}/versions`;
   return (
     <Query<Schemas["VersionList"]> path={appendQuery(path, { asOf })} load={loadJoined}>
       {({ versions }) =>
         versions
           .toSorted((a, b) => b.version - a.version)
-          .map((version) => <VersionItem key={version.version} version={version} />)
+          .map((version) => <VersionItem key={version.version} version={version} edits={edits} />)
       }
     </Query>
   );
 }
 
 /** Covers every rule that has fired, because a withdrawn recommendation has versions but no card. */
-function VersionHistory({ latest, ...snapshot }: Snapshot & { latest: Schemas["Version"][] }) {
+function VersionHistory({
+  latest,
+  ...snapshot
+}: EditedSnapshot & { latest: Schemas["Version"][] }) {
   const [ruleId, setRuleId] = useState(latest[0]?.ruleId);
   return ruleId ? (
     <>
@@ -80,7 +94,7 @@ function VersionHistory({ latest, ...snapshot }: Snapshot & { latest: Schemas["V
   );
 }
 
-function Recommendations({ memberId, asOf }: Snapshot) {
+function Recommendations({ memberId, asOf, edits }: EditedSnapshot) {
   return (
     <>
       <Query<Schemas["AdviceReply"]>
@@ -92,19 +106,21 @@ function Recommendations({ memberId, asOf }: Snapshot) {
         <Query<Schemas["VersionList"]>
           path={encodePath`/v1/members/${memberId}/versions?asOf=${asOf}`}
         >
-          {({ versions }) => <VersionHistory memberId={memberId} asOf={asOf} latest={versions} />}
+          {({ versions }) => (
+            <VersionHistory memberId={memberId} asOf={asOf} edits={edits} latest={versions} />
+          )}
         </Query>
       </Panel>
     </>
   );
 }
 
-function Actions({ memberId, asOf }: Snapshot) {
+function Actions({ memberId, asOf, edits }: EditedSnapshot) {
   return (
     <PagedQuery<Schemas["ActionPage"]>
       path={encodePath`/v1/members/${memberId}/actions?asOf=${asOf}`}
     >
-      {(pages) => <ActionTable actions={pages.flatMap((page) => page.actions)} />}
+      {(pages) => <ActionTable actions={pages.flatMap((page) => page.actions)} edits={edits} />}
     </PagedQuery>
   );
 }
@@ -120,15 +136,21 @@ function MemberHeader({ member, isPast }: { member: Schemas["MemberReply"]; isPa
             {formatDemographics(member)} · {memberId} · identity version {member.identityVersion}
           </p>
         </div>
-        <a href={formatRoute("reviews", memberId)}>Reviews</a>·
-        <a href={formatRoute("audit", memberId)}>Audit trail</a>·
-        <a href={formatRoute("split", memberId)}>Split this member</a>
+        <a href={formatRoute("reviews", memberId)}>Reviews</a>
+        {hasPermission("readAudit") && (
+          <>
+            ·<a href={formatRoute("audit", memberId)}>Audit trail</a>
+          </>
+        )}
+        {hasPermission("correctData") && !member.mergedInto && (
+          <>
+            ·<a href={formatRoute("split", memberId)}>Split this member</a>
+          </>
+        )}
       </div>
       <p class="row">
         {member.identifiers.map((identifier) => (
-          <Badge key={identifier}>
-            {identifier.sourceId}: {identifier.patientId}
-          </Badge>
+          <Badge key={identifier}>{formatIdentifier(identifier)}</Badge>
         ))}
       </p>
       {member.mergedInto && (
@@ -183,6 +205,33 @@ function EarlierMembers({ memberId, asOf }: Snapshot) {
   );
 }
 
+function MemberColumns({ validAt, ...snapshot }: EditedSnapshot & { validAt: string }) {
+  return (
+    <div class="member-columns">
+      <div class="stack">
+        <Recommendations {...snapshot} />
+        <Panel title="Changes to this member">
+          <Table
+            rows={snapshot.edits}
+            columns={{ "Newest first": (edit) => <EditText edit={edit} /> }}
+          />
+        </Panel>
+      </div>
+      <div class="stack">
+        <Panel title="Timeline">
+          <Timeline {...snapshot} validAt={validAt} />
+        </Panel>
+        <Panel title="Actions">
+          <Actions {...snapshot} />
+        </Panel>
+        <Panel title="Packages that tablets received">
+          <PackageList {...snapshot} />
+        </Panel>
+      </div>
+    </div>
+  );
+}
+
 export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: string }) {
   return (
     <>
@@ -195,22 +244,16 @@ export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: st
           // Every part reads as of the member reply's time, so the page is one snapshot.
           <>
             <MemberHeader member={member} isPast={asOf !== ""} />
-            <div class="member-columns">
-              <div class="stack">
-                <Recommendations memberId={memberId} asOf={member.asOf} />
-              </div>
-              <div class="stack">
-                <Panel title="Timeline">
-                  <Timeline memberId={memberId} asOf={member.asOf} validAt={validAt} />
-                </Panel>
-                <Panel title="Actions">
-                  <Actions memberId={memberId} asOf={member.asOf} />
-                </Panel>
-                <Panel title="Packages that tablets received">
-                  <PackageList memberId={memberId} asOf={member.asOf} />
-                </Panel>
-              </div>
-            </div>
+            <Query path={formatEditsPath(memberId, member.asOf)} load={loadEdits}>
+              {(edits) => (
+                <MemberColumns
+                  memberId={memberId}
+                  asOf={member.asOf}
+                  edits={edits}
+                  validAt={validAt}
+                />
+              )}
+            </Query>
           </>
         )}
       </Query>

@@ -3,6 +3,7 @@ import { formatDuration, formatIsoDuration } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { Query } from "./queries";
 import { formatRoute } from "./routes";
+import { SourceState } from "./SourceState";
 import { Table } from "./tables";
 
 function NodeTable({ status }: { status: Schemas["Status"] }) {
@@ -49,9 +50,7 @@ function SourceTable({ asOf, sources }: Schemas["SourceList"]) {
       emptyText="No source is registered."
       columns={{
         Source: (source) => source.sourceId,
-        Status: ({ stale }) => (
-          <Badge tone={stale ? "warning" : "success"}>{stale ? "Behind" : "Fresh"}</Badge>
-        ),
+        Status: (source) => <SourceState source={source} asOf={asOf} />,
         Kind: (source) => source.kind,
         "Complete through": ({ watermark }) =>
           watermark ? <Time value={watermark} /> : "No watermark",
@@ -69,6 +68,30 @@ function SourceTable({ asOf, sources }: Schemas["SourceList"]) {
   );
 }
 
+function MissingKinds({ sources }: Schemas["SourceList"]) {
+  return (
+    <Query<Schemas["ActiveRules"]> path="/v1/rules">
+      {({ rules }) =>
+        [...new Set(rules.flatMap((rule) => rule.neededKinds))]
+          .filter((kind) => !sources.some((source) => source.kind === kind))
+          .map((kind) => (
+            <Notice key={kind} tone="warning">
+              <p>
+                <strong>No {kind} source is registered.</strong> These rules cannot be assessed for
+                any member:{" "}
+                {rules
+                  .filter((rule) => rule.neededKinds.includes(kind))
+                  .map((rule) => rule.title)
+                  .join("; ")}
+                .
+              </p>
+            </Notice>
+          ))
+      }
+    </Query>
+  );
+}
+
 export function OverviewPage() {
   return (
     <>
@@ -80,7 +103,12 @@ export function OverviewPage() {
       </Panel>
       <Panel title="Feed freshness">
         <Query<Schemas["SourceList"]> path="/v1/sources" isLive>
-          {(list) => <SourceTable {...list} />}
+          {(list) => (
+            <>
+              <MissingKinds {...list} />
+              <SourceTable {...list} />
+            </>
+          )}
         </Query>
       </Panel>
     </>

@@ -1,34 +1,51 @@
-import { Badge, Time } from "../shared/components";
+import { useState } from "preact/hooks";
+import { Badge, Field, Time } from "../shared/components";
 import { formatDemographics } from "../shared/format";
-import { encodePath } from "../shared/http";
+import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { verifySignature } from "../shared/signatures";
 import { AdviceView } from "./AdviceView";
 import { PagedQuery, Query } from "./queries";
+import { RangeFilter } from "./RangeFilter";
 import { formatRoute } from "./routes";
 import { callApi } from "./session";
 import { MemberLink, Table } from "./tables";
 
 export function PackageList({ memberId, asOf }: { memberId: string; asOf: string }) {
+  const [filter, setFilter] = useState<Record<string, string>>({});
   return (
-    <PagedQuery<Schemas["PackagePage"]>
-      path={encodePath`/v1/members/${memberId}/packages?asOf=${asOf}`}
-    >
-      {(pages) => (
-        <Table
-          rows={pages.flatMap((page) => page.packages)}
-          columns={{
-            Issued: ({ packageId, systemTime }) => (
-              <a href={formatRoute("package", memberId, { packageId })}>
-                <Time value={systemTime} />
-              </a>
-            ),
-            Clinician: (item) => item.clinicianId,
-            Tablet: ({ deviceId }) => <a href={formatRoute("devices", deviceId)}>{deviceId}</a>,
-          }}
-        />
-      )}
-    </PagedQuery>
+    <>
+      <RangeFilter
+        onFilter={(range, { getText }) =>
+          setFilter({ ...range, clinicianId: getText("clinicianId") })
+        }
+      >
+        <Field label="Clinician" name="clinicianId" placeholder="Any" />
+      </RangeFilter>
+      <PagedQuery<Schemas["PackagePage"]>
+        path={appendQuery(encodePath`/v1/members/${memberId}/packages`, {
+          ...filter,
+          asOf,
+          order: "newestFirst",
+          limit: "25",
+        })}
+      >
+        {(pages) => (
+          <Table
+            rows={pages.flatMap((page) => page.packages)}
+            columns={{
+              Issued: ({ packageId, systemTime }) => (
+                <a href={formatRoute("package", memberId, { packageId })}>
+                  <Time value={systemTime} />
+                </a>
+              ),
+              Clinician: (item) => item.clinicianId,
+              Tablet: ({ deviceId }) => <a href={formatRoute("devices", deviceId)}>{deviceId}</a>,
+            }}
+          />
+        )}
+      </PagedQuery>
+    </>
   );
 }
 

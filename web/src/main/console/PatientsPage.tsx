@@ -34,7 +34,6 @@ function UnlinkedPatients({ sourceId }: { sourceId: string }) {
       {(pages) => (
         <Table
           rows={pages.flatMap((page) => page.patients)}
-          emptyText={pages.at(-1)?.next ? "None so far." : "None."}
           columns={{
             "Patient id": (patient) => patient.patientId,
             "Facts that no rule sees": (patient) => patient.factCount,

@@ -1,51 +1,115 @@
+import { useState } from "preact/hooks";
 import { Badge, Panel } from "../shared/components";
-import { encodePath } from "../shared/http";
+import { appendQuery, encodePath } from "../shared/http";
+import { FactLine } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { IdFilter } from "./IdFilter";
 import { PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
+import { SourceState } from "./SourceState";
+import { sendWrite } from "./session";
 import { Table } from "./tables";
 
-function SourceQuarantine({ sourceId }: { sourceId: string }) {
+type Item = Schemas["QuarantineItem"];
+
+/** The readings of a dispute are all in effect until a steward withdraws some. */
+function ReadingChoices({ itemPath }: { itemPath: string }) {
+  return (
+    <Query<Schemas["DisputedReadings"]> path={`${itemPath}/readings`}>
+      {({ readings }) => (
+        <fieldset class="stack readings">
+          <legend>Select the readings that are wrong. The others are kept.</legend>
+          {readings.map(({ readingId, patientId, facts }) => (
+            <label key={readingId} class="choice">
+              <input type="checkbox" name="withdrawn" value={readingId} />
+              <div>
+                Withdraw from patient {patientId}:
+                {facts.map((fact) => (
+                  <div key={fact}>
+                    <FactLine fact={fact} />
+                  </div>
+                ))}
+              </div>
+            </label>
+          ))}
+        </fieldset>
+      )}
+    </Query>
+  );
+}
+
+function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWatermark: boolean }) {
+  const [resolvedIds, setResolvedIds] = useState<string[]>([]);
   const path = encodePath`/v1/sources/${sourceId}/quarantine`;
   const columns = {
-    Item: (item: Schemas["QuarantineItem"]) => (
+    Item: (item: Item) => (
       <>
         {item.quarantineId}
         <small>{item.file && `${item.file}, line ${item.line}`}</small>
       </>
     ),
-    Effect: ({ patientIds, holdsWatermark }: Schemas["QuarantineItem"]) => (
-      <>
-        {(holdsWatermark || !patientIds) && <Badge tone="warning">Holds the watermark</Badge>}
-        {patientIds && <p>Flags patient {patientIds.join(", ")} until it is resolved</p>}
-      </>
-    ),
-    "Cause and content": (item: Schemas["QuarantineItem"]) => (
+    Effect: ({ quarantineId, patientIds }: Item) =>
+      resolvedIds.includes(quarantineId) ? (
+        <span class="muted">None</span>
+      ) : (
+        <>
+          {holdsWatermark && <Badge tone="warning">Holds the watermark</Badge>}
+          {patientIds && <p>Flags patient {patientIds.join(", ")} until it is resolved</p>}
+        </>
+      ),
+    "Cause and content": (item: Item) => (
       <>
         {item.cause}
-        {item.content && <pre>{item.content}</pre>}
+        {/* HL7 v2 ends a segment with a carriage return, which a browser does not show. */}
+        {item.content && <pre>{item.content.replace(/\r\n?/g, "\n")}</pre>}
       </>
     ),
-    Resolution: (item: Schemas["QuarantineItem"]) => (
-      <ResolutionForm
-        path={path + encodePath`/${item.quarantineId}/resolution`}
-        field="reason"
-        label="Reason for not loading it"
-      />
-    ),
+    Resolution: ({ quarantineId, disputedRecordIds }: Item) => {
+      const itemPath = path + encodePath`/${quarantineId}`;
+      return (
+        <ResolutionForm
+          draftName={itemPath}
+          label={disputedRecordIds ? "Reason for this choice" : "Reason for not loading it"}
+          isResolved={resolvedIds.includes(quarantineId)}
+          onResolve={async (reason, { getAll }) => {
+            const readingIds = getAll("withdrawn");
+            await sendWrite(`${itemPath}/resolution`, {
+              reason,
+              ...(readingIds.length > 0 && { choice: "withdraw", readingIds }),
+            });
+            setResolvedIds((ids) => [...ids, quarantineId]);
+          }}
+        >
+          {disputedRecordIds && <ReadingChoices itemPath={itemPath} />}
+        </ResolutionForm>
+      );
+    },
   };
   return (
+    <PagedQuery<Schemas["QuarantinePage"]>
+      path={appendQuery(path, { holdsWatermark: String(holdsWatermark), limit: "25" })}
+    >
+      {(pages) => (
+        <Table
+          rows={pages.flatMap((page) => page.items)}
+          getKey={(item) => item.quarantineId}
+          columns={columns}
+        />
+      )}
+    </PagedQuery>
+  );
+}
+
+function SourceQuarantine({ sourceId }: { sourceId: string }) {
+  return (
     <Panel title={sourceId}>
-      <PagedQuery<Schemas["QuarantinePage"]> path={`${path}?limit=25`}>
-        {(pages) => (
-          <Table
-            rows={pages.flatMap((page) => page.items)}
-            getKey={(item) => item.quarantineId}
-            columns={columns}
-          />
-        )}
-      </PagedQuery>
+      <Query<Schemas["Source"] & Schemas["Read"]> path={encodePath`/v1/sources/${sourceId}`} isLive>
+        {(source) => <SourceState source={source} asOf={source.asOf} />}
+      </Query>
+      <h3>Items that hold the watermark, for every member</h3>
+      <ItemList sourceId={sourceId} holdsWatermark={true} />
+      <h3>Items that flag only their patients</h3>
+      <ItemList sourceId={sourceId} holdsWatermark={false} />
     </Panel>
   );
 }

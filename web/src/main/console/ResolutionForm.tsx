@@ -1,48 +1,50 @@
-import { useState } from "preact/hooks";
+import type { ComponentChildren } from "preact";
 import { Badge, Field, Form, type FormValues } from "../shared/components";
-import { ApiError, appendQuery } from "../shared/http";
-import { sendWrite } from "./session";
+import { ApiError } from "../shared/http";
+import { useDraft } from "./drafts";
+import { hasPermission } from "./session";
 
-/** Posts `{[field]: text}` to `path`. The row then stays in its list, so nothing shifts. */
-export function ResolutionForm(props: {
-  path: string;
-  query?: Record<string, string>;
-  field: string;
+interface Props {
+  /** Identifies the item for as long as it is open. */
+  draftName: string;
   label: string;
-}) {
-  const [isResolved, setResolved] = useState(false);
+  /** The row stays in its list once it is resolved, so nothing shifts. */
+  isResolved: boolean;
+  onResolve(text: string, values: FormValues): Promise<void>;
+  /** Further controls. */
+  children?: ComponentChildren;
+}
 
-  async function resolveItem({ getText }: FormValues) {
-    const path = props.query ? appendQuery(props.path, props.query) : props.path;
-    await sendWrite(path, { [props.field]: getText(props.field) }).catch((error) => {
+export function ResolutionForm({ draftName, label, isResolved, onResolve, children }: Props) {
+  const [draft, saveDraft] = useDraft<string>(draftName);
+
+  async function resolveItem(values: FormValues) {
+    await onResolve(values.getText("text"), values).catch((error) => {
       throw error instanceof ApiError
-        ? new Error(`Your ${props.field} was not saved: ${error.message}`)
+        ? new Error(`Your resolution was not saved: ${error.message}`)
         : error;
     });
-    sessionStorage.removeItem(props.path);
-    setResolved(true);
+    saveDraft(null);
   }
 
-  return isResolved ? (
-    <span role="status">
-      <Badge tone="success">Resolved</Badge>
-    </span>
-  ) : (
-    <div
-      class="resolution"
-      onInput={({ target }) =>
-        sessionStorage.setItem(props.path, (target as HTMLInputElement).value)
-      }
-    >
+  if (isResolved) {
+    return (
+      <span role="status">
+        <Badge tone="success">Resolved</Badge>
+      </span>
+    );
+  }
+  return hasPermission("correctData") ? (
+    <div class="resolution">
       <Form onSubmit={resolveItem}>
-        <Field
-          label={props.label}
-          name={props.field}
-          defaultValue={sessionStorage.getItem(props.path) ?? ""}
-          required
-        />
+        {children}
+        <div onInput={({ target }) => saveDraft((target as HTMLInputElement).value)}>
+          <Field label={label} name="text" defaultValue={draft ?? ""} required />
+        </div>
         <button type="submit">Resolve</button>
       </Form>
     </div>
+  ) : (
+    <Badge>Open</Badge>
   );
 }

@@ -1,13 +1,15 @@
+import { useState } from "preact/hooks";
 import { Badge, Field, Form, Time, VerdictText } from "../shared/components";
-import { FactChanges } from "../shared/FactChanges";
 import { formatCount } from "../shared/format";
-import { appendQuery, encodePath } from "../shared/http";
+import { ApiError, appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { PagedQuery, Query } from "./queries";
+import { ActionSummary } from "./actions";
+import { ReviewAftermath, VerdictCause } from "./conflicts";
+import { loadJoined, PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
 import { navigateTo } from "./routes";
-import { callApi } from "./session";
-import { ActionSummary, FindingText, MemberLink, Table } from "./tables";
+import { sendWrite } from "./session";
+import { FindingText, MemberLink, Table } from "./tables";
 
 type Review = Schemas["ReviewPage"]["items"][number];
 
@@ -36,72 +38,80 @@ function ReviewSubject({ review }: { review: Review }) {
   );
 }
 
-/** The decided version may be milder than the one that now stands. */
-function StandingAdvice({ review }: { review: Schemas["ActionReview"] }) {
-  const ruleId = review.action.recommendationId?.split(":").at(-1);
-  return (
-    <Query<Schemas["AdviceReply"]>
-      path={encodePath`/v1/members/${review.memberId}`}
-      load={loadSurvivorAdvice}
-    >
-      {({ recommendations }) =>
-        recommendations
-          .filter((item) => item.ruleId === ruleId)
-          .map((item) => (
-            <p key={item.version}>
-              Now standing and {item.disposition}: <FindingText finding={item} />
-            </p>
-          ))
-      }
-    </Query>
-  );
-}
-
-async function loadSurvivorAdvice(memberPath: string): Promise<Schemas["AdviceReply"]> {
-  const { mergedInto } = await callApi<Schemas["MemberReply"]>(memberPath);
-  return mergedInto
-    ? loadSurvivorAdvice(encodePath`/v1/members/${mergedInto}`)
-    : callApi(`${memberPath}/recommendations`);
-}
-
 function ReviewCause({ review }: { review: Review }) {
   return review.cause === "unusualAccess" ? (
     <p>The tablet opened {review.access.accessCount} members without a visit in 24 hours.</p>
   ) : (
-    <>
+    <div class="stack">
       {review.cause === "conflict" ? <VerdictText verdict={review.action} /> : CAUSES[review.cause]}
-      {review.cause !== "restore" && <StandingAdvice review={review} />}
-      <FactChanges {...review} />
+      <VerdictCause action={review.action} />
+      {review.cause !== "restore" && <ReviewAftermath review={review} />}
       {review.omittedCount && (
         <p>So were {formatCount(review.omittedCount, "earlier decision")}, which are not listed.</p>
       )}
-    </>
+    </div>
   );
 }
 
+/** A review as it was read at `asOf`. Unlike its `reviewId`, its `key` outlasts a further cause. */
+type ReviewRow = Review & { asOf: string; key: string; isResolved?: boolean };
+
+function listRows({ asOf, items }: Schemas["ReviewPage"]): ReviewRow[] {
+  return items.map((item) => ({
+    ...item,
+    asOf,
+    key:
+      item.cause === "unusualAccess"
+        ? item.reviewId
+        : JSON.stringify([item.systemTime, item.action.deviceId, item.action.sequence]),
+  }));
+}
+
 function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
+  const [updatedRows, setUpdatedRows] = useState<Record<string, ReviewRow | undefined>>({});
+
+  async function resolveReview(row: ReviewRow, note: string) {
+    const { reviewId, memberId, asOf, key } = row;
+    const updateRow = (next?: ReviewRow) => setUpdatedRows((rows) => ({ ...rows, [key]: next }));
+    try {
+      await sendWrite(encodePath`/v1/reviews/${reviewId}/resolution?asOf=${asOf}`, { note });
+      updateRow({ ...row, isResolved: true });
+    } catch (error) {
+      if (!(error instanceof ApiError && error.problem.code === "reviewChanged")) {
+        throw error;
+      }
+      const page = await loadJoined<Schemas["ReviewPage"]>(
+        appendQuery("/v1/reviews", { memberId, status: "all" }),
+      );
+      updateRow(listRows(page).find((item) => item.key === key));
+      throw new Error(
+        "Not resolved: the item gained a cause, which this row now shows. Read it, then resolve it again.",
+      );
+    }
+  }
+
   return (
     <Table
-      rows={pages.flatMap(({ asOf, items }) => items.map((item) => ({ ...item, asOf })))}
-      getKey={(review) => review.reviewId}
-      emptyText="No reviews on this page."
+      rows={pages.flatMap(listRows).map((row) => updatedRows[row.key] ?? row)}
+      getKey={(review) => review.key}
+      emptyText="No reviews."
       columns={{
         Member: (review) => <MemberLink memberId={review.memberId} name={review.memberName} />,
         Subject: (review) => <ReviewSubject review={review} />,
         Cause: (review) => <ReviewCause review={review} />,
-        Resolution: ({ reviewId, resolution, asOf }) =>
-          resolution ? (
+        Resolution: (row) =>
+          row.resolution ? (
             <>
-              <Badge tone="success">Resolved</Badge> by {resolution.actor},{" "}
-              <Time value={resolution.systemTime} />
-              <p class="note">{resolution.note}</p>
+              <Badge tone="success">Resolved</Badge> by {row.resolution.actor},{" "}
+              <Time value={row.resolution.systemTime} />
+              <p class="note">{row.resolution.note}</p>
             </>
           ) : (
             <ResolutionForm
-              path={encodePath`/v1/reviews/${reviewId}/resolution`}
-              query={{ asOf }}
-              field="note"
+              draftName={`review:${row.key}`}
               label="Resolution note"
+              isResolved={!!row.isResolved}
+              onResolve={(note) => resolveReview(row, note)}
             />
           ),
       }}

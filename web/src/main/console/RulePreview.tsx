@@ -38,9 +38,48 @@ export async function sumEffects(
   return { counts, changes };
 }
 
+type Bundle = Pick<Schemas["ActiveRules"], "rules" | "bundle">;
+
+/** Lists the rules that differ. The server accepts a changed rule only with a higher version. */
+export function RuleDifferences({ before, after }: { before: Bundle; after: Bundle }) {
+  const findVersion = ({ rules }: Bundle, ruleId: string) =>
+    rules.find((rule) => rule.ruleId === ruleId)?.ruleVersion;
+  const titles = new Map(
+    [...before.rules, ...after.rules].map((rule) => [rule.ruleId, rule.title]),
+  );
+  const lines = [...titles].flatMap(([ruleId, title]) => {
+    const [from, to] = [findVersion(before, ruleId), findVersion(after, ruleId)];
+    if (from === to) {
+      return [];
+    }
+    if (to === undefined) {
+      return `Removes ${ruleId} (${title}). No member is checked for it any more.`;
+    }
+    return from === undefined
+      ? `Adds ${ruleId} (${title}).`
+      : `Changes ${ruleId} (${title}) from version ${from} to ${to}.`;
+  });
+  if (lines.length === 0) {
+    lines.push(
+      before.bundle === after.bundle
+        ? "This is the active bundle."
+        : "The text differs, but no rule is added, removed or changed.",
+    );
+  }
+  return (
+    <ul class="facts">
+      {lines.map((line) => (
+        <li key={line}>
+          <strong>{line}</strong>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
 function RecommendationEffects({ counts }: Pick<RuleEffects, "counts">) {
   return counts.issued + counts.withdrawn + counts.reissued === 0 ? (
-    <p>No recommendation changes.</p>
+    <p>No recommendation changes today.</p>
   ) : (
     <p>
       Activation issues {formatCount(counts.issued, "recommendation")}, withdraws{" "}

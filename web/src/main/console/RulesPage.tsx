@@ -2,6 +2,7 @@ import { Panel, Time } from "../shared/components";
 import type { Schemas } from "../shared/schemas";
 import { BundleEditor } from "./BundleEditor";
 import { Query } from "./queries";
+import { hasPermission } from "./session";
 import { Table } from "./tables";
 
 export function RulesPage() {
@@ -9,15 +10,15 @@ export function RulesPage() {
     <>
       <h1>Rules</h1>
       <Query<Schemas["ActiveRules"]> path="/v1/rules">
-        {({ rules, activatedAt, bundle }, reload) => (
+        {(active, reload) => (
           <>
             <Panel title="Active rules">
               <p class="muted">
-                Activated <Time value={activatedAt} />. The bundled rules need clinical review
-                before use with patients.
+                Activated <Time value={active.activatedAt} />. The bundled rules need clinical
+                review before use with patients.
               </p>
               <Table
-                rows={rules}
+                rows={active.rules}
                 columns={{
                   Rule: (rule) => rule.ruleId,
                   Version: (rule) => rule.ruleVersion,
@@ -31,7 +32,13 @@ export function RulesPage() {
                 }}
               />
             </Panel>
-            <BundleEditor active={{ bundle, activatedAt }} reloadActive={reload} />
+            {hasPermission("changeRules") ? (
+              <BundleEditor active={active} reloadActive={reload} />
+            ) : (
+              <Panel title="Bundle (YAML)">
+                <pre>{active.bundle}</pre>
+              </Panel>
+            )}
           </>
         )}
       </Query>

@@ -1,14 +1,13 @@
 import { useState } from "preact/hooks";
-import { Field, Form, type FormValues, Notice, Panel } from "../shared/components";
+import { Field, Form, type FormValues, Notice, Panel, Time } from "../shared/components";
 import { formatDemographics } from "../shared/format";
-import { encodePath } from "../shared/http";
+import { ApiError, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { type Edit, formatEditsPath, formatIdentifier, indexLinks, loadEdits } from "./edits";
 import { loadJoined, Query } from "./queries";
 import { navigateTo } from "./routes";
-import { callApi, sendWrite, UnknownOutcomeError } from "./session";
+import { sendWrite, UnknownOutcomeError } from "./session";
 import { TraceView } from "./TraceView";
-
-const PREVIEW_PATH = "/v1/identity/splits/preview";
 
 function createRequest(member: Schemas["Member"], values: FormValues): Schemas["SplitRequest"] {
   const { getText, getAll } = values;
@@ -42,26 +41,22 @@ interface Preview {
   trace: Schemas["SplitPreview"];
 }
 
-function SplitConfirmation({ request, trace: { target, targetExists } }: Preview) {
+function SplitConfirmation({
+  request,
+  trace: { asOf, target, targetExists },
+  onOutdated,
+}: Preview & { onOutdated(): Promise<void> }) {
   const [mayBeApplied, setMayBeApplied] = useState(false);
 
   async function performSplit() {
-    const { name, birthDate, sex } = target;
-    if (
-      !targetExists &&
-      !mayBeApplied &&
-      (await callApi<Preview["trace"]>(PREVIEW_PATH, request)).targetExists
-    ) {
-      throw new Error(`Member ${target.memberId} was enrolled after the preview. Preview again.`);
-    }
     setMayBeApplied(true);
     try {
-      // With the previewed demographics, the split fails if the target is now another person.
-      await sendWrite(
-        "/v1/identity/splits",
-        targetExists ? { ...request, member: { name, birthDate, sex } } : request,
-      );
+      await sendWrite("/v1/identity/splits", { ...request, previewAsOf: asOf });
     } catch (error) {
+      if (error instanceof ApiError && error.problem.code === "previewOutdated") {
+        setMayBeApplied(false);
+        return onOutdated();
+      }
       setMayBeApplied(mayBeApplied || error instanceof UnknownOutcomeError);
       throw error;
     }
@@ -86,12 +81,43 @@ function SplitConfirmation({ request, trace: { target, targetExists } }: Preview
   );
 }
 
-function SplitForm({ member }: { member: Schemas["Member"] }) {
-  const [preview, setPreview] = useState<Preview>();
+/** Says whose identifier it is, according to its source and to the member that it came from. */
+function IdentifierOrigin({
+  stated,
+  otherMemberId,
+  systemTime,
+}: Schemas["IdentifierMove"] & { systemTime: string }) {
+  return (
+    <>
+      <small>
+        {stated
+          ? `Its source says: ${stated.name || "no name"} · ${formatDemographics(stated)}`
+          : "Its source has stated no name or birth date."}
+      </small>
+      <small>
+        Linked <Time value={systemTime} />
+        {otherMemberId && (
+          <Query<Schemas["MemberReply"]> path={encodePath`/v1/members/${otherMemberId}`}>
+            {(origin) =>
+              `, from member ${origin.memberId}: ${origin.name} · ${formatDemographics(origin)}`
+            }
+          </Query>
+        )}
+      </small>
+    </>
+  );
+}
 
-  async function previewSplit(values: FormValues) {
-    const request = createRequest(member, values);
-    setPreview({ request, trace: await loadJoined(PREVIEW_PATH, request) });
+function SplitForm({ member, edits }: { member: Schemas["Member"]; edits: Edit[] }) {
+  const findLink = indexLinks(edits);
+  const [preview, setPreview] = useState<Preview & { isRenewed: boolean }>();
+
+  async function previewSplit(request: Schemas["SplitRequest"], isRenewed: boolean) {
+    setPreview({
+      request,
+      isRenewed,
+      trace: await loadJoined("/v1/identity/splits/preview", request),
+    });
   }
 
   return (
@@ -103,13 +129,23 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
         </p>
       </header>
       <Panel title="Identifiers that belong to another person">
-        <Form layout="stack" onSubmit={previewSplit} onInput={() => setPreview(undefined)}>
-          {member.identifiers.map((identifier, index) => (
-            <label key={identifier} class="choice">
-              <input type="checkbox" name="identifier" value={index} />
-              {identifier.sourceId}: {identifier.patientId}
-            </label>
-          ))}
+        <Form
+          layout="stack"
+          onSubmit={(values) => previewSplit(createRequest(member, values), false)}
+          onInput={() => setPreview(undefined)}
+        >
+          {member.identifiers.map((identifier, index) => {
+            const link = findLink(identifier);
+            return (
+              <label key={identifier} class="choice">
+                <input type="checkbox" name="identifier" value={index} />
+                <div>
+                  {formatIdentifier(identifier)}
+                  {link && <IdentifierOrigin {...link} />}
+                </div>
+              </label>
+            );
+          })}
           <div class="columns">
             <Field label="Target member id (new or existing)" name="intoMemberId" required />
             <Field label="Reason" name="reason" required />
@@ -138,7 +174,17 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
       </Panel>
       {preview && (
         <>
-          <SplitConfirmation key={preview.request.changeId} {...preview} />
+          {preview.isRenewed && (
+            <Notice tone="critical">
+              The split was not performed: facts, actions or members changed after its preview.
+              Check this new preview.
+            </Notice>
+          )}
+          <SplitConfirmation
+            key={preview.trace.asOf}
+            {...preview}
+            onOutdated={() => previewSplit(preview.request, true)}
+          />
           <TraceView trace={preview.trace} />
         </>
       )}
@@ -149,7 +195,11 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
 export function SplitPage({ memberId }: { memberId: string }) {
   return (
     <Query<Schemas["MemberReply"]> path={encodePath`/v1/members/${memberId}`}>
-      {(member) => <SplitForm member={member} />}
+      {(member) => (
+        <Query path={formatEditsPath(memberId, member.asOf)} load={loadEdits}>
+          {(edits) => <SplitForm member={member} edits={edits} />}
+        </Query>
+      )}
     </Query>
   );
 }

@@ -1,7 +1,10 @@
 import { useEffect, useState } from "preact/hooks";
 import { Field, Form } from "../shared/components";
+import type { Schemas } from "../shared/schemas";
+import { formatEditsPath, loadEdits } from "./edits";
 import { formatRoute, navigateTo } from "./routes";
-import { formatFactsPath, loadFacts } from "./Timeline";
+import { callApi } from "./session";
+import { loadFacts } from "./Timeline";
 import { parseTypedTime } from "./times";
 
 interface Props {
@@ -12,14 +15,27 @@ interface Props {
   validAt: string;
 }
 
+/** Today's date means now, because the end of the day is not yet a system time. */
+async function parseAsOf(text: string): Promise<string> {
+  const end = parseTypedTime(text, "end");
+  const nowMs = Date.parse((await callApi<Schemas["SourceList"]>("/v1/sources")).asOf);
+  const isToday =
+    !text.includes(":") &&
+    Date.parse(parseTypedTime(text, "start")) <= nowMs &&
+    nowMs < Date.parse(end);
+  return isToday ? "" : end;
+}
+
 export function TimeControls({ memberId, asOf, validAt }: Props) {
   const [arrivals, setArrivals] = useState<string[]>([]);
   useEffect(() => {
     // The timeline reports a failure of this read; here it only leaves the slider out.
-    loadFacts(formatFactsPath(memberId, { history: "true" })).then(
-      (facts) => setArrivals([...new Set(facts.map((fact) => fact.systemTime))].reverse()),
-      () => setArrivals([]),
-    );
+    loadEdits(formatEditsPath(memberId))
+      .then((edits) => loadFacts(memberId, { history: "true" }, edits))
+      .then(
+        (facts) => setArrivals([...new Set(facts.map((fact) => fact.joinedAt))].reverse()),
+        () => setArrivals([]),
+      );
   }, [memberId]);
   const position = asOf
     ? arrivals.findLastIndex((time) => Date.parse(time) <= Date.parse(asOf))
@@ -29,10 +45,10 @@ export function TimeControls({ memberId, asOf, validAt }: Props) {
     <div class="panel time-controls">
       <Form
         key={`${asOf} ${validAt}`}
-        onSubmit={({ getText }) =>
+        onSubmit={async ({ getText }) =>
           navigateTo("members", memberId, {
-            asOf: parseTypedTime(getText("asOf")),
-            validAt: parseTypedTime(getText("validAt")),
+            asOf: await parseAsOf(getText("asOf")),
+            validAt: parseTypedTime(getText("validAt"), "end"),
           })
         }
       >

@@ -1,27 +1,41 @@
 import { useState } from "preact/hooks";
 import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { type Edit, indexLinks } from "./edits";
 import { loadJoined, Query } from "./queries";
 import { TimelineChart } from "./TimelineChart";
-import { FactTable } from "./tables";
+import { FactTable, type MemberFact } from "./tables";
 
 type Fact = Schemas["Fact"];
 
-export function formatFactsPath(memberId: string, query: Record<string, string>): string {
-  return appendQuery(encodePath`/v1/members/${memberId}/facts`, { ...query, limit: "10000" });
-}
-
-/** Returns the facts of all pages, newest arrival first. */
-export async function loadFacts(path: string): Promise<Fact[]> {
-  const { facts } = await loadJoined<Schemas["FactPage"]>(path);
-  return facts.sort((a, b) => b.systemTime.localeCompare(a.systemTime));
+/** Returns the facts of all pages, the latest to join the member first. */
+export async function loadFacts(
+  memberId: string,
+  query: Record<string, string>,
+  edits: Edit[],
+): Promise<MemberFact[]> {
+  const { facts } = await loadJoined<Schemas["FactPage"]>(
+    appendQuery(encodePath`/v1/members/${memberId}/facts`, { ...query, limit: "10000" }),
+  );
+  const findLink = indexLinks(edits);
+  return facts
+    .map((fact) => {
+      const linkedAt = findLink(fact)?.systemTime ?? "";
+      return {
+        ...fact,
+        joinedAt: linkedAt.localeCompare(fact.systemTime) > 0 ? linkedAt : fact.systemTime,
+      };
+    })
+    .sort(
+      (a, b) => b.joinedAt.localeCompare(a.joinedAt) || b.systemTime.localeCompare(a.systemTime),
+    );
 }
 
 function formatRevisionKey({ sourceId, patientId, recordId, revision, status }: Fact): string {
   return JSON.stringify([sourceId, patientId, recordId, revision, status]);
 }
 
-function FactViews(props: { history: Fact[]; effective: Fact[]; asOf: string }) {
+function FactViews(props: { history: MemberFact[]; effective: MemberFact[]; asOf: string }) {
   const [showsHistory, setShowsHistory] = useState(false);
   const effectiveKeys = new Set(props.effective.map(formatRevisionKey));
   const isEffective = (fact: Fact) => effectiveKeys.has(formatRevisionKey(fact));
@@ -41,13 +55,22 @@ function FactViews(props: { history: Fact[]; effective: Fact[]; asOf: string }) 
   );
 }
 
-export function Timeline(props: { memberId: string; asOf: string; validAt: string }) {
-  const { memberId, asOf, validAt } = props;
-  const historyPath = formatFactsPath(memberId, { asOf, history: "true" });
+export function Timeline(props: {
+  memberId: string;
+  asOf: string;
+  validAt: string;
+  edits: Edit[];
+}) {
+  const { memberId, asOf, validAt, edits } = props;
   return (
-    <Query<[Fact[], Fact[]]>
-      path={formatFactsPath(memberId, { asOf, validAt })}
-      load={(path) => Promise.all([loadFacts(historyPath), loadFacts(path)])}
+    <Query
+      path={`${asOf} ${validAt}`}
+      load={() =>
+        Promise.all([
+          loadFacts(memberId, { asOf, history: "true" }, edits),
+          loadFacts(memberId, { asOf, validAt }, edits),
+        ])
+      }
     >
       {([history, effective]) => <FactViews history={history} effective={effective} asOf={asOf} />}
     </Query>

@@ -1,19 +1,41 @@
 import { formatFactName, formatFactValue, formatTime } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
+import type { MemberFact } from "./tables";
 
 const WIDTH = 640;
 const HEIGHT = 230;
 const PLOT = { left: 175, right: WIDTH - 45, top: 30, bottom: HEIGHT - 50 };
 const MAX_POINT_COUNT = 2000;
+const MARKER_SPACING = 18;
 const MAX_ROW_LABEL_COUNT = 6;
 const TICK_FRACTIONS = [0, 1 / 3, 2 / 3, 1];
 const MIN_SPAN_MS = 3 * 86_400_000;
 
 interface Props {
   /** Every revision, newest arrival first. */
-  history: Schemas["Fact"][];
+  history: MemberFact[];
   isEffective(fact: Schemas["Fact"]): boolean;
   asOf: string;
+}
+
+interface Marker {
+  x: number;
+  y: number;
+  facts: MemberFact[];
+}
+
+/** Joins the points of one row that would overlap, such as the results of one draw. */
+function groupPoints(points: Marker[]): Marker[] {
+  const markers: Marker[] = [];
+  for (const point of points.toSorted((a, b) => a.y - b.y || a.x - b.x)) {
+    const last = markers.at(-1);
+    if (last?.y === point.y && point.x - last.x < MARKER_SPACING) {
+      last.facts.push(...point.facts);
+    } else {
+      markers.push(point);
+    }
+  }
+  return markers;
 }
 
 /**
@@ -28,7 +50,7 @@ export function TimelineChart({ history, isEffective, asOf }: Props) {
   if (points.length === 0) {
     return null;
   }
-  const arrivals = [...new Set(points.map(({ fact }) => fact.systemTime))];
+  const arrivals = [...new Set(points.map(({ fact }) => fact.joinedAt))];
   const validTimes = points.map((point) => point.validMs);
   const endMs = Math.max(Date.parse(asOf), ...validTimes);
   const spanMs = Math.max(MIN_SPAN_MS, endMs - Math.min(...validTimes));
@@ -37,13 +59,20 @@ export function TimelineChart({ history, isEffective, asOf }: Props) {
   const computeY = (systemTime: string) =>
     PLOT.top + ((PLOT.bottom - PLOT.top) * (arrivals.indexOf(systemTime) + 0.5)) / arrivals.length;
   const labelStep = Math.ceil(arrivals.length / MAX_ROW_LABEL_COUNT);
+  const markers = groupPoints(
+    points.map(({ fact, validMs }) => ({
+      x: computeX(validMs),
+      y: computeY(fact.joinedAt),
+      facts: [fact],
+    })),
+  );
 
   return (
     <figure>
       <svg class="timeline" viewBox={`0 0 ${WIDTH} ${HEIGHT}`} role="img">
         <title>Facts by valid time and system time. The table below lists them.</title>
         <text class="axis" x={0} y={14}>
-          System time: when it was learned ↑
+          System time: when it joined this member ↑
         </text>
         <text class="axis" x={WIDTH} y={HEIGHT - 6} text-anchor="end">
           Valid time: when it was true →
@@ -64,20 +93,31 @@ export function TimelineChart({ history, isEffective, asOf }: Props) {
             </text>
           </g>
         ))}
-        {points.map(({ fact, validMs }) => (
-          <circle
-            key={fact}
-            class={isEffective(fact) ? "effective" : undefined}
-            cx={computeX(validMs)}
-            cy={computeY(fact.systemTime)}
-            r={5}
+        {markers.map(({ x, y, facts }) => (
+          <g
+            key={`${x} ${y}`}
+            class={facts.some(isEffective) ? "marker effective" : "marker"}
+            transform={`translate(${x} ${y})`}
           >
-            <title>{`${formatFactName(fact)} ${formatFactValue(fact)} (${fact.sourceId})`}</title>
-          </circle>
+            <title>
+              {facts
+                .map(
+                  (fact) => `${formatFactName(fact)} ${formatFactValue(fact)} (${fact.sourceId})`,
+                )
+                .join("\n")}
+            </title>
+            <circle r={facts.length > 1 ? MARKER_SPACING / 2 : 5} />
+            {facts.length > 1 && (
+              <text y={3.5} text-anchor="middle">
+                {facts.length}
+              </text>
+            )}
+          </g>
         ))}
       </svg>
       <figcaption class="muted">
-        ● Effective ○ Superseded or not valid then. One row per arrival
+        ● Effective ○ Superseded or not valid then. A number counts facts that lie close together.
+        One row per arrival
         {dated.length > points.length && `; the latest ${MAX_POINT_COUNT} facts are drawn`}.
       </figcaption>
     </figure>

@@ -1,8 +1,9 @@
 import { Badge, Panel, Time } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
+import { ActionTable } from "./actions";
 import { formatRoute } from "./routes";
-import { ActionTable, FactTable, Table } from "./tables";
+import { FactTable, Table } from "./tables";
 
 function RecallStatus({ recalledAt, confirmedAt }: Schemas["TracedPackage"]) {
   const [tone, text, time] = confirmedAt

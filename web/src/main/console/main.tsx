@@ -1,10 +1,11 @@
 import { render } from "preact";
-import { Field, Form, type FormValues, Notice, Panel } from "../shared/components";
+import { Badge, Field, Form, type FormValues, Notice, Panel } from "../shared/components";
 import { formatLabel, setInstantFormat } from "../shared/format";
-import { sendRequest } from "../shared/http";
+import type { Schemas } from "../shared/schemas";
 import { endLinkedToken, sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { AuditPage } from "./AuditPage";
 import { DevicesPage } from "./DevicesPage";
+import { deleteDrafts } from "./drafts";
 import { IdentityPage, TracePage } from "./IdentityPage";
 import { MemberPage } from "./MemberPage";
 import { MemberSearchPage } from "./MemberSearchPage";
@@ -16,7 +17,13 @@ import { ReviewsPage } from "./ReviewsPage";
 import { RulesPage } from "./RulesPage";
 import { formatRoute, parseRoute, type Route } from "./routes";
 import { SplitPage } from "./SplitPage";
-import { clearSession, getToken, saveToken, TOKEN_REFUSED_EVENT } from "./session";
+import {
+  endSession,
+  getSession,
+  hasPermission,
+  SESSION_ENDED_EVENT,
+  startSession,
+} from "./session";
 import { formatZonedTime } from "./times";
 import "./console.css";
 
@@ -34,7 +41,8 @@ const MENU_PAGES = [
 
 let linkFailure = "";
 
-function RoutedPage({ page, id, getParameter }: Route) {
+function RoutedPage(route: Route) {
+  const { page, id, getParameter } = route;
   switch (page) {
     case "members":
       return id ? (
@@ -57,7 +65,7 @@ function RoutedPage({ page, id, getParameter }: Route) {
     case "devices":
       return <DevicesPage prefix={id} />;
     case "audit":
-      return <AuditPage memberId={id} />;
+      return <AuditPage {...route} />;
     case "rules":
       return <RulesPage />;
     default:
@@ -65,16 +73,23 @@ function RoutedPage({ page, id, getParameter }: Route) {
   }
 }
 
+function canOpenPage(page: string): boolean {
+  return (
+    (page !== "audit" || hasPermission("readAudit")) &&
+    (page !== "split" || hasPermission("correctData"))
+  );
+}
+
 async function signIn({ getText }: FormValues): Promise<void> {
-  await sendRequest("/v1/status", getText("token"));
-  saveToken(getText("token"));
+  await startSession(getText("token"));
+  linkFailure = "";
   renderApp();
 }
 
 async function signOut(): Promise<void> {
-  await endLinkedToken(getToken() ?? "");
-  clearSession();
-  renderApp();
+  await endLinkedToken(getSession()?.token ?? "");
+  deleteDrafts();
+  endSession();
 }
 
 function SignInForm() {
@@ -93,13 +108,13 @@ function SignInForm() {
   );
 }
 
-function Console({ route }: { route: Route }) {
+function Console({ route, session }: { route: Route; session: Schemas["Session"] }) {
   return (
     <>
       <header class="app-bar">
         <span class="brand">Cireda Ledger</span>
         <nav class="row fill" aria-label="Pages">
-          {MENU_PAGES.map((page) => (
+          {MENU_PAGES.filter(canOpenPage).map((page) => (
             <a
               key={page}
               href={formatRoute(page)}
@@ -109,22 +124,33 @@ function Console({ route }: { route: Route }) {
             </a>
           ))}
         </nav>
+        <span class="session" title="Signed in">
+          {session.actor.replace(/^user:/, "")} <Badge>{formatLabel(session.role)}</Badge>
+        </span>
         <button type="button" onClick={signOut}>
           Sign out
         </button>
       </header>
       <main class="page stack" key={`${route.page}/${route.id}`}>
         {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
-        <RoutedPage {...route} />
+        {canOpenPage(route.page) ? (
+          <RoutedPage {...route} />
+        ) : (
+          <Notice tone="info">The {session.role} role cannot use this page.</Notice>
+        )}
       </main>
     </>
   );
 }
 
 function renderApp(): void {
-  const token = getToken();
+  const session = getSession();
   render(
-    token ? <Console key={token} route={parseRoute(location.hash)} /> : <SignInForm />,
+    session ? (
+      <Console key={session.token} session={session} route={parseRoute(location.hash)} />
+    ) : (
+      <SignInForm />
+    ),
     document.body,
   );
 }
@@ -134,7 +160,7 @@ async function openLocation(): Promise<void> {
   try {
     const credentials = await takeSignInLink();
     if (credentials) {
-      saveToken(credentials.token);
+      await startSession(credentials.token);
     }
   } catch (failure) {
     linkFailure = (failure as Error).message;
@@ -145,6 +171,6 @@ async function openLocation(): Promise<void> {
 setInstantFormat(formatZonedTime);
 addEventListener("hashchange", openLocation);
 addEventListener("online", sendPendingRevocations);
-addEventListener(TOKEN_REFUSED_EVENT, renderApp);
+addEventListener(SESSION_ENDED_EVENT, renderApp);
 void sendPendingRevocations();
 void openLocation();

@@ -6,8 +6,10 @@ import { callApi } from "./session";
 
 const REFRESH_INTERVAL_MS = 2000;
 const REFRESH_TIMEOUT_MS = 3000;
+const MAX_EMPTY_PAGE_COUNT = 20;
 
 interface QueryProps<Reply> {
+  /** A change of it loads again. */
   path: string;
   /** Replaces the default loader, a GET of `path`. */
   load?(path: string): Promise<Reply>;
@@ -97,6 +99,19 @@ export async function* iteratePages<Page extends Schemas["Page"]>(
   }
 }
 
+function isEmptyPage(page: Schemas["Page"]): boolean {
+  return !Object.values(page).some((value) => Array.isArray(value) && value.length > 0);
+}
+
+/** A filtered list may have empty pages before its next item. */
+async function loadNextItems<Page extends Schemas["Page"]>(path: string): Promise<Page> {
+  let page = await callApi<Page>(path);
+  for (let count = 1; count < MAX_EMPTY_PAGE_COUNT && page.next && isEmptyPage(page); count++) {
+    page = await callApi<Page>(page.next);
+  }
+  return page;
+}
+
 interface PagesProps<Page> {
   first: Page;
   children(pages: Page[]): ComponentChildren;
@@ -109,9 +124,9 @@ export function Pages<Page extends Schemas["Page"]>({ first, children }: PagesPr
   const next = pages.at(-1)?.next;
   return (
     <>
-      {children(pages)}
+      {next && pages.every(isEmptyPage) ? <p class="muted">None so far.</p> : children(pages)}
       {next && (
-        <Form onSubmit={async () => setLoaded([...pages, await callApi<Page>(next)])}>
+        <Form onSubmit={async () => setLoaded([...pages, await loadNextItems<Page>(next)])}>
           <button type="submit">Load the next page</button>
         </Form>
       )}
@@ -124,5 +139,9 @@ export function PagedQuery<Page extends Schemas["Page"]>({
   path,
   children,
 }: { path: string } & Pick<PagesProps<Page>, "children">) {
-  return <Query<Page> path={path}>{(first) => <Pages first={first}>{children}</Pages>}</Query>;
+  return (
+    <Query<Page> path={path} load={loadNextItems}>
+      {(first) => <Pages first={first}>{children}</Pages>}
+    </Query>
+  );
 }

@@ -1,37 +1,50 @@
-import { ApiError, sendRequest } from "../shared/http";
+import { ApiError, isFinalRefusal, retryRequest, sendRequest } from "../shared/http";
+import type { Schemas } from "../shared/schemas";
 
 /** Session storage confines the token to one tab and drops it when the tab closes. */
-const TOKEN_KEY = "cireda-console-token";
-
-export function getToken(): string | null {
-  return sessionStorage.getItem(TOKEN_KEY);
-}
-
-export function saveToken(token: string): void {
-  sessionStorage.setItem(TOKEN_KEY, token);
-}
-
-/** Deletes the token and any draft. */
-export function clearSession(): void {
-  sessionStorage.clear();
-}
+const SESSION_KEY = "cireda-console-session";
 
 /** The event that asks for the sign-in form. */
-export const TOKEN_REFUSED_EVENT = "tokenrefused";
+export const SESSION_ENDED_EVENT = "sessionended";
 
-export function callApi<Reply>(
-  path: string,
-  body?: object | string,
-  idempotencyKey?: string,
-): Promise<Reply> {
-  const token = getToken();
+const ROLES_BY_PERMISSION = {
+  readAudit: ["admin", "auditor"],
+  correctData: ["admin", "steward"],
+  changeRules: ["admin"],
+};
+
+export function getSession(): (Schemas["Session"] & { token: string }) | null {
+  return JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? "null");
+}
+
+/** Rejects unless `token` is a user's. */
+export async function startSession(token: string): Promise<void> {
+  const session = await retryRequest(() => sendRequest<Schemas["Session"]>("/v1/session", token));
+  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ ...session, token }));
+}
+
+export function endSession(): void {
+  sessionStorage.removeItem(SESSION_KEY);
+  dispatchEvent(new Event(SESSION_ENDED_EVENT));
+}
+
+export function hasPermission(permission: keyof typeof ROLES_BY_PERMISSION): boolean {
+  return ROLES_BY_PERMISSION[permission].includes(getSession()?.role ?? "");
+}
+
+function sendAsUser<Reply>(path: string, body?: object | string, idempotencyKey?: string) {
+  const token = getSession()?.token ?? null;
   return sendRequest<Reply>(path, token, body, idempotencyKey).catch((error) => {
-    if (error instanceof ApiError && error.status === 401 && token === getToken()) {
-      sessionStorage.removeItem(TOKEN_KEY);
-      dispatchEvent(new Event(TOKEN_REFUSED_EVENT));
+    if (error instanceof ApiError && error.status === 401 && token === getSession()?.token) {
+      endSession();
     }
     throw error;
   });
+}
+
+/** Sends a read. It is repeated, because behind a load balancer another node may answer. */
+export function callApi<Reply>(path: string, body?: object | string): Promise<Reply> {
+  return retryRequest(() => sendAsUser<Reply>(path, body));
 }
 
 /** A write that may or may not have been applied. */
@@ -41,22 +54,30 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
-/** The `Idempotency-Key` of each write that has had no final reply, by its path and body. */
-const pendingKeys = new Map<string, string>();
+/** Each write that has had no final reply, by its path and body. */
+const pendingWrites = new Map<string, { idempotencyKey: string; mayBeApplied: boolean }>();
 
 /** Posts an idempotent write. Any failure but `UnknownOutcomeError` applied nothing. */
 export async function sendWrite(path: string, body: object | string): Promise<void> {
   const content = JSON.stringify([path, body]);
-  const idempotencyKey = pendingKeys.get(content) ?? crypto.randomUUID();
-  pendingKeys.set(content, idempotencyKey);
+  const write = pendingWrites.get(content) ?? {
+    idempotencyKey: crypto.randomUUID(),
+    mayBeApplied: false,
+  };
+  pendingWrites.set(content, write);
   try {
-    await callApi(path, body, idempotencyKey);
-    pendingKeys.delete(content);
+    await sendAsUser(path, body, write.idempotencyKey);
+    pendingWrites.delete(content);
   } catch (error) {
-    if (error instanceof ApiError && error.status < 500 && ![408, 429].includes(error.status)) {
-      pendingKeys.delete(content);
+    if (isFinalRefusal(error)) {
+      pendingWrites.delete(content);
+      throw error;
     }
-    const isRefusal = error instanceof ApiError && (error.status < 500 || error.status === 503);
-    throw isRefusal ? error : new UnknownOutcomeError(error);
+    // A busy node's refusal of a repeat says nothing about the earlier attempts.
+    write.mayBeApplied ||= !(
+      error instanceof ApiError &&
+      (error.status < 500 || error.status === 503)
+    );
+    throw write.mayBeApplied ? new UnknownOutcomeError(error) : error;
   }
 }

@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { ActionNotes, Badge, Time, VerdictText } from "../shared/components";
+import { Badge, Time } from "../shared/components";
 import { formatFactName, formatFactValue, formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { formatRoute } from "./routes";
@@ -40,7 +40,9 @@ export function Table<Row>({ rows, columns, getKey, emptyText = "None." }: Table
           {rows.slice(0, shownCount).map((row, index) => (
             <tr key={getKey?.(row) ?? index}>
               {Object.entries(columns).map(([heading, renderCell]) => (
-                <td key={heading}>{renderCell(row)}</td>
+                <td key={heading} data-heading={heading}>
+                  {renderCell(row)}
+                </td>
               ))}
             </tr>
           ))}
@@ -69,8 +71,11 @@ export function FindingText({ finding }: { finding: Schemas["Finding"] | null })
   );
 }
 
+/** `joinedAt` is when a fact became part of its member's chart: on arrival, or by a later link. */
+export type MemberFact = Schemas["Fact"] & { joinedAt: string };
+
 export function FactTable(props: {
-  facts: Schemas["Fact"][];
+  facts: (Schemas["Fact"] & Partial<MemberFact>)[];
   isEffective?(fact: Schemas["Fact"]): boolean;
 }) {
   return (
@@ -107,44 +112,21 @@ export function FactTable(props: {
             )}
           </>
         ),
-        "System time": (fact) => <Time value={fact.systemTime} />,
-      }}
-    />
-  );
-}
-
-export function ActionSummary({ action }: { action: Schemas["DecidedAction"] }) {
-  return (
-    <>
-      <strong>{formatLabel(action.kind ?? "unknown")}</strong> ·{" "}
-      {formatLabel(action.recommendationId?.split(":").at(-1) ?? "")}, version{" "}
-      {action.recommendationVersion}
-      <small>
-        {action.clinicianId} on {action.deviceId} #{action.sequence} ·{" "}
-        {action.occurredAt && (
+        "System time": ({ systemTime, joinedAt = systemTime }) => (
           <>
-            decided <Time value={action.occurredAt} /> ·{" "}
+            {joinedAt !== systemTime && (
+              <>
+                <Badge tone="info">Joined this member</Badge>{" "}
+              </>
+            )}
+            <Time value={joinedAt} />
+            {joinedAt !== systemTime && (
+              <small>
+                received <Time value={systemTime} />
+              </small>
+            )}
           </>
-        )}
-        synced <Time value={action.systemTime} />
-      </small>
-      <ActionNotes action={action} />
-      {Object.entries(action.extraFields ?? {}).map(([name, value]) => (
-        <p key={name} class="note">
-          Unknown field “{name}”: {value}
-        </p>
-      ))}
-    </>
-  );
-}
-
-export function ActionTable({ actions }: { actions: Schemas["DecidedAction"][] }) {
-  return (
-    <Table
-      rows={actions}
-      columns={{
-        Action: (action) => <ActionSummary action={action} />,
-        Verdict: (action) => <VerdictText verdict={action} />,
+        ),
       }}
     />
   );

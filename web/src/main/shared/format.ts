@@ -76,11 +76,13 @@ export function formatTime(time: string): string {
   return time.includes("T") ? formatInstant(new Date(time)) : time;
 }
 
+/** A death that was stated as a date is stored as midnight UTC. */
+export function formatDeathTime(deceasedAt: string): string {
+  return formatTime(deceasedAt.replace("T00:00:00Z", ""));
+}
+
 export function formatDemographics(member: Schemas["Demographics"]): string {
-  // A death that was stated as a date is stored as midnight UTC.
-  const death = member.deceasedAt
-    ? ` · Deceased ${formatTime(member.deceasedAt.replace("T00:00:00Z", ""))}`
-    : "";
+  const death = member.deceasedAt ? ` · Deceased ${formatDeathTime(member.deceasedAt)}` : "";
   return `Born ${member.birthDate || "on an unknown date"} · ${formatLabel(member.sex)}${death}`;
 }
 
@@ -118,8 +120,24 @@ export function formatDecision(decision: Schemas["Decision"]): string {
   return `${DISPOSITIONS[decision.kind]} on ${formatDevice(decision.deviceId)}, ${formatTime(decision.occurredAt ?? decision.systemTime)}${until}`;
 }
 
-export function formatWithdrawal(withdrawnAt: string, withdrawalCauses: string[] = []): string {
-  const causes = withdrawalCauses.map(formatLabel).join(", ").toLowerCase();
+const CAUSE_TEXTS: Record<Schemas["Cause"], string> = {
+  facts: "new or corrected facts",
+  time: "the passage of time",
+  rules: "a change of the rules",
+  sourceRecovery: "a feed's recovery",
+  enrolment: "an update of the member's details",
+  identity: "a merge or split",
+};
+
+export function formatCauses(causes: Schemas["Cause"][]): string {
+  return causes.map((cause) => CAUSE_TEXTS[cause]).join(" and ");
+}
+
+export function formatWithdrawal(
+  withdrawnAt: string,
+  withdrawalCauses: Schemas["Cause"][] = [],
+): string {
+  const causes = formatCauses(withdrawalCauses);
   return `It ended ${formatTime(withdrawnAt)}${causes && `, caused by ${causes}`}.`;
 }
 

@@ -12,7 +12,7 @@ import {
 } from "./format";
 import type { Schemas } from "./schemas";
 
-function FactLine({ fact }: { fact: Schemas["Fact"] }) {
+export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
   return (
     <>
       {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>{" "}

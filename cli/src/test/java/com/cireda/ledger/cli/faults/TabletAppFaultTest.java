@@ -34,7 +34,7 @@ class TabletAppFaultTest {
     runBrowserTests("sequence-faults", Map.of());
   }
 
-  private static void runBrowserTests(String name, Map<String, String> variables)
+  static void runBrowserTests(String name, Map<String, String> variables)
       throws IOException, InterruptedException {
     ProcessBuilder cireda = JavaProcesses.createBuilder(List.of(), List.of());
     var builder =

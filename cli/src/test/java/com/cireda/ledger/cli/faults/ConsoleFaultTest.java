@@ -1,0 +1,20 @@
+package com.cireda.ledger.cli.faults;
+
+import com.cireda.ledger.cli.Executables;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Order;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+/** Runs the console in a browser behind HAProxy, while nodes fail. */
+@Tag("slow")
+@Order(SharedCluster.BEFORE_START)
+class ConsoleFaultTest {
+  @Test
+  void worksThroughTheFailureOfItsNode() throws IOException, InterruptedException {
+    TabletAppFaultTest.runBrowserTests(
+        "console-faults",
+        Map.of("CIREDA_HAPROXY", Executables.findOrSkipTest("haproxy").toString()));
+  }
+}

@@ -1,0 +1,140 @@
+// Runs against `cireda demo`, which DemoTest in the cli module starts.
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+import type { Schemas } from "../main/shared/schemas";
+import { checkLayout, launchBrowser, openConsole } from "./demo";
+import { clickButton, waitForText } from "./pages";
+import { createStewardCase } from "./steward";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+describe("a steward's queues", { concurrency: 3 }, () => {
+  test("an identity conflict leads to the person who now has the alert", async (context) => {
+    const { id, prepareDismissal, splitMember } = await createStewardCase(context, browser);
+    const sendDismissal = await prepareDismissal(id);
+    await splitMember(["lab", "clinic"]);
+    await sendDismissal();
+    const page = await openConsole(context, browser, "steward", `reviews/${id}`);
+
+    await waitForText(page, /Now standing and open: Critical .*Alma Roe/);
+    await waitForText(page, "By root");
+    assert.equal(await page.getByText("No longer applies").count(), 0);
+    await checkLayout(page, "review-identity");
+    await page.getByRole("link", { name: "Reason and trace" }).click();
+    await waitForText(page, "Reason: Two people");
+  });
+
+  test("a conflict names the death, or the clinician who decided first", async (context) => {
+    const { id, callApi, prepareDismissal } = await createStewardCase(context, browser);
+    const sendFirst = await prepareDismissal(`ann-${id}`);
+    const sendSecond = await prepareDismissal(`bob-${id}`);
+    const sendThird = await prepareDismissal(`cat-${id}`);
+    await sendFirst();
+    await sendSecond();
+    await callApi("/v1/members", { members: [{ memberId: id, deceasedAt: "2026-12-30" }] });
+    await sendThird();
+    const page = await openConsole(context, browser, "steward", `reviews/${id}`);
+
+    for (const route of ["reviews", "members"]) {
+      await page.goto(new URL(`#/${route}/${id}`, page.url()).href);
+      await waitForText(
+        page.getByRole("row", { name: `bob-${id}` }),
+        `Dismissed by clinician ann-${id}`,
+      );
+      const row = page.getByRole("row", { name: `cat-${id}` });
+      await waitForText(row, "Recorded as deceased on 2026-12-30");
+      await waitForText(row, "By root");
+      assert.equal(await page.getByText("enrolment").count(), 0);
+      await checkLayout(page, `${route}-death`);
+    }
+  });
+
+  test("a review that gains a cause shows it, and keeps the typed note", async (context) => {
+    const { id, callApi, sendEgfr, prepareDismissal, splitMember } = await createStewardCase(
+      context,
+      browser,
+    );
+    await (await prepareDismissal(id))();
+    await sendEgfr(2, 40);
+    await prepareDismissal(id); // The sync evaluates the member, which opens the review.
+    const page = await openConsole(context, browser, "steward", `reviews/${id}`);
+    const note = page.getByLabel("Resolution note");
+    await note.fill("Called the nurse");
+    await splitMember(["lab"]);
+    await clickButton(page, "Resolve");
+
+    await waitForText(page.getByRole("alert"), "gained a cause");
+    await waitForText(page, "the member was later split");
+    assert.equal(await note.inputValue(), "Called the nurse");
+    await page.reload();
+    await clickButton(page, "Resolve");
+    await waitForText(page, /^Resolved$/);
+    const { items } = await callApi<Schemas["ReviewPage"]>(`/v1/reviews?memberId=${id}&status=all`);
+    assert.deepEqual(
+      items.map((item) => item.resolution?.note),
+      ["Called the nurse"],
+    );
+  });
+
+  test("the item that holds a watermark comes first, until it is resolved", async (context) => {
+    const { id, callApi, sendLabBatch } = await createStewardCase(context, browser);
+    const flagging = Array.from({ length: 30 }, (_, index) => ({
+      quarantineId: `a${index}`,
+      cause: "No unit",
+      patientIds: [id],
+    }));
+    const holding = { quarantineId: "z", cause: "No patient", content: "MSH|^~\\&|LAB\rOBX|1|NM" };
+    const { asOf } = await callApi<Schemas["SourceList"]>("/v1/sources");
+    await sendLabBatch({ quarantine: [...flagging, holding], watermark: asOf });
+    const page = await openConsole(context, browser, "steward", "overview");
+    const source = page.getByRole("row", { name: `lab-${id}` });
+    await waitForText(source, /^Held$/);
+    await source.getByRole("link", { name: "a quarantine item" }).click();
+
+    const row = page.getByRole("row").nth(1);
+    await waitForText(row, "Holds the watermark");
+    assert.equal(await row.locator("pre").textContent(), "MSH|^~\\&|LAB\nOBX|1|NM");
+    await row.getByRole("textbox").fill("A test message");
+    await clickButton(row, "Resolve");
+    await waitForText(row, /^Resolved$/);
+    await page
+      .getByText(/^(Held|Holds the watermark)$/)
+      .first()
+      .waitFor({ state: "detached" });
+  });
+
+  test("a steward withdraws one reading of a dispute", async (context) => {
+    const { id, callApi, sendEgfr, sendLabBatch } = await createStewardCase(context, browser);
+    await sendEgfr(1, 74);
+    await sendLabBatch({
+      quarantine: [{ quarantineId: "z", cause: "No patient", content: "MSH|^~\\&\rOBX|1" }],
+    });
+    const page = await openConsole(context, browser, "steward", `quarantine/lab-${id}`);
+    await page.getByRole("checkbox", { name: "24 mL" }).check();
+    await page.getByLabel("Reason for this choice").fill("The lab confirmed 74");
+    await checkLayout(page, "quarantine-dispute");
+    await page.getByLabel("Reason for this choice").press("Enter");
+    await waitForText(page, /^Resolved$/);
+
+    const { facts } = await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`);
+    assert.deepEqual(
+      facts.flatMap((fact) => fact.value ?? []),
+      [74],
+    );
+  });
+
+  test("the overview names a needed kind that has no source", async (context) => {
+    const { callApi } = await createStewardCase(context, browser);
+    const { asOf, sources } = await callApi<Schemas["SourceList"]>("/v1/sources");
+    const page = await openConsole(context, browser, "steward", "overview");
+    // A source cannot be deleted, and the demo has every kind.
+    await page.route("**/v1/sources", (route) =>
+      route.fulfill({
+        json: { asOf, sources: sources.filter(({ kind }) => kind !== "pharmacy").slice(0, 8) },
+      }),
+    );
+    await waitForText(page, "No pharmacy source is registered");
+    await checkLayout(page, "overview-missing");
+  });
+});
