@@ -193,7 +193,8 @@ public final class QuarantineCommand {
                 : "; " + quarantinedCount + " records are quarantined (see cireda quarantine)"));
     if (status.has("statedWatermark")) {
       output.println(
-          "A quarantine item holds the watermark below the stated "
+          (quarantinedCount == 0 ? "An MLLP listener" : "A quarantine item")
+              + " holds the watermark below the stated "
               + status.get("statedWatermark").asText());
     }
   }

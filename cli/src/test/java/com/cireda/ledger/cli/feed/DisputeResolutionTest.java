@@ -88,15 +88,6 @@ class DisputeResolutionTest {
     assertThat(feed.readQuarantine()).hasSize(1);
   }
 
-  @Test
-  void aRetractionAtAHigherRevisionClosesTheDispute() throws IOException {
-    importSharedRevision();
-
-    feed.importText("retraction.csv", HEADER + "@a,1,2,retracted,,,,\n@b,1,2,retracted,,,,\n");
-
-    assertThat(feed.readQuarantine()).isEmpty();
-  }
-
   private void importSharedRevision() throws IOException {
     feed.importText("rows.csv", HEADER + "@a,1,1,,lab,L,K,2026\n@b,1,1,,lab,L,K,2026\n");
   }

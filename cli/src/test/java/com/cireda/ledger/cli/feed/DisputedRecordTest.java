@@ -257,11 +257,12 @@ class DisputedRecordTest {
   }
 
   @Test
-  void aRetractionDoesNotDecideOneRevisionForTwoPatients() throws IOException {
+  void aRetractionDecidesOneRevisionForTwoPatients() throws IOException {
     feed.importText("rows.csv", HEADER + "@a,1,1,lab,L,K,2026\n@b,1,1,lab,L,K,2026\n");
     feed.importText("retraction.csv", "status," + HEADER + "retracted,@a,1,2,lab,L,K,2026\n");
 
     assertThat(feed.readFacts("@a")).isEmpty();
-    assertBothFlagged();
+    assertThat(feed.readFacts("@b")).isEmpty();
+    assertThat(feed.readQuarantine()).isEmpty();
   }
 }

@@ -156,17 +156,16 @@ class Hl7ImportTest {
   }
 
   @Test
-  void aFinalAfterADeletionWithoutAnOriginalIsQuarantinedUntilTheOriginalArrives()
-      throws IOException {
+  void aFinalAfterADeletionWithoutAnOriginalIsDisputedUntilTheOriginalArrives() throws IOException {
     String original = createResult("@", "o", POTASSIUM, "^6.2", "F");
     importMessages(createResult("@", "o", POTASSIUM, "", "D"));
     assertThat(
             feed.importText("final.hl7", createResult("@", "o", POTASSIUM, "^4.2", "F")).exitCode())
         .isEqualTo(1);
     assertThat(feed.runCommand("quarantine list").output())
-        .contains("either a resend of the retracted report or a new report");
+        .contains("was sent after its retraction");
     assertThat(feed.runCommand("quarantine replay").output()).contains("still open");
-    assertThat(feed.readFacts("@")).isEmpty();
+    assertThat(feed.readFactField("@", "value")).containsExactly("4.2");
 
     importMessages(original);
     assertThat(feed.readQuarantine()).isEmpty();
@@ -174,7 +173,7 @@ class Hl7ImportTest {
   }
 
   @Test
-  void aNewFinalFollowsADeletionButARepeatedOneIsQuarantined() throws IOException {
+  void aNewFinalFollowsADeletionButARepeatedOneIsDisputed() throws IOException {
     importMessages(
         createResult("@", "new", POTASSIUM, "^6.2", "F"),
         createResult("@", "resent", POTASSIUM, "^6.3", "F"),
@@ -190,7 +189,7 @@ class Hl7ImportTest {
             + createResult("@", "resent", POTASSIUM, "^6.3", "F")
             + createResult("@other", "moved", POTASSIUM, "^6.4", "F"));
     assertThat(feed.readQuarantine()).singleElement().asString().contains("OBX/resent/");
-    assertThat(feed.readFactField("@", "value")).containsExactly("4.2");
+    assertThat(feed.readFactField("@", "value")).containsExactly("4.2", "6.3");
     assertThat(feed.readFactField("@other", "value")).containsExactly("6.4");
   }
 

@@ -292,8 +292,9 @@ class QuarantineItemTest {
     String row = ",r,lab,LOINC,33914-3,2026-03-05,24\n";
     feed.importText("a.csv", header + "1,,@a" + row + "1,,@b" + row);
     feed.importText("b.csv", header + "2,retracted,@b" + row);
-    assertThat(feed.readQuarantine()).hasSize(1);
+    assertThat(feed.readQuarantine()).isEmpty();
     feed.importText("c.csv", header + "3,,@a" + row).requireSuccess();
+    assertThat(feed.readFacts("@a")).hasSize(1);
     assertThat(feed.readQuarantine()).isEmpty();
   }
 

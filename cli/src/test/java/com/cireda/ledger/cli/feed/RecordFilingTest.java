@@ -12,7 +12,6 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -163,7 +162,7 @@ class RecordFilingTest {
     assertThat(importFills(MAPPING, "@3,B1,30").exitCode())
         .as("the original, or a new bill")
         .isEqualTo(1);
-    assertThat(feed.readFacts("@3")).as("a reversal that precedes its original").isEmpty();
+    assertThat(feed.readFactField("@3", "daysSupply")).containsExactly("30");
   }
 
   @Test
@@ -176,7 +175,6 @@ class RecordFilingTest {
   }
 
   @Test
-  @KnownIssue("LG7")
   void aRepeatAppliesACancellationThatAnEarlierReleaseMisfiled() throws IOException {
     var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("pharmacy"));
     importDatedFills(MOVED_FILL);
@@ -357,8 +355,11 @@ class RecordFilingTest {
     importMessages(createResult("@2", "1", 1, "90", "F").replace("|APP|", "|APP|WEST"));
     feed.importText("wrong.hl7", createResult("@2", "2", 1, "25", "W"));
 
-    assertThat(feed.readFactField("@", "value")).containsExactlyInAnyOrder("24", "26", "90");
-    assertThat(feed.readQuarantine()).singleElement().asString().contains("merged member");
+    assertThat(feed.readFactField("@", "value")).containsExactlyInAnyOrder("24", "25", "26", "90");
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("another id of this member");
   }
 
   @Test

@@ -155,7 +155,7 @@ class RepeatedImportTest {
     feed.runCommand(
             "quarantine replay", "--enroll", "--mapping", mapping, "--date-format=MM/dd/yyyy")
         .requireSuccess();
-    assertThat(feed.readQuarantine()).singleElement().asString().contains("after its retraction");
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("which is the later");
   }
 
   /** In {@code imports}, a space separates imports, a slash files, and a plus rows. */

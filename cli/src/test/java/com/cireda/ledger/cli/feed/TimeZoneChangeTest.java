@@ -213,6 +213,9 @@ class TimeZoneChangeTest {
     setTimeZone("claims", "America/Denver");
     importClaims(true, "@,2,2026-03-01 08:30,A,second");
 
-    assertThat(feed.readQuarantine()).singleElement().asString().contains("which is the later");
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("before or after its latest version");
   }
 }

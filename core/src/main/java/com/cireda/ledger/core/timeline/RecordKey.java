@@ -2,7 +2,9 @@ package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 
 /** What the revisions of one source record share within a chart. */
 public record RecordKey(String sourceId, String patientId, String recordId)
@@ -14,6 +16,15 @@ public record RecordKey(String sourceId, String patientId, String recordId)
 
   public static RecordKey of(Fact fact) {
     return new RecordKey(fact.getSourceId(), fact.getPatientId(), fact.getRecordId());
+  }
+
+  /** Returns the record id and its prefixes that end with a slash, longest first. */
+  public List<String> listCoveringIds() {
+    var ids = new ArrayList<String>();
+    for (int end = recordId.length(); end > 0; end = recordId.lastIndexOf('/', end - 2) + 1) {
+      ids.add(recordId.substring(0, end));
+    }
+    return ids;
   }
 
   Identifier toIdentifier() {

@@ -179,6 +179,15 @@ final class FactBinding {
     return result;
   }
 
+  /** Returns empty text unless {@code row}, whose code is optional, has a valid one. */
+  String findCode(List<String> row) {
+    try {
+      return readCoding(row).code();
+    } catch (InvalidRecordException _) {
+      return "";
+    }
+  }
+
   private Coding readCoding(List<String> row) {
     String systemName =
         mapping.systems() == null

@@ -178,8 +178,16 @@ final class RowOrder {
         || (actionColumns.isEmpty() && (revision.index() >= 0 || revisedAt.index() >= 0));
   }
 
-  /** Only an adjustment moves a fill to another patient. */
-  Observation buildObservation(Observation.Builder fact, Version version, boolean usesPrefix) {
+  /**
+   * Only an adjustment moves a fill to another patient.
+   *
+   * @param cancelledCode the code that a cancellation states, or empty text
+   */
+  Observation buildObservation(
+      Observation.Builder fact, Version version, boolean usesPrefix, String cancelledCode) {
+    if (claimsSource && !cancelledCode.isEmpty()) {
+      fact.instance(Observation.Instance.of("update", "", cancelledCode));
+    }
     fact.clock(createClock(version, usesPrefix));
     if (tracksFills) {
       fact.namespace(

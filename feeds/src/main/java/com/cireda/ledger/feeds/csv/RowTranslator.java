@@ -157,7 +157,8 @@ final class RowTranslator {
                     : Observation.builder(patientKey, recordId, version.revision())
                         .status("retracted"),
                 version,
-                usesPrefix));
+                usesPrefix,
+                action == RowAction.CANCELLATION ? fact.findCode(row) : ""));
       }
     }
     observations.forEach(translation::addObservation);

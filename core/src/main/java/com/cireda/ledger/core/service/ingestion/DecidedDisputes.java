@@ -7,8 +7,12 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.service.records.RecordConflicts;
+import com.cireda.ledger.core.service.records.RowLogs;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,18 +25,20 @@ final class DecidedDisputes {
 
   /** {@code facts} are all that {@code proposal} saves for {@code sourceId}. */
   static void closeItems(Snapshot snapshot, String sourceId, List<Fact> facts, Proposal proposal) {
-    CatalogChange change =
+    List<QuarantineItem> proposed =
         Objects.requireNonNullElse(
-            proposal.buildCatalogChange(), CatalogChange.getDefaultInstance());
+                proposal.buildCatalogChange(), CatalogChange.getDefaultInstance())
+            .getProgress()
+            .getQuarantinedList();
     Quarantine quarantine = snapshot.catalog().getQuarantine();
     Set<String> storedIds = findItemIds(snapshot, sourceId, facts);
     var items = new LinkedHashMap<String, QuarantineItem>();
-    for (QuarantineItem proposed : change.getProgress().getQuarantinedList()) {
-      // A dispute that this batch raises again is not decided.
-      if (!storedIds.remove(proposed.getQuarantineId())
-          && (proposed.hasDisputedRevision() || proposed.getDisputesDuplicates())
-          && quarantine.get(sourceId, proposed.getQuarantineId(), snapshot.asOf()) == null) {
-        items.putIfAbsent(proposed.getQuarantineId(), proposed);
+    for (QuarantineItem item : proposed) {
+      if (!item.hasDisputedRevision() && !item.getDisputesDuplicates()) {
+        // The batch raises this dispute again, about the facts that it saves.
+        storedIds.remove(item.getQuarantineId());
+      } else if (quarantine.get(sourceId, item.getQuarantineId(), snapshot.asOf()) == null) {
+        items.putIfAbsent(item.getQuarantineId(), item);
       }
     }
     for (String itemId : storedIds) {
@@ -41,16 +47,26 @@ final class DecidedDisputes {
         items.put(itemId, stored.toBuilder().clearContent().build());
       }
     }
-    items.values().removeIf(QuarantineItem::getHoldsWatermark);
-    if (items.isEmpty() || facts.isEmpty()) {
+    items
+        .values()
+        .removeIf(item ->
+            item.getHoldsWatermark() || item.getQuarantineId().startsWith(RowLogs.ITEM_ID_PREFIX));
+    if (items.isEmpty()) {
       return;
     }
     var effective = new EffectiveFacts(snapshot, sourceId, items.values(), facts);
-    items.forEach((itemId, item) -> {
-      if (isDecided(item, effective)) {
-        RecordConflicts.proposeResolution(itemId, facts.getFirst(), proposal);
-      }
-    });
+    items.values().removeIf(item -> !isDecided(item, effective));
+    Sets.intersection(items.keySet(), storedIds)
+        .forEach(itemId -> RecordConflicts.proposeResolution(itemId, facts.getFirst(), proposal));
+    // A dispute that its own batch decides is never opened.
+    if (!proposed.isEmpty()) {
+      proposal
+          .editCatalog()
+          .getProgressBuilder()
+          .clearQuarantined()
+          .addAllQuarantined(
+              Iterables.filter(proposed, item -> !items.containsKey(item.getQuarantineId())));
+    }
   }
 
   private static Set<String> findItemIds(Snapshot snapshot, String sourceId, List<Fact> facts) {
@@ -72,13 +88,13 @@ final class DecidedDisputes {
                     .map(recordId -> effective.listFacts(patientId, recordId)))
             .filter(variants -> !variants.isEmpty())
             .toList();
-    return item.getDisputesDuplicates()
-        ? records.size() <= 1
-        : records.stream()
+    boolean isDuplicate = item.getDisputesDuplicates() || EarlierClaims.disputesDuplicates(item);
+    return (isDuplicate && records.size() <= 1)
+        || records.stream()
             .flatMap(List::stream)
             .allMatch(fact ->
                 item.hasDisputedRevision()
                     ? fact.getRevision() > item.getDisputedRevision()
-                    : fact.getSystemTime() > item.getSystemTime());
+                    : !isDuplicate && fact.getSystemTime() > item.getSystemTime());
   }
 }

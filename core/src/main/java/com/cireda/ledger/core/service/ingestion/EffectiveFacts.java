@@ -4,11 +4,11 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,15 +37,6 @@ final class EffectiveFacts {
     batchByPatientId = Multimaps.index(batch, Fact::getPatientId);
   }
 
-  /** Returns the ids under which an item may dispute {@code recordId}: itself and its prefixes. */
-  private static List<String> listCoveringIds(String recordId) {
-    var ids = new ArrayList<String>();
-    for (int end = recordId.length(); end > 0; end = recordId.lastIndexOf('/', end - 2) + 1) {
-      ids.add(recordId.substring(0, end));
-    }
-    return ids;
-  }
-
   /** A {@code disputedId} that ends with a slash is a prefix. */
   List<Fact> listFacts(String patientId, String disputedId) {
     String lastId = disputedId.endsWith("/") ? disputedId + Character.MAX_VALUE : disputedId;
@@ -64,7 +55,7 @@ final class EffectiveFacts {
             fact.getPatientId().equals(patientId)
                 && fact.getSourceId().equals(sourceId)
                 && (fact.getPrefix()
-                    || !Collections.disjoint(disputedIds, listCoveringIds(fact.getRecordId())));
+                    || !Collections.disjoint(disputedIds, RecordKey.of(fact).listCoveringIds()));
     var batch =
         ChartBlock.newBuilder()
             .setSystemTime(Long.MAX_VALUE)

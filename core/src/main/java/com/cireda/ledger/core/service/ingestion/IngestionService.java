@@ -26,6 +26,7 @@ import com.cireda.ledger.core.service.records.ClaimDirectory;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
 import com.cireda.ledger.core.service.records.MergedClaims;
 import com.cireda.ledger.core.service.records.RecordDirectory;
+import com.cireda.ledger.core.service.records.RowLogs;
 import com.cireda.ledger.core.service.records.SeparatedRecords;
 import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.core.storage.Keys;
@@ -152,18 +153,18 @@ public final class IngestionService {
           Lists.partition(
               MergedClaims.listSharedRecords(merged, sourceId, patientId),
               MERGED_CLAIMS_PER_ENTRY)) {
-        if (!MergedClaims.listWithdrawals(merged, records, new Proposal()).isEmpty()) {
+        var trial = new Proposal();
+        if (!MergedClaims.listWithdrawals(merged, records, trial).isEmpty()
+            || trial.buildCatalogChange() != null) {
           EarlierClaims.completeIndex(transactions, sourceId);
           var _ =
               transactions.commitPlan(
                   principal,
                   snapshot -> {
                     var proposal = new Proposal();
-                    List<Fact> facts =
-                        QuarantineMarkers.addMarkers(
-                            snapshot,
-                            MergedClaims.listWithdrawals(snapshot, records, proposal),
-                            proposal);
+                    List<Fact> derived = MergedClaims.listWithdrawals(snapshot, records, proposal);
+                    DecidedDisputes.closeItems(snapshot, sourceId, derived, proposal);
+                    List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, derived, proposal);
                     addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);
                     return proposal;
                   });
@@ -262,6 +263,7 @@ public final class IngestionService {
               .setResolution(resolution);
           List<Fact> retractions =
               request.listRetractions(snapshot, sourceId, item, principal.formatActor());
+          RowLogs.rejectReadings(snapshot, sourceId, retractions, proposal);
           List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, retractions, proposal);
           if (!facts.isEmpty()) {
             addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);
@@ -350,14 +352,16 @@ public final class IngestionService {
                   + batch.resolvedIds().stream().limit(MAX_AUDITED_ID_COUNT).toList());
     }
 
-    /** Omits disputes, whose rows are effective. */
+    /** Of the disputes, lists only those about the order of a row, which its sender can decide. */
     private List<QuarantineItem> listQuarantinedRows(Snapshot snapshot, Proposal proposal) {
       CatalogChange change = proposal.buildCatalogChange();
       return change == null
           ? List.of()
           : change.getProgress().getQuarantinedList().stream()
               .skip(statedItemCount)
-              .filter(item -> item.getDisputedRecordIdsCount() == 0)
+              .filter(item ->
+                  item.getDisputedRecordIdsCount() == 0
+                      || (item.hasDisputedRevision() && !item.getDisputesDuplicates()))
               .filter(item ->
                   Objects.requireNonNullElse(
                           snapshot

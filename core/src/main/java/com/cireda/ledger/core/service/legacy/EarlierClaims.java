@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordHolders.Holder;
 import com.cireda.ledger.core.service.LedgerException;
@@ -70,6 +71,11 @@ public final class EarlierClaims {
     while (cursor.getHighestRevision() == 0) {
       cursor = indexPage(transactions, sourceId, cursor);
     }
+  }
+
+  /** Release 0.3.0 did not mark its disputes of two patients' claims as such. */
+  public static boolean disputesDuplicates(QuarantineItem item) {
+    return item.getQuarantineId().startsWith("claim-");
   }
 
   /** Whether the index has a third patient with the id of the claim of {@code row}. */

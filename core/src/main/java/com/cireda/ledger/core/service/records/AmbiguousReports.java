@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.ReissueState;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +20,27 @@ import java.util.stream.Collectors;
 final class AmbiguousReports {
   private AmbiguousReports() {}
 
-  /** Opens items for the reports that became ambiguous, and closes those that no longer are. */
-  static void proposeQuarantine(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
+  /**
+   * Opens items for the reports that became ambiguous, and closes those that no longer are. Returns
+   * the facts that make each such report of a withdrawn record effective.
+   */
+  static List<Fact> disputeReports(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
+    var readings = new ArrayList<Fact>();
     entries.forEachChange((recordId, entry) -> {
       if (!entry.hasReissues()) {
         return;
       }
       Map<String, Fact> after = findWithdrawn(snapshot, entry);
       // The catalog ignores an id that it has, so an item that a steward resolved stays closed.
-      after.forEach((itemId, report) ->
-          RecordConflicts.proposeItem(createItem(itemId, report), report, proposal));
+      Fact latest = entry.getReissues().getLatestSent();
+      after.forEach((itemId, report) -> {
+        RecordConflicts.proposeItem(createItem(itemId, report, latest), report, proposal);
+        if (!RecordContents.isActive(latest)) {
+          readings.add(
+              RecordDirectory.removeFiling(
+                  UnorderedRows.createReading(report, latest.getRevision())));
+        }
+      });
       findWithdrawn(snapshot, entries.getStoredEntry(recordId))
           .forEach((itemId, report) -> {
             if (!after.containsKey(itemId)) {
@@ -36,6 +48,7 @@ final class AmbiguousReports {
             }
           });
     });
+    return readings;
   }
 
   /** Names the item of each redelivered report again, so that its sender gets the same reply. */
@@ -49,7 +62,13 @@ final class AmbiguousReports {
         findWithdrawn(snapshot, entries.getEntry(row.getRecordId()))
             .forEach((itemId, report) -> {
               if (report.getReissueRevision() == row.getReissueRevision()) {
-                RecordConflicts.proposeItem(createItem(itemId, report), report, proposal);
+                RecordConflicts.proposeItem(
+                    createItem(
+                        itemId,
+                        report,
+                        entries.getEntry(row.getRecordId()).getReissues().getLatestSent()),
+                    report,
+                    proposal);
               }
             });
       }
@@ -92,7 +111,17 @@ final class AmbiguousReports {
         + suffix;
   }
 
-  private static QuarantineItem createItem(String itemId, Fact report) {
+  private static QuarantineItem createItem(String itemId, Fact report, Fact latest) {
+    if (!RecordContents.isActive(latest)) {
+      return RecordConflicts.createDispute(
+              itemId,
+              report,
+              List.of(),
+              List.of(report.getRecordId()),
+              "was sent after its retraction, and is effective. Keep it if it is a new report, and withdraw it if it is a resend")
+          .setDisputedRevision(latest.getRevision())
+          .build();
+    }
     return RecordConflicts.createItem(
         itemId,
         report,
@@ -103,8 +132,8 @@ final class AmbiguousReports {
             + report.getRecordId()
             + "' for patient '"
             + report.getPatientId()
-            + "' is saved but not effective. It was sent after a retraction or correction, so it is"
-            + " either a resend of the retracted report or a new report. Send a new"
+            + "' is saved but not effective. It was sent after a correction, so it is"
+            + " either a resend of the corrected report or a new report. Send a new"
             + " report again as a correction; for a resend, resolve this item");
   }
 }

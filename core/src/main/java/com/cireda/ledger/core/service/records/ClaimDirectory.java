@@ -5,6 +5,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,13 +23,14 @@ public final class ClaimDirectory {
     List<Fact> facts = zoneChanges.compareWithStored(zoneChanges.alignRows(rows), proposal);
     facts = RevisionTies.breakClaimTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
+    facts = new FutureVersions(snapshot, entries, proposal).disputeClaims(facts);
     facts = RecordVersions.orderClaimVersions(snapshot, facts, entries, releases, proposal);
-    facts =
-        Stream.concat(
-                facts.stream(),
-                new MergedPatients(snapshot, entries).listClaimWithdrawals(facts).stream())
-            .toList();
-    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, releases, zones, proposal);
+    var withdrawals =
+        new ArrayList<>(
+            new MergedClaimComparer(snapshot, rows.getFirst().getSourceId(), entries, proposal)
+                .compareRows(facts));
+    withdrawals.addAll(
+        new ClaimMoves(snapshot, facts, entries, proposal).listWithdrawals(releases, zones));
     entries.proposeChanges();
     return releases.replaceVariants(
         facts,

@@ -6,16 +6,28 @@ import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
-import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.WithdrawalPolicy;
+import com.cireda.ledger.records.WithdrawalPolicy.Content;
+import com.cireda.ledger.records.WithdrawalPolicy.Decision;
+import com.cireda.ledger.records.WithdrawalPolicy.Evidence;
+import com.cireda.ledger.records.WithdrawalPolicy.Mark;
+import com.cireda.ledger.records.WithdrawalPolicy.Order;
+import com.cireda.ledger.records.WithdrawalPolicy.Patient;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Follows a claim to another patient. The record ids of a claims source need only be unique within
@@ -26,19 +38,28 @@ public final class ClaimMoves {
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0003";
 
-  private static final String RETRACTION_LABEL = "retracted";
+  static final String ITEM_ID_PREFIX = "claim";
 
   private record Version(String claimKey, String patientId, long revision) {}
 
-  private ClaimMoves() {}
+  private final Snapshot snapshot;
+  private final RecordEntries entries;
+  private final Proposal proposal;
+  private final EqualClaims equalClaims;
+  private final List<Fact> rows;
+  private final Supplier<ListMultimap<String, Fact>> batchByPatientId;
 
-  /** Returns the withdrawals that follow from {@code rows}. */
-  static List<Fact> listWithdrawals(
-      List<Fact> rows,
-      RecordEntries entries,
-      EarlierReleases releases,
-      SourceZones zones,
-      Proposal proposal) {
+  ClaimMoves(Snapshot snapshot, List<Fact> rows, RecordEntries entries, Proposal proposal) {
+    this.rows = rows;
+    batchByPatientId = Suppliers.memoize(() -> Multimaps.index(rows, Fact::getPatientId));
+    this.snapshot = snapshot;
+    this.entries = entries;
+    this.proposal = proposal;
+    equalClaims = new EqualClaims(snapshot, entries, proposal);
+  }
+
+  /** Returns the withdrawals and restorations that follow from the rows. */
+  List<Fact> listWithdrawals(EarlierReleases releases, SourceZones zones) {
     List<Fact> tracked = rows.stream().filter(row -> !hasTemporaryId(row)).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
@@ -60,15 +81,13 @@ public final class ClaimMoves {
       boolean isFirst =
           known.equals(RecordHolders.getDefaultInstance()) && RecordContents.isActive(row);
       RecordHolders before =
-          isFirst && releases.hasUpgraded()
-              ? trackEarlierClaim(row, markedFilings, entries, proposal)
-              : known;
-      RecordHolders updated =
-          trackRow(before, restoreStart(row, before, zones), entries, withdrawals, proposal);
+          isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, markedFilings) : known;
+      RecordHolders updated = trackRow(before, restoreStart(row, before, zones), withdrawals);
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
       }
     }
+    equalClaims.disputeClaims(batchByPatientId);
     return withdrawals;
   }
 
@@ -76,17 +95,9 @@ public final class ClaimMoves {
    * An entry has only instances once two patients keep a claim under its id, and only a holder once
    * a third shows that the source numbers claims within each patient.
    */
-  private static RecordHolders trackRow(
-      RecordHolders known,
-      Fact row,
-      RecordEntries entries,
-      List<Fact> withdrawals,
-      Proposal proposal) {
-    if (isPatientScoped(known)) {
-      return known;
-    }
+  private RecordHolders trackRow(RecordHolders known, Fact row, List<Fact> withdrawals) {
     if (!RecordContents.isActive(row)) {
-      return trackRetraction(known, row, proposal);
+      return known;
     }
     // In this entry, sentAt is a revision.
     RecordInstance instance =
@@ -96,12 +107,16 @@ public final class ClaimMoves {
             .setPatientId(row.getPatientId())
             .setContentDigest(computeDigest(row))
             .build();
+    if (isPatientScoped(known)) {
+      equalClaims.addVersion(row, instance);
+      return known;
+    }
     Fact claim =
         row.getGroupPrefix().isEmpty()
             ? row
             : row.toBuilder().setRecordId(row.getGroupPrefix()).setPrefix(true).build();
     if (known.getHoldersCount() == 0 && known.getInstancesCount() > 0) {
-      return trackSeparateClaim(known, row, instance, proposal);
+      return trackSeparateClaim(known, row, instance);
     }
     List<RecordHolders.Holder> others =
         known.getHoldersList().stream()
@@ -113,22 +128,44 @@ public final class ClaimMoves {
               .anyMatch(other -> other.getContentDigest() == instance.getContentDigest());
       boolean isTied =
           others.stream().anyMatch(holder -> holder.getHighestRevision() == row.getRevision());
-      if (!isEqual || isTied || !isMarkedMove(known, row, entries)) {
-        if (known.getHoldersCount() == 1) {
-          return trackSeparateClaim(
-              known.toBuilder().clearHolders().build(), row, instance, proposal);
+      var evidence =
+          new Evidence(
+              Patient.OTHER_MEMBER,
+              WithdrawalPolicy.Key.SAME,
+              isEqual && isMarkedMove(known, row, entries) ? Mark.PATIENT_CORRECTION : Mark.CHANGE,
+              isEqual ? Content.MATCHING : Content.DIFFERENT,
+              isTied ? Order.UNKNOWN : Order.LATER);
+      if (WithdrawalPolicy.decide(evidence) != Decision.WITHDRAW) {
+        if (known.getHoldersCount() > 1) {
+          undoMove(known, claim, withdrawals);
         }
-        RecordConflicts.proposeQuarantine(
-            row,
-            others.stream()
-                .map(holder -> row.toBuilder().setPatientId(holder.getPatientId()).build())
-                .toList(),
-            "was moved to another patient, but may be the id of several claims. Send each with a higher revision, or retract it; then resolve this item",
-            proposal);
-        return known.toBuilder().clearInstances().build();
+        return trackSeparateClaim(known.toBuilder().clearHolders().build(), row, instance);
       }
     }
-    return addInstance(RecordDirectory.addHolder(known, claim, withdrawals), instance);
+    return addInstance(PatientConflicts.moveRecord(known, claim, withdrawals), instance);
+  }
+
+  /**
+   * {@code claim} shows that its id has several uses, so the version that withdrew another
+   * patient's claim may be unrelated to it. That claim is restored and disputed.
+   */
+  private void undoMove(RecordHolders known, Fact claim, List<Fact> derived) {
+    Fact cause =
+        PatientConflicts.copyRow(
+            claim,
+            Collections.max(
+                known.getHoldersList(),
+                Comparator.comparingLong(RecordHolders.Holder::getHighestRevision)));
+    for (RecordHolders.Holder holder : known.getHoldersList()) {
+      if (holder.getHighestRevision() < cause.getRevision()) {
+        RecordKey key = RecordKey.of(PatientConflicts.copyRow(claim, holder));
+        derived.addAll(
+            ClaimHistory.read(key, claim.getPrefix(), entries, batchByPatientId.get())
+                .listRestorations(cause));
+        RecordConflicts.disputeDuplicates(
+            snapshot, ITEM_ID_PREFIX, cause, holder.getPatientId(), claim.getRecordId(), proposal);
+      }
+    }
   }
 
   /**
@@ -136,8 +173,7 @@ public final class ClaimMoves {
    * {@code row}. That release stored no mark of a version, so {@code markedFilings} has those that
    * the batch repeats.
    */
-  private static RecordHolders trackEarlierClaim(
-      Fact row, Map<Version, Filing> markedFilings, RecordEntries entries, Proposal proposal) {
+  private RecordHolders trackEarlierClaim(Fact row, Map<Version, Filing> markedFilings) {
     List<Fact> revisions = EarlierClaims.readOtherClaim(row, entries);
     RecordHolders entry = RecordHolders.getDefaultInstance();
     // The stored claim's server is unknown, and two servers may use one id.
@@ -160,9 +196,7 @@ public final class ClaimMoves {
                           new Version(formatKey(row), stored.getPatientId(), stored.getRevision()),
                           Filing.newBuilder().setTieTo(row.getFiling().getTieTo()).build()))
                   .build(),
-              entries,
-              new ArrayList<>(),
-              proposal);
+              new ArrayList<>());
     }
     return entry;
   }
@@ -212,91 +246,64 @@ public final class ClaimMoves {
   }
 
   /** Disputes the claims of two patients that may be revisions of one. */
-  private static RecordHolders trackSeparateClaim(
-      RecordHolders known, Fact row, RecordInstance instance, Proposal proposal) {
-    boolean isGroup = !row.getGroupPrefix().isEmpty();
+  private RecordHolders trackSeparateClaim(RecordHolders known, Fact row, RecordInstance instance) {
     List<RecordInstance> others =
         InstanceMatcher.select(
             known.getInstancesList(), other -> !other.getPatientId().equals(row.getPatientId()));
     if (others.stream().map(RecordInstance::getPatientId).distinct().count() > 1) {
+      addInstance(known, instance)
+          .getInstancesList()
+          .forEach(version -> equalClaims.addVersion(row, version));
       return RecordHolders.newBuilder()
           .addHolders(RecordHolders.Holder.newBuilder().setPatientId(row.getPatientId()))
           .build();
     }
-    if (!hasRetractedPatient(addInstance(known, instance))
-        && others.stream()
-            .anyMatch(other ->
-                isGroup
-                    || (other.getContentDigest() == instance.getContentDigest()
-                        && other.getSentAt() != instance.getSentAt()
-                        && !(other.getRole() == Role.ORIGINAL
-                            && instance.getRole() == Role.ORIGINAL)))) {
-      String claimId = isGroup ? row.getGroupPrefix() : row.getRecordId();
-      RecordConflicts.proposeItem(
-          RecordConflicts.createItem(
-                  formatItemId(known, row, isGroup ? 0 : instance.getContentDigest()),
-                  row,
-                  List.of(row.toBuilder().setPatientId(others.getFirst().getPatientId()).build()),
-                  "record '" + claimId + "' " + RecordConflicts.TWO_PATIENTS_CAUSE)
-              .toBuilder()
-              .addDisputedRecordIds(claimId)
-              .build(),
+    // The id of a FHIR resource, which is a group, is unique on its server.
+    if (others.stream()
+        .anyMatch(other -> !row.getGroupPrefix().isEmpty() || mayBeOneClaim(instance, other))) {
+      RecordConflicts.disputeDuplicates(
+          snapshot,
+          ITEM_ID_PREFIX,
           row,
+          others.getFirst().getPatientId(),
+          getClaimId(row),
           proposal);
     }
     return addInstance(known, instance);
   }
 
-  /** A claim that one of its two patients no longer has needs no dispute. */
-  private static RecordHolders trackRetraction(RecordHolders known, Fact row, Proposal proposal) {
-    // The denial of one line leaves the rest of its claim.
-    if (!row.getGroupPrefix().isEmpty()
-        || known.getInstancesList().stream()
-            .noneMatch(own -> own.getPatientId().equals(row.getPatientId()))) {
-      return known;
-    }
-    RecordHolders updated =
-        addInstance(
-            known,
-            RecordInstance.newBuilder()
-                .setRole(Role.CORRECTION)
-                .setLabel(RETRACTION_LABEL)
-                .setSentAt(row.getRevision())
-                .setPatientId(row.getPatientId())
-                .build());
-    if (!hasRetractedPatient(updated)) {
-      return known;
-    }
-    if (known.getHoldersCount() == 0) {
-      updated.getInstancesList().stream()
-          .map(RecordInstance::getContentDigest)
-          .distinct()
-          .forEach(digest ->
-              RecordConflicts.proposeResolution(formatItemId(known, row, digest), row, proposal));
-    }
-    return updated;
+  private static boolean mayBeOneClaim(RecordInstance first, RecordInstance second) {
+    var evidence =
+        new Evidence(
+            Patient.OTHER_MEMBER,
+            WithdrawalPolicy.Key.UNCERTAIN,
+            first.getSentAt() == second.getSentAt()
+                    || (first.getRole() == Role.ORIGINAL && second.getRole() == Role.ORIGINAL)
+                ? Mark.ORIGINAL
+                : Mark.CHANGE,
+            first.getContentDigest() == second.getContentDigest()
+                ? Content.MATCHING
+                : Content.DIFFERENT,
+            Order.LATER);
+    return WithdrawalPolicy.decide(evidence) == Decision.DISPUTE;
   }
 
-  private static boolean hasRetractedPatient(RecordHolders entry) {
-    return entry.getInstancesList().stream()
-        .filter(instance -> instance.getLabel().equals(RETRACTION_LABEL))
-        .anyMatch(retraction ->
-            entry.getInstancesList().stream()
-                .noneMatch(other ->
-                    other.getLabel().isEmpty()
-                        && other.getPatientId().equals(retraction.getPatientId())
-                        && other.getSentAt() >= retraction.getSentAt()));
+  /**
+   * Whether the patient of {@code row}, whose entry must be loaded, may have a higher revision of
+   * its claim.
+   */
+  static boolean mayHaveLaterVersion(Fact row, RecordEntries entries) {
+    RecordHolders entry = entries.getEntry(formatKey(row));
+    return isPatientScoped(entry)
+        ? isMarkedVersion(row) || (!RecordContents.isActive(row) && !row.getPrefix())
+        : entry.getInstancesList().stream()
+            .anyMatch(known ->
+                known.getPatientId().equals(row.getPatientId())
+                    && known.getSentAt() > row.getRevision());
   }
 
-  /** A dispute that follows a retraction is another item than the one that it closed. */
-  private static String formatItemId(RecordHolders known, Fact row, int contentDigest) {
-    long retractionCount =
-        known.getInstancesList().stream()
-            .map(RecordInstance::getLabel)
-            .filter(RETRACTION_LABEL::equals)
-            .count();
-    return "claim-"
-        + Keys.computeDigest(formatKey(row) + '\0' + contentDigest + '\0' + retractionCount);
+  static String getClaimId(Fact row) {
+    return row.getGroupPrefix().isEmpty() ? row.getRecordId() : row.getGroupPrefix();
   }
 
   private static RecordHolders addInstance(RecordHolders known, RecordInstance instance) {
@@ -361,9 +368,6 @@ public final class ClaimMoves {
   }
 
   static String formatKey(Fact row) {
-    return KEY_PREFIX
-        + row.getFiling().getNamespace()
-        + '\0'
-        + (row.getGroupPrefix().isEmpty() ? row.getRecordId() : row.getGroupPrefix());
+    return KEY_PREFIX + row.getFiling().getNamespace() + '\0' + getClaimId(row);
   }
 }

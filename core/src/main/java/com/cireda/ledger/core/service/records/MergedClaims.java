@@ -3,23 +3,21 @@ package com.cireda.ledger.core.service.records;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.identity.MergedIds;
-import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Streams;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Applies the rule of {@link MergedPatients} to the versions of a claim that were stored before
- * their source merged their patients.
+ * Applies {@link MergedClaimComparer} to the versions of a claim that were stored before their
+ * source merged their patients.
  */
 public final class MergedClaims {
   private MergedClaims() {}
@@ -30,16 +28,10 @@ public final class MergedClaims {
    */
   public static List<RecordKey> listSharedRecords(
       Snapshot snapshot, String sourceId, String patientId) {
-    var patientIds =
-        new HashSet<>(
-            MergedIds.listIds(
-                snapshot,
-                Fact.newBuilder().setSourceId(sourceId).setPatientId(patientId).build(),
-                Long.MAX_VALUE));
-    if (patientIds.isEmpty()) {
+    Set<String> patientIds = listMergedIds(snapshot, sourceId, patientId);
+    if (patientIds.size() == 1) {
       return List.of();
     }
-    patientIds.add(patientId);
     record StoredId(RecordKey key, boolean isPrefix) {}
     List<StoredId> storedIds =
         snapshot.readChart(
@@ -85,23 +77,22 @@ public final class MergedClaims {
       Snapshot snapshot, List<RecordKey> records, Proposal proposal) {
     String sourceId = records.getFirst().sourceId();
     var entries = new RecordEntries(snapshot, sourceId, proposal);
-    entries.selectRecords(records.stream().map(RecordKey::recordId).toList(), List.of());
-    List<Fact> latestVersions =
-        records.stream()
-            .flatMap(record ->
-                entries.readRecords(List.of(record)).stream()
-                    .max(Comparator.comparingLong(Fact::getRevision))
-                    .stream())
-            .filter(version -> version.getStatus() != Fact.Status.REASSIGNED)
-            .toList();
-    List<Fact> withdrawals =
-        new MergedPatients(snapshot, entries).listClaimWithdrawals(latestVersions);
-    // A withdrawal moves no claim, but it closes the claim's dispute.
-    var zones = new SourceZones(snapshot, sourceId);
-    var _ =
-        ClaimMoves.listWithdrawals(
-            withdrawals, entries, new EarlierReleases(snapshot, sourceId, zones), zones, proposal);
+    List<Fact> derived =
+        new MergedClaimComparer(snapshot, sourceId, entries, proposal)
+            .compareClaims(records, List.of());
     entries.proposeChanges();
-    return withdrawals.stream().map(RecordDirectory::removeFiling).toList();
+    return derived;
+  }
+
+  /** Returns {@code patientId} and the ids that its source has merged with it, sorted. */
+  static Set<String> listMergedIds(Snapshot snapshot, String sourceId, String patientId) {
+    List<String> otherIds =
+        MergedIds.listIds(
+            snapshot,
+            Fact.newBuilder().setSourceId(sourceId).setPatientId(patientId).build(),
+            Long.MAX_VALUE);
+    return otherIds.isEmpty()
+        ? Set.of(patientId)
+        : ImmutableSortedSet.<String>naturalOrder().add(patientId).addAll(otherIds).build();
   }
 }

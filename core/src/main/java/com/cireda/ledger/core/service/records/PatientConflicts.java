@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.records;
 
+import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
@@ -9,260 +10,230 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.storage.Keys;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import com.cireda.ledger.records.Derivations;
+import com.cireda.ledger.records.WithdrawalPolicy;
+import com.cireda.ledger.records.WithdrawalPolicy.Content;
+import com.cireda.ledger.records.WithdrawalPolicy.Decision;
+import com.cireda.ledger.records.WithdrawalPolicy.Evidence;
+import com.cireda.ledger.records.WithdrawalPolicy.Mark;
+import com.cireda.ledger.records.WithdrawalPolicy.Order;
+import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Flags the patients of a record that a row may leave with, or take from, the wrong one. */
+/** Applies the {@link WithdrawalPolicy} to the patients that one record's revisions name. */
 final class PatientConflicts {
   private final Snapshot snapshot;
-  private final RecordEntries entries;
-  private final RevisionFinder finder;
   private final Proposal proposal;
 
-  /** The ids of the items for a shared revision that this batch opens. */
-  private final Set<String> proposedIds = new HashSet<>();
-
-  /** By record id, the revision below which this batch has closed those items. */
-  private final Map<String, Long> decidedRevisions = new HashMap<>();
-
-  PatientConflicts(
-      Snapshot snapshot, RecordEntries entries, RevisionFinder finder, Proposal proposal) {
+  PatientConflicts(Snapshot snapshot, Proposal proposal) {
     this.snapshot = snapshot;
-    this.entries = entries;
-    this.finder = finder;
     this.proposal = proposal;
   }
 
-  /** The record's entry must not include {@code row} yet. */
-  void checkRow(Fact row) {
-    RecordHolders entry = entries.getEntry(row.getRecordId());
-    if (RecordContents.isActive(row) && entry.getWrongPatientsCount() > 0) {
-      checkEarlierWithdrawals(row, entry);
-    }
-    if (entry.getHoldersList().stream()
-        .allMatch(holder -> holder.getPatientId().equals(row.getPatientId()))) {
-      return;
-    }
-    long highestRevision = RecordEntries.findHighestRevision(entry).orElseThrow();
-    List<RecordHolders.Holder> latest =
-        entry.getHoldersList().stream()
-            .filter(holder -> holder.getHighestRevision() == highestRevision)
-            .toList();
-    if (row.getStatus() == Fact.Status.REASSIGNED) {
-      proposeWithdrawal(
-          row,
-          entry.getHoldersList().stream().filter(other -> isDoubtfulWithdrawal(row, other, entry)));
-      latest.stream()
-          .filter(other -> other.getHighestRevision() < row.getRevision())
-          .forEach(other -> resolveItem(formatItemId(row, row.getPatientId(), other), row));
-    } else if (RecordContents.isActive(row)) {
-      // A retraction also withdraws the record from the right patient, so it leaves the item open.
-      resolveLowerRevisions(row, entry);
-      if (row.getRevision() == highestRevision
-          && !isWithdrawn(entry, row.getPatientId(), highestRevision)) {
-        latest.stream()
-            .filter(other -> !isWithdrawn(entry, other.getPatientId(), highestRevision))
-            .forEach(other -> checkSharedRevision(row, other));
+  /**
+   * Returns {@code known} with the patient of {@code fact}, and adds what follows to {@code
+   * withdrawals}.
+   */
+  RecordHolders trackPatient(RecordHolders known, Fact fact, List<Fact> withdrawals) {
+    boolean isWrongPatient = fact.getStatus() == Fact.Status.REASSIGNED;
+    RecordHolders updated = isWrongPatient ? addWrongPatient(known, fact) : addHolder(known, fact);
+    boolean isNew = !updated.equals(known);
+    for (RecordHolders.Holder other : known.getHoldersList()) {
+      if (!isWrongPatient
+          && !other.getPatientId().equals(fact.getPatientId())
+          && (other.getHighestRevision() == fact.getRevision() ? isLatest(known, other) : isNew)) {
+        comparePatients(known, fact, copyRow(fact, other), withdrawals);
       }
     }
+    if (isNew) {
+      updated
+          .getWrongPatientsList()
+          .forEach(wrong -> withdrawFromMember(updated, copyRow(fact, wrong), withdrawals));
+    }
+    return updated;
   }
 
-  /** Closes the items that {@code derived}, a reissue or a restatement, decides. */
-  void checkDerivedRow(Fact derived) {
-    if (RecordContents.isActive(derived)) {
-      RecordHolders entry = entries.getEntry(derived.getRecordId());
-      if (entry.getHoldersCount() > 1) {
-        resolveLowerRevisions(derived, entry);
+  /**
+   * As {@link #trackPatient}, for a record that is known to be one, whichever patients it names.
+   */
+  static RecordHolders moveRecord(RecordHolders known, Fact fact, List<Fact> withdrawals) {
+    RecordHolders updated = addHolder(known, fact);
+    if (!updated.equals(known)) {
+      known.getHoldersList().stream()
+          .filter(other ->
+              !other.getPatientId().equals(fact.getPatientId())
+                  && other.getHighestRevision() != fact.getRevision())
+          .forEach(other ->
+              withdrawals.add(
+                  withdrawEarlier(Derivation.Kind.PATIENT_CORRECTION, fact, copyRow(fact, other))));
+    }
+    return updated;
+  }
+
+  private static Fact withdrawEarlier(Derivation.Kind kind, Fact first, Fact second) {
+    return first.getRevision() > second.getRevision()
+        ? Derivations.createWithdrawal(kind, first, second.getPatientId())
+        : Derivations.createWithdrawal(kind, second, first.getPatientId());
+  }
+
+  private static RecordHolders addHolder(RecordHolders known, Fact fact) {
+    var updated = known.toBuilder().clearHolders();
+    for (RecordHolders.Holder holder : known.getHoldersList()) {
+      if (!holder.getPatientId().equals(fact.getPatientId())) {
+        updated.addHolders(holder);
+      } else if (holder.getHighestRevision() >= fact.getRevision()) {
+        return known;
       }
     }
+    return updated.addHolders(toHolder(fact)).build();
   }
 
-  private static boolean isWithdrawn(RecordHolders entry, String patientId, long revision) {
-    return entry.getWrongPatientsList().stream()
-        .anyMatch(wrong ->
-            wrong.getPatientId().equals(patientId) && wrong.getHighestRevision() > revision);
-  }
-
-  private static boolean hasRevision(RecordHolders entry, String patientId, long minRevision) {
-    return entry.getHoldersList().stream()
-        .anyMatch(holder ->
-            holder.getPatientId().equals(patientId) && holder.getHighestRevision() >= minRevision);
-  }
-
-  private void checkSharedRevision(Fact row, RecordHolders.Holder other) {
-    if (other.getPatientId().equals(row.getPatientId())) {
-      return;
+  /** Records that a row has reached the loaded {@code recordId} under another id of its member. */
+  static void markJoined(String recordId, RecordEntries entries) {
+    RecordHolders entry = entries.getEntry(recordId);
+    if (!entry.getJoinedByMerge()) {
+      entries.putEntry(recordId, entry.toBuilder().setJoinedByMerge(true).build());
     }
+  }
+
+  private static RecordHolders addWrongPatient(RecordHolders known, Fact fact) {
+    return known.getWrongPatientsList().contains(toHolder(fact))
+        ? known
+        : known.toBuilder().addWrongPatients(toHolder(fact)).build();
+  }
+
+  /** A record id is unique within its source, unless only a merge made two patients share it. */
+  private void comparePatients(RecordHolders entry, Fact row, Fact other, List<Fact> withdrawals) {
+    boolean isJoined = entry.getJoinedByMerge();
+    boolean isTied = row.getRevision() == other.getRevision();
+    Decision decision =
+        WithdrawalPolicy.decide(
+            new Evidence(
+                hasSameMember(row, other) ? Patient.MERGED_ID : Patient.OTHER_MEMBER,
+                WithdrawalPolicy.Key.SAME,
+                isJoined ? Mark.CHANGE : Mark.PATIENT_CORRECTION,
+                RecordContents.isActive(row) ? Content.MATCHING : Content.UNSTATED,
+                isTied ? Order.UNKNOWN : Order.LATER));
+    if (decision == Decision.WITHDRAW) {
+      withdrawals.add(
+          withdrawEarlier(
+              isJoined ? Derivation.Kind.MERGE : Derivation.Kind.PATIENT_CORRECTION, row, other));
+    } else if (decision == Decision.DISPUTE && !isTied) {
+      RecordConflicts.disputeDuplicates(
+          snapshot, "joined", row, other.getPatientId(), row.getRecordId(), proposal);
+    } else if (decision == Decision.DISPUTE && RecordContents.isActive(row)) {
+      disputeSharedRevision(row, other);
+    }
+  }
+
+  private void disputeSharedRevision(Fact row, Fact other) {
     if (hasSameMember(row, other)
         && (!isMerged(row)
             || MergedIds.listIds(snapshot, row, Long.MAX_VALUE).contains(other.getPatientId()))) {
       // The two are one person until a split, which must see this row to dispute it.
       proposal.claimShared(
           ClaimKeys.hashMember(snapshot.getHolder(row.getSourceId(), row.getPatientId())));
-      return;
-    }
-    List<Fact> affected = listVariants(row, other);
-    if (!affected.isEmpty()) {
-      QuarantineItem item = createSharedItem(row, affected);
-      proposedIds.add(item.getQuarantineId());
-      RecordConflicts.proposeItem(item, row, proposal);
+    } else {
+      RecordConflicts.proposeItem(createSharedItem(row, List.of(other)), row, proposal);
     }
   }
 
   /** {@code variants} are one other patient's facts with the revision of {@code row}. */
   static QuarantineItem createSharedItem(Fact row, List<Fact> variants) {
-    var other =
-        RecordHolders.Holder.newBuilder()
-            .setPatientId(variants.getFirst().getPatientId())
-            .setHighestRevision(row.getRevision());
-    return RecordConflicts.createItem(
-            formatItemId(row, row.getPatientId(), other.build()),
+    // The id does not depend on which of the two patients arrived first.
+    String itemId =
+        "revision-"
+            + Keys.computeDigest(
+                String.join(
+                    "\0",
+                    row.getRecordId(),
+                    Long.toString(row.getRevision()),
+                    Stream.of(row.getPatientId(), variants.getFirst().getPatientId())
+                        .sorted()
+                        .collect(Collectors.joining("\0"))));
+    return RecordConflicts.createDispute(
+            itemId,
             row,
             variants,
-            "record '"
-                + row.getRecordId()
-                + "' has one revision for two patients, and is effective for both. Send a higher revision for the right patient")
-        .toBuilder()
-        .addDisputedRecordIds(row.getRecordId())
+            List.of(row.getRecordId()),
+            "has one revision for two patients, and is effective for both. Send a higher revision for the right patient, or withdraw the wrong one's")
+        .setDisputesDuplicates(true)
+        .setDisputedRevision(row.getRevision())
         .build();
-  }
-
-  private void resolveLowerRevisions(Fact row, RecordHolders entry) {
-    long decidedRevision = decidedRevisions.getOrDefault(row.getRecordId(), Long.MIN_VALUE);
-    if (row.getRevision() <= decidedRevision) {
-      return;
-    }
-    decidedRevisions.put(row.getRecordId(), row.getRevision());
-    List<Fact> revisions = finder.listActive(row.getRecordId());
-    entries.countComparedRevisions(revisions.size());
-    // The batch may name any number of other patients, whose rows have opened no item.
-    Set<String> patientIds =
-        entry.getHoldersList().stream()
-            .map(RecordHolders.Holder::getPatientId)
-            .collect(Collectors.toSet());
-    revisions.stream()
-        .filter(earlier ->
-            earlier.getRevision() >= decidedRevision
-                && earlier.getRevision() < row.getRevision()
-                && patientIds.contains(earlier.getPatientId()))
-        .map(earlier ->
-            RecordHolders.Holder.newBuilder()
-                .setPatientId(earlier.getPatientId())
-                .setHighestRevision(earlier.getRevision())
-                .build())
-        .distinct()
-        .collect(
-            Collectors.groupingBy(
-                RecordHolders.Holder::getHighestRevision, TreeMap::new, Collectors.toList()))
-        .values()
-        .forEach(holders -> resolveSharedRevision(row, holders));
-  }
-
-  private void resolveSharedRevision(Fact row, List<RecordHolders.Holder> holders) {
-    for (int index = 1; index < holders.size(); index++) {
-      for (RecordHolders.Holder other : holders.subList(0, index)) {
-        resolveItem(formatItemId(row, holders.get(index).getPatientId(), other), row);
-      }
-    }
-  }
-
-  private void resolveItem(String firstId, Fact row) {
-    String itemId = findUnresolvedId(snapshot, row.getSourceId(), firstId);
-    if (isOpen(row.getSourceId(), itemId)) {
-      RecordConflicts.proposeResolution(itemId, row, proposal);
-    }
   }
 
   /** Returns the id of a dispute's open item, or else the id under which a split opens it. */
   static String findUnresolvedId(Snapshot snapshot, String sourceId, String firstId) {
-    String itemId = firstId;
-    for (int number = 2; ; number++) {
-      QuarantineItem stored =
-          snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf());
-      if (stored == null || stored.getResolution().isEmpty()) {
-        return itemId;
-      }
-      itemId = firstId + '-' + number;
-    }
+    return RecordConflicts.findItemId(
+        snapshot, sourceId, firstId, resolution -> !resolution.isEmpty());
   }
 
-  /** A batch that opens the item after the snapshot claims its record, which voids this one. */
-  private boolean isOpen(String sourceId, String itemId) {
-    QuarantineItem stored =
-        snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf());
-    return stored == null ? proposedIds.contains(itemId) : stored.getResolution().isEmpty();
-  }
-
-  /** Each new revision applies the earlier withdrawals to every id of their members again. */
-  private void checkEarlierWithdrawals(Fact row, RecordHolders before) {
-    if (hasRevision(before, row.getPatientId(), row.getRevision())) {
-      return;
-    }
-    RecordHolders entry = RecordDirectory.addHolder(before, row, new ArrayList<>());
-    List<Fact> withdrawals =
-        entry.getWrongPatientsList().stream()
-            .map(wrong ->
-                RecordDirectory.createMarker(row, wrong.getPatientId(), wrong.getHighestRevision()))
-            .toList();
-    proposeWithdrawal(
-        row,
+  /**
+   * The member of a {@code wrong} patient may hold the record under another id. If the wrong id has
+   * a revision of its own, the withdrawal may be meant for that one alone.
+   */
+  private void withdrawFromMember(RecordHolders entry, Fact wrong, List<Fact> withdrawals) {
+    boolean hasOwnRevision =
         entry.getHoldersList().stream()
-            .filter(other ->
-                isLatest(entry, other)
-                    && !isWithdrawn(entry, other.getPatientId(), other.getHighestRevision())
-                    && withdrawals.stream()
-                        .anyMatch(withdrawal -> isDoubtfulWithdrawal(withdrawal, other, entry))));
+            .anyMatch(holder -> holder.getPatientId().equals(wrong.getPatientId()));
+    for (RecordHolders.Holder holder : entry.getHoldersList()) {
+      Fact other = copyRow(wrong, holder);
+      if (other.getPatientId().equals(wrong.getPatientId()) || !hasSameMember(wrong, other)) {
+        continue;
+      }
+      Decision decision =
+          WithdrawalPolicy.decide(
+              new Evidence(
+                  MergedIds.listIds(snapshot, wrong, Long.MAX_VALUE).contains(other.getPatientId())
+                      ? Patient.MERGED_ID
+                      : Patient.LINKED_ID,
+                  hasOwnRevision && isLatest(entry, holder)
+                      ? WithdrawalPolicy.Key.UNCERTAIN
+                      : WithdrawalPolicy.Key.SAME,
+                  isMerged(wrong) ? Mark.CHANGE : Mark.PATIENT_CORRECTION,
+                  Content.UNSTATED,
+                  wrong.getRevision() > other.getRevision() ? Order.LATER : Order.EARLIER));
+      Fact withdrawal =
+          Derivations.createWithdrawal(Derivation.Kind.MERGE, wrong, other.getPatientId());
+      if (decision == Decision.WITHDRAW) {
+        withdrawals.add(withdrawal);
+      } else if (decision == Decision.DISPUTE) {
+        RecordConflicts.proposeItem(
+            RecordConflicts.createDispute(
+                    RecordConflicts.formatItemId(withdrawal),
+                    withdrawal,
+                    List.of(other),
+                    List.of(other.getRecordId()),
+                    "was withdrawn under another id of this member, and stays effective under this one. Withdraw it if both ids are the wrong patient")
+                .setDisputedRevision(wrong.getRevision() - 1)
+                .build(),
+            wrong,
+            proposal);
+      }
+    }
   }
 
   private static boolean isLatest(RecordHolders entry, RecordHolders.Holder holder) {
     return holder.getHighestRevision() == RecordEntries.findHighestRevision(entry).orElseThrow();
   }
 
-  private boolean isDoubtfulWithdrawal(Fact row, RecordHolders.Holder other, RecordHolders entry) {
-    return !other.getPatientId().equals(row.getPatientId())
-        && other.getHighestRevision() < row.getRevision()
-        && hasSameMember(row, other)
-        && (isMerged(row) || (isLatest(entry, other) && hasRevision(entry, row.getPatientId(), 0)));
+  private static RecordHolders.Holder toHolder(Fact fact) {
+    return RecordHolders.Holder.newBuilder()
+        .setPatientId(fact.getPatientId())
+        .setHighestRevision(fact.getRevision())
+        .build();
   }
 
-  private void proposeWithdrawal(Fact row, Stream<RecordHolders.Holder> holders) {
-    List<Fact> affected = holders.flatMap(other -> listVariants(row, other).stream()).toList();
-    if (!affected.isEmpty()) {
-      RecordConflicts.proposeQuarantine(
-          row,
-          affected,
-          "was withdrawn under another id of a merged member. If the merge is wrong, send the record again with a higher revision; then resolve this item",
-          proposal);
-    }
+  static Fact copyRow(Fact row, RecordHolders.Holder holder) {
+    return row.toBuilder()
+        .setPatientId(holder.getPatientId())
+        .setRevision(holder.getHighestRevision())
+        .build();
   }
 
-  /** The id does not depend on which of the two patients arrived first. */
-  private static String formatItemId(Fact row, String patientId, RecordHolders.Holder other) {
-    return "revision-"
-        + Keys.computeDigest(
-            String.join(
-                "\0",
-                row.getRecordId(),
-                Long.toString(other.getHighestRevision()),
-                Stream.of(patientId, other.getPatientId())
-                    .sorted()
-                    .collect(Collectors.joining("\0"))));
-  }
-
-  private List<Fact> listVariants(Fact row, RecordHolders.Holder holder) {
-    return finder.listVariants(row.getRecordId(), holder.getHighestRevision()).stream()
-        .filter(variant -> variant.getPatientId().equals(holder.getPatientId()))
-        .toList();
-  }
-
-  private boolean hasSameMember(Fact row, RecordHolders.Holder other) {
+  private boolean hasSameMember(Fact row, Fact other) {
     return snapshot.hasSameHolder(row.getSourceId(), other.getPatientId(), row.getPatientId());
   }
 

@@ -4,18 +4,21 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Opens the quarantine items for rows whose record or order the directory cannot decide. */
 public final class RecordConflicts {
   static final String TWO_PATIENTS_CAUSE =
-      "was sent for two patients, and is effective for both. If it is one record, retract it for the wrong patient; then resolve this item";
+      "was sent for two patients, and is effective for both. If it is one record, retract or withdraw it for the wrong patient";
 
-  static final String UNKNOWN_ORDER_CAUSE =
-      "has another version, and nothing tells which is the later, so this one has no effect. Send a change with a later time; for a resend or an earlier version, resolve this item";
+  private static final String DECIDED_RESOLUTION = "decided by another revision of the record";
 
   private RecordConflicts() {}
 
@@ -35,14 +38,68 @@ public final class RecordConflicts {
    */
   static void proposeDispute(
       Fact row, List<Fact> affected, List<String> recordIds, String cause, Proposal proposal) {
-    String itemId =
-        "record-" + Hashing.sha256().hashBytes(row.toBuilder().clearFiling().build().toByteArray());
     proposeItem(
-        createItem(itemId, row, affected, "record '" + row.getRecordId() + "' " + cause).toBuilder()
-            .addAllDisputedRecordIds(recordIds)
+        createDispute(formatItemId(row), row, affected, recordIds, cause).build(), row, proposal);
+  }
+
+  /** Disputes {@code recordId} of two patients, for as long as both have it. */
+  static void disputeDuplicates(
+      Snapshot snapshot,
+      String idPrefix,
+      Fact row,
+      String otherPatientId,
+      String recordId,
+      Proposal proposal) {
+    String firstId =
+        idPrefix
+            + '-'
+            + Keys.computeDigest(
+                Stream.of(row.getPatientId(), otherPatientId)
+                    .sorted()
+                    .collect(Collectors.joining("\0", recordId + '\0', "")));
+    proposeItem(
+        createDispute(
+                findUndecidedId(snapshot, row.getSourceId(), firstId),
+                row,
+                List.of(row.toBuilder().setPatientId(otherPatientId).build()),
+                List.of(recordId),
+                TWO_PATIENTS_CAUSE)
+            .setDisputesDuplicates(true)
             .build(),
         row,
         proposal);
+  }
+
+  /** A dispute that the source decided can arise again. One that a steward resolved cannot. */
+  static String findUndecidedId(Snapshot snapshot, String sourceId, String firstId) {
+    return findItemId(snapshot, sourceId, firstId, DECIDED_RESOLUTION::equals);
+  }
+
+  /** Numbers {@code firstId} past the items whose resolution passes {@code isSkipped}. */
+  static String findItemId(
+      Snapshot snapshot, String sourceId, String firstId, Predicate<String> isSkipped) {
+    String itemId = firstId;
+    for (int number = 2; ; number++) {
+      QuarantineItem stored =
+          snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf());
+      if (stored == null || !isSkipped.test(stored.getResolution())) {
+        return itemId;
+      }
+      itemId = firstId + '-' + number;
+    }
+  }
+
+  static String formatItemId(Fact row) {
+    return "record-"
+        + Hashing.sha256().hashBytes(row.toBuilder().clearFiling().build().toByteArray());
+  }
+
+  /** {@code cause} continues the sentence that starts with the record id of {@code row}. */
+  static QuarantineItem.Builder createDispute(
+      String itemId, Fact row, List<Fact> affected, List<String> recordIds, String cause) {
+    return createItem(itemId, row, affected, "record '" + row.getRecordId() + "' " + cause)
+        .toBuilder()
+        .addAllDisputedRecordIds(recordIds);
   }
 
   static QuarantineItem createItem(String itemId, Fact row, List<Fact> affected, String cause) {
@@ -77,7 +134,7 @@ public final class RecordConflicts {
     SourceProgress.Builder progress =
         proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId());
     if (progress.getResolvedIdsCount() == 0) {
-      progress.setResolution("decided by another revision of the record");
+      progress.setResolution(DECIDED_RESOLUTION);
     }
     progress.addResolvedIds(itemId);
   }

@@ -20,6 +20,7 @@ public final class RecordContents {
             .clearRevision()
             .clearReissueRevision()
             .clearFormerReading()
+            .clearDerivation()
             .clearSystemTime()
             .clearFiling()
             .clearGroupPrefix()

@@ -75,7 +75,7 @@ public final class RecordDirectory {
       Proposal proposal) {
     List<Fact> sent = facts.stream().map(RecordDirectory::removeFiling).toList();
     var finder = new RevisionFinder(entries, sent);
-    var patientConflicts = new PatientConflicts(snapshot, entries, finder, proposal);
+    var patientConflicts = new PatientConflicts(snapshot, proposal);
     var accepted = new ArrayList<Fact>(facts.size());
     var result = new ArrayList<Fact>(facts.size());
     var derived = new ArrayList<Fact>();
@@ -85,10 +85,9 @@ public final class RecordDirectory {
       if (violation == null) {
         accepted.add(facts.get(index));
         AliasedRecords.trackRow(facts.get(index), entries);
-        patientConflicts.checkRow(fact);
         result.add(fact);
         Restatements.keepRestatement(fact, facts.get(index).getFiling(), entries);
-        trackFact(snapshot, finder, fact, entries, derived);
+        trackFact(patientConflicts, finder, fact, entries, derived);
       } else {
         RecordLimits.proposeQuarantine(facts.get(index), violation, proposal);
       }
@@ -96,15 +95,13 @@ public final class RecordDirectory {
     for (Fact retraction : RecordGroups.trackGroups(accepted, entries)) {
       // Not stored: the prefix already covers its own patient, and a row with the prefix's revision
       // would contradict a record that arrives later with that revision.
-      trackFact(snapshot, finder, retraction, entries, derived);
+      trackFact(patientConflicts, finder, retraction, entries, derived);
     }
     for (Fact restatement : Restatements.listDue(entries)) {
       result.add(restatement);
-      patientConflicts.checkDerivedRow(restatement);
-      trackFact(snapshot, finder, restatement, entries, derived);
+      trackFact(patientConflicts, finder, restatement, entries, derived);
     }
-    derived.forEach(patientConflicts::checkDerivedRow);
-    AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
+    derived.addAll(AmbiguousReports.disputeReports(snapshot, entries, proposal));
     AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
     derived.removeIf(fact -> RestoredRecord.undoesRestoration(fact, entries));
     result.addAll(derived);
@@ -127,6 +124,7 @@ public final class RecordDirectory {
     facts = zoneChanges.compareWithStored(facts, proposal);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
+    facts = new FutureVersions(snapshot, entries, proposal).disputeRecords(facts);
     return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);
   }
 
@@ -138,7 +136,7 @@ public final class RecordDirectory {
 
   /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */
   private static void trackFact(
-      Snapshot snapshot,
+      PatientConflicts patientConflicts,
       RevisionFinder finder,
       Fact fact,
       RecordEntries entries,
@@ -149,79 +147,13 @@ public final class RecordDirectory {
         Reissues.trackFact(
             known, fact, derived, revision -> finder.findRevision(fact.getRecordId(), revision));
     int reissuedEnd = derived.size();
-    updated =
-        fact.getStatus() == Fact.Status.REASSIGNED
-            ? addWrongPatient(updated, fact)
-            : addHolder(updated, fact, derived);
+    updated = patientConflicts.trackPatient(updated, fact, derived);
     for (int index = reissuedStart; index < reissuedEnd; index++) {
-      updated = addHolder(updated, derived.get(index), derived);
+      updated = patientConflicts.trackPatient(updated, derived.get(index), derived);
     }
     if (!updated.equals(known)) {
-      withdrawFromWrongMembers(snapshot, updated, fact, derived);
       entries.putEntry(fact.getRecordId(), updated);
     }
     RecordLimits.checkDerivedRowCount(derived.size());
-  }
-
-  private static RecordHolders addWrongPatient(RecordHolders known, Fact fact) {
-    var patient =
-        RecordHolders.Holder.newBuilder()
-            .setPatientId(fact.getPatientId())
-            .setHighestRevision(fact.getRevision())
-            .build();
-    return known.getWrongPatientsList().contains(patient)
-        ? known
-        : known.toBuilder().addWrongPatients(patient).build();
-  }
-
-  /** A wrong patient's member may hold the record under another id, such as one before a merge. */
-  private static void withdrawFromWrongMembers(
-      Snapshot snapshot, RecordHolders known, Fact record, List<Fact> markers) {
-    for (RecordHolders.Holder wrong : known.getWrongPatientsList()) {
-      for (RecordHolders.Holder other : known.getHoldersList()) {
-        if (other.getHighestRevision() < wrong.getHighestRevision()
-            && !other.getPatientId().equals(wrong.getPatientId())
-            && snapshot.hasSameHolder(
-                record.getSourceId(), other.getPatientId(), wrong.getPatientId())) {
-          markers.add(createMarker(record, other.getPatientId(), wrong.getHighestRevision()));
-        }
-      }
-    }
-  }
-
-  /** Returns the holders with {@code fact} added. */
-  static RecordHolders addHolder(RecordHolders known, Fact fact, List<Fact> markers) {
-    var updated = known.toBuilder().clearHolders();
-    for (RecordHolders.Holder holder : known.getHoldersList()) {
-      if (!holder.getPatientId().equals(fact.getPatientId())) {
-        updated.addHolders(holder);
-      } else if (holder.getHighestRevision() >= fact.getRevision()) {
-        return known;
-      }
-    }
-    for (RecordHolders.Holder other : updated.getHoldersList()) {
-      if (other.getHighestRevision() < fact.getRevision()) {
-        markers.add(createMarker(fact, other.getPatientId(), fact.getRevision()));
-      } else if (other.getHighestRevision() > fact.getRevision()) {
-        markers.add(createMarker(fact, fact.getPatientId(), other.getHighestRevision()));
-      }
-    }
-    return updated
-        .addHolders(
-            RecordHolders.Holder.newBuilder()
-                .setPatientId(fact.getPatientId())
-                .setHighestRevision(fact.getRevision()))
-        .build();
-  }
-
-  static Fact createMarker(Fact fact, String patientId, long revision) {
-    return Fact.newBuilder()
-        .setSourceId(fact.getSourceId())
-        .setPatientId(patientId)
-        .setRecordId(fact.getRecordId())
-        .setRevision(revision)
-        .setStatus(Fact.Status.REASSIGNED)
-        .setPrefix(fact.getPrefix())
-        .build();
   }
 }

@@ -11,6 +11,13 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.records.WithdrawalPolicy;
+import com.cireda.ledger.records.WithdrawalPolicy.Content;
+import com.cireda.ledger.records.WithdrawalPolicy.Decision;
+import com.cireda.ledger.records.WithdrawalPolicy.Evidence;
+import com.cireda.ledger.records.WithdrawalPolicy.Mark;
+import com.cireda.ledger.records.WithdrawalPolicy.Order;
+import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +50,9 @@ final class RecordInstances {
 
   /** The base ids of the batch's rows so far, by group. */
   private final Map<String, Set<String>> batchBaseIds = new HashMap<>();
+
+  /** The records that a row reached under another id of its member. */
+  private final Set<String> joinedIds = new LinkedHashSet<>();
 
   private final List<Fact> result = new ArrayList<>();
 
@@ -80,6 +91,7 @@ final class RecordInstances {
       }
     }
     entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
+    joinedIds.forEach(id -> PatientConflicts.markJoined(id, entries));
     return result;
   }
 
@@ -101,6 +113,8 @@ final class RecordInstances {
         known.isEmpty()
             ? List.of(instance.getSentSuffix())
             : chooseSuffixes(row, new InstanceMatcher(instance, stated.getRecurring()), known)) {
+      select(known, other -> other.getStoredSuffix().equals(suffix))
+          .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
       result.add(filed);
       addInstance(baseId, instance.toBuilder().setStoredSuffix(suffix).build());
@@ -110,16 +124,93 @@ final class RecordInstances {
     }
   }
 
-  /** Returns the suffix of each record that the row belongs to, or none if it was quarantined. */
+  private void trackJoin(String baseId, RecordInstance known, Fact row) {
+    if (!known.getPatientId().equals(row.getPatientId()) && isOwn(known, row)) {
+      joinedIds.add(baseId + known.getStoredSuffix());
+    }
+  }
+
+  /**
+   * Whether {@code row} may be a version of the record that {@code instances} describe. A second
+   * report with another value is one only if it has the same time and patient id.
+   */
+  private static boolean mayReplace(
+      Fact row, InstanceMatcher matcher, List<RecordInstance> instances) {
+    RecordInstance stated = matcher.row();
+    if (matcher.isChange()
+        || stated.getContentDigest() == 0
+        || !stated.hasTime()
+        || instances.stream()
+            .noneMatch(known ->
+                known.getRole() == Role.ORIGINAL
+                    && known.getSentAt() != 0
+                    && (stated.getRole() == Role.ORIGINAL
+                        || known.getSentAt() < stated.getSentAt()))) {
+      return true;
+    }
+    return instances.stream()
+        .anyMatch(known ->
+            known.getContentDigest()
+                    == RecordContents.hashEssentials(
+                            row.toBuilder().setValidFrom(known.getTime()).build())
+                        .asInt()
+                || Decision.WITHDRAW
+                    == WithdrawalPolicy.decide(
+                        new Evidence(
+                            known.getPatientId().equals(row.getPatientId())
+                                ? Patient.SAME_ID
+                                : Patient.MERGED_ID,
+                            matcher.hasSameTime(known)
+                                ? WithdrawalPolicy.Key.SAME
+                                : WithdrawalPolicy.Key.UNCERTAIN,
+                            Mark.ORIGINAL,
+                            Content.DIFFERENT,
+                            Order.LATER)));
+  }
+
+  /** Keeps a change that may be meant for any record of {@code suffixes} beside them all. */
+  private void disputeChange(Fact row, List<String> suffixes) {
+    var recordIds =
+        new ArrayList<>(
+            suffixes.stream()
+                .limit(RecordLimits.MAX_REPORT_COUNT)
+                .map(getBaseId(row)::concat)
+                .toList());
+    if (RecordContents.isActive(row)) {
+      recordIds.add(row.getRecordId() + formatSuffix(RecordConflicts.formatItemId(row)));
+      result.add(row.toBuilder().setRecordId(recordIds.getLast()).build());
+    }
+    RecordConflicts.proposeDispute(
+        row,
+        entries.readRevisions(List.of(getBaseId(row))),
+        recordIds,
+        "may be the id of several records of the patient, and the change does not say which one it is for, so all are effective. Withdraw the one that it replaces",
+        proposal);
+  }
+
+  private static String formatSuffix(String... parts) {
+    return "~" + Keys.computeDigest(String.join("\0", parts)).substring(0, 12);
+  }
+
+  /** Returns the suffix of each record that the row belongs to, or none if it is disputed. */
   private List<String> chooseSuffixes(
       Fact row, InstanceMatcher matcher, List<RecordInstance> known) {
     RecordInstance instance = matcher.row();
     boolean isActive = row.getStatus() == Fact.Status.ACTIVE;
     List<RecordInstance> own =
         select(known, other -> isOwn(other, row) && !mayHaveOtherId(other, row));
+    Map<String, List<RecordInstance>> ownBySuffix =
+        own.stream().collect(Collectors.groupingBy(RecordInstance::getStoredSuffix));
+    List<RecordInstance> candidates = matcher.matchOwn(own);
+    Set<String> replaceable =
+        listSuffixes(candidates).stream()
+            .filter(candidate ->
+                mayReplace(row, matcher, ownBySuffix.getOrDefault(candidate, List.of())))
+            .collect(Collectors.toSet());
     List<RecordInstance> matches =
         InstanceMatcher.selectPreferred(
-            matcher.matchOwn(own), other -> other.getPatientId().equals(row.getPatientId()));
+            select(candidates, other -> replaceable.contains(other.getStoredSuffix())),
+            other -> other.getPatientId().equals(row.getPatientId()));
     List<String> suffixes = listSuffixes(matches);
     if (!suffixes.isEmpty()) {
       checkUnidentified(row, known, suffixes);
@@ -138,11 +229,7 @@ final class RecordInstances {
                       other.getLabel().isEmpty()
                           || other.getLabel().equalsIgnoreCase(instance.getLabel()));
       if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel)) {
-        RecordConflicts.proposeQuarantine(
-            row,
-            entries.readRevisions(List.of(getBaseId(row))),
-            "may be the id of several records of the patient, and the change does not say which one it is for; send it with the time and the other rows of its original",
-            proposal);
+        disputeChange(row, suffixes);
         return List.of();
       }
       if (isActive
@@ -175,26 +262,26 @@ final class RecordInstances {
     }
     List<RecordInstance> doubtful = isActive ? List.of() : select(others, matcher::isNear);
     if (!doubtful.isEmpty()) {
-      RecordConflicts.proposeQuarantine(
+      RecordConflicts.proposeDispute(
           row,
           doubtful.stream()
               .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
               .toList(),
-          "is withdrawn for a patient who does not have it, while another does; if it is meant for that one, send it with that patient's id",
+          listSuffixes(doubtful).stream()
+              .limit(RecordLimits.MAX_REPORT_COUNT)
+              .map(getBaseId(row)::concat)
+              .toList(),
+          "is withdrawn for a patient who does not have it, while another does. If it is meant for that one, send it with that patient's id, or withdraw it",
           proposal);
     }
     String suffix = instance.getSentSuffix();
     if (listSuffixes(known).contains(suffix)) {
       suffix +=
-          "~"
-              + Keys.computeDigest(
-                      String.join(
-                          "\0",
-                          instance.getPatientId(),
-                          instance.getId(),
-                          instance.getLabel(),
-                          Long.toString(instance.getTime())))
-                  .substring(0, 12);
+          formatSuffix(
+              instance.getPatientId(),
+              instance.getId(),
+              instance.getLabel(),
+              Long.toString(instance.getTime()));
     }
     if (isActive) {
       checkReuse(row, suffix, matcher, own, others);
@@ -221,7 +308,7 @@ final class RecordInstances {
                     || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)));
     if (doubtful.isEmpty() && instance.hasTime() && matcher.isRecurring() == matcher.isChange()) {
       cause =
-          "was sent with two times, and is effective with both. If it is one record, delete the one with the wrong time; then resolve this item";
+          "was sent with two times or patient ids, and is effective with both. If it is one record, delete or withdraw the wrong one";
       doubtful =
           select(
               own,
@@ -232,16 +319,21 @@ final class RecordInstances {
                           || matcher.isStageOf(other, own)));
     }
     if (!doubtful.isEmpty()) {
-      RecordConflicts.proposeDispute(
+      RecordConflicts.proposeItem(
+          RecordConflicts.createDispute(
+                  RecordConflicts.formatItemId(row),
+                  row,
+                  doubtful.stream()
+                      .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
+                      .toList(),
+                  Stream.concat(Stream.of(suffix), listSuffixes(doubtful).reversed().stream())
+                      .limit(RecordLimits.MAX_REPORT_COUNT)
+                      .map(getBaseId(row)::concat)
+                      .toList(),
+                  cause)
+              .setDisputesDuplicates(true)
+              .build(),
           row,
-          doubtful.stream()
-              .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
-              .toList(),
-          Stream.concat(Stream.of(suffix), listSuffixes(doubtful).reversed().stream())
-              .limit(RecordLimits.MAX_REPORT_COUNT)
-              .map(getBaseId(row)::concat)
-              .toList(),
-          cause,
           proposal);
     }
   }
@@ -323,6 +415,7 @@ final class RecordInstances {
             ? !isReused || matcher.isNear(other)
             : own.isEmpty() && matcher.isNear(other)) {
           coveredIds.add(baseId + other.getStoredSuffix());
+          trackJoin(baseId, other, row);
         }
       }
     }

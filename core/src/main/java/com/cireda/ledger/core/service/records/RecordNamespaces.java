@@ -92,6 +92,12 @@ final class RecordNamespaces {
               .setNamespaceExact(isExact(fact))
               .build());
     }
+    if (fact.getFiling().getMatch() == Filing.Match.IMPLIED
+        && !entry.getNamespace().isEmpty()
+        && !entry.getNamespace().equals(fact.getFiling().getNamespace())
+        && streamPatientIds(filed, entry).noneMatch(fact.getPatientId()::equals)) {
+      PatientConflicts.markJoined(filed.getRecordId(), entries);
+    }
     if (batchPatientIds.get(scopeId).size() < RecordLimits.MAX_PATIENT_COUNT) {
       batchPatientIds.put(scopeId, fact.getPatientId());
     }
@@ -116,8 +122,9 @@ final class RecordNamespaces {
                         .setQuarantineId("namespace-" + Keys.computeDigest(qualifiedId))
                         .addPatientIds(stored.getPatientId())
                         .addTypes(stored.getType())
+                        .addDisputedRecordIds(stored.getRecordId())
                         .setCause(
-                            "'%s' changed its record '%s', which is known only from '%s'. If they are one issuer, send the change under that name; then resolve this item"
+                            "'%s' changed its record '%s', which is known only from '%s'. If they are one issuer, send the change under that name, or withdraw the record"
                                 .formatted(
                                     fact.getFiling().getNamespace(),
                                     fact.getRecordId(),
@@ -131,7 +138,8 @@ final class RecordNamespaces {
       return true;
     }
     entries.loadEntries(List.of(qualifyId(fact, scopeId), qualifyId(fact, fact.getRecordId())));
-    if (isUsed(qualifyId(fact, scopeId)) || (isExact(fact) && entry.getNamespaceExact())) {
+    if ((isUsed(qualifyId(fact, scopeId)) && !isMisfiled(fact, entry))
+        || (isExact(fact) && entry.getNamespaceExact())) {
       return false;
     }
     if (fact.getFiling().getMatch() == Filing.Match.STRICT) {
@@ -142,23 +150,43 @@ final class RecordNamespaces {
         || (entry.getNamespace().isEmpty() && correctsPatient(fact));
   }
 
+  /**
+   * Whether the qualified id has only retractions, while the patient has the record under the plain
+   * id. They then arrived before the record moved to this patient.
+   */
+  private boolean isMisfiled(Fact fact, RecordHolders entry) {
+    return fact.getGroupPrefix().isEmpty()
+        && !fact.getPrefix()
+        && streamPatientIds(fact, entry).anyMatch(fact.getPatientId()::equals)
+        && batchPatientIds.get(qualifyId(fact, fact.getRecordId())).isEmpty()
+        && entries.readRevisions(List.of(qualifyId(fact, fact.getRecordId()))).stream()
+            .noneMatch(RecordContents::isActive);
+  }
+
   private boolean hasSameMember(Fact fact, RecordHolders entry) {
+    return streamPatientIds(fact, entry)
+        .anyMatch(patientId ->
+            patientId.equals(fact.getPatientId())
+                || (snapshot.hasSameHolder(fact.getSourceId(), patientId, fact.getPatientId())
+                    && continuesRecord(fact)));
+  }
+
+  /**
+   * Returns the patients that are filed under the id of {@code fact}, whose entry is {@code entry}.
+   */
+  private Stream<String> streamPatientIds(Fact fact, RecordHolders entry) {
     List<String> recordIds =
         Stream.concat(
                 Stream.of(fact.getRecordId()), entry.getGroupedRecordIdsList().stream().limit(1))
             .toList();
     entries.loadEntries(recordIds);
     return Stream.concat(
-            recordIds.stream()
-                .flatMap(id -> entries.getEntry(id).getHoldersList().stream())
-                .map(RecordHolders.Holder::getPatientId),
-            Stream.concat(
-                Stream.of(entry.getPrefixRetraction().getPatientId()),
-                batchPatientIds.get(getScopeId(fact)).stream()))
-        .anyMatch(patientId ->
-            patientId.equals(fact.getPatientId())
-                || (snapshot.hasSameHolder(fact.getSourceId(), patientId, fact.getPatientId())
-                    && continuesRecord(fact)));
+        recordIds.stream()
+            .flatMap(id -> entries.getEntry(id).getHoldersList().stream())
+            .map(RecordHolders.Holder::getPatientId),
+        Stream.concat(
+            Stream.of(entry.getPrefixRetraction().getPatientId()),
+            batchPatientIds.get(getScopeId(fact)).stream()));
   }
 
   /** A merge may be wrong, so it alone does not make two issuers' originals one record. */

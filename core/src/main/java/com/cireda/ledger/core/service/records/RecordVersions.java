@@ -185,11 +185,7 @@ final class RecordVersions {
       case SAME -> addSame(row, current);
       case OLDER -> addOlder(row, current);
       case UNKNOWN ->
-          RecordConflicts.proposeQuarantine(
-              row,
-              listRevisions().stream().filter(RecordContents::isActive).toList(),
-              RecordConflicts.UNKNOWN_ORDER_CAUSE,
-              proposal);
+          UnorderedRows.disputeOrder(row, listRevisions(), proposal).ifPresent(this::addFact);
     }
   }
 

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RevisionTies {
   private static final long FIRST_RELEASE_ENDING_REVISION = 2;
+  private static final long CANCELLATION_RANK = 3;
   private static final Comparator<Fact> PRECEDENCE =
       Comparator.comparingLong(Fact::getRevision).thenComparing(RecordContents::isActive);
 
@@ -39,6 +41,11 @@ final class RevisionTies {
   private @Nullable Fact latest;
 
   private final List<Fact> stored;
+
+  /** The disputed variants that earlier batches, and this one, have added. */
+  private final List<Fact> storedReadings;
+
+  private final List<Fact> readings = new ArrayList<>();
   private boolean wasActive;
   private long highestWithdrawal = -1;
 
@@ -52,8 +59,12 @@ final class RevisionTies {
   private final EarlierReleases releases;
 
   private RevisionTies(
-      List<Fact> stored, List<Fact> rows, EarlierReleases releases, Proposal proposal) {
-    this.stored = stored;
+      List<Fact> history, List<Fact> rows, EarlierReleases releases, Proposal proposal) {
+    storedReadings = history.stream().filter(UnorderedRows::isReading).toList();
+    stored =
+        history.stream()
+            .filter(fact -> !UnorderedRows.isReading(fact) && !RecordHistory.isResolution(fact))
+            .toList();
     this.proposal = proposal;
     this.releases = releases;
     stored.forEach(this::addRevision);
@@ -96,9 +107,8 @@ final class RevisionTies {
    */
   static List<Fact> breakTies(
       List<Fact> facts, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
-    checkPrefixTies(facts, entries, proposal);
     return assignRevisions(
-        facts,
+        disputePrefixTies(facts, entries, proposal),
         Fact::getRecordId,
         row -> isContested(row, entries),
         rows -> entries.readRevisions(rows.stream().map(Fact::getRecordId).toList()),
@@ -119,9 +129,8 @@ final class RevisionTies {
         markWithdrawn(getKey.apply(row), row, entries);
       }
     }
-    checkPrefixTies(facts, entries, proposal);
     return assignRevisions(
-        facts,
+        disputePrefixTies(facts, entries, proposal),
         getKey,
         // Earlier releases marked only the retractions that they read with a tie.
         row ->
@@ -134,9 +143,10 @@ final class RevisionTies {
 
   /**
    * The lines of one version may be in several batches, so a record of several lines that follows
-   * its cancellation cannot be compared with its history, and is quarantined.
+   * its cancellation cannot be compared with its history, and is disputed.
    */
-  private static void checkPrefixTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+  private static List<Fact> disputePrefixTies(
+      List<Fact> facts, RecordEntries entries, Proposal proposal) {
     Function<Fact, String> getKey =
         row ->
             row.getPatientId()
@@ -151,20 +161,40 @@ final class RevisionTies {
     rows.stream()
         .filter(Fact::getPrefix)
         .forEach(row -> markWithdrawn(getKey.apply(row), row, entries));
-    lastRows.forEach((key, row) -> {
-      if (!row.getPrefix() && entries.getEntry(key).getHoldersCount() > 0) {
+    lastRows
+        .entrySet()
+        .removeIf(last ->
+            last.getValue().getPrefix() || entries.getEntry(last.getKey()).getHoldersCount() == 0);
+    if (lastRows.isEmpty()) {
+      return facts;
+    }
+    var result = new ArrayList<Fact>(facts.size());
+    for (Fact row : facts.reversed()) {
+      String key = getKey.apply(row);
+      if (row.getPrefix()) {
+        lastRows.remove(key);
+      }
+      if (!lastRows.containsKey(key) || !isActive(row)) {
+        result.add(row);
+        continue;
+      }
+      long cancellationRevision = row.getFiling().getTieFrom() + CANCELLATION_RANK;
+      result.add(UnorderedRows.createReading(row, cancellationRevision));
+      if (row.equals(lastRows.get(key))) {
         RecordConflicts.proposeItem(
-            RecordConflicts.createItem(
-                "tie-" + Keys.computeDigest(key),
-                row.toBuilder().clearType().build(),
-                List.of(),
-                "record '"
-                    + row.getFiling().getTiePrefix()
-                    + "' follows a cancellation with the same time, and has no effect. Send a new bill with a later time; for a resend, resolve this item"),
+            RecordConflicts.createDispute(
+                    "rebill-" + Keys.computeDigest(key),
+                    row,
+                    List.of(),
+                    List.of(row.getFiling().getTiePrefix()),
+                    "follows a cancellation with the same time, and is effective. Keep it if it is a new bill, and withdraw it if it is a resend")
+                .setDisputedRevision(cancellationRevision)
+                .build(),
             row,
             proposal);
       }
-    });
+    }
+    return result.reversed();
   }
 
   private static void markWithdrawn(String key, Fact row, RecordEntries entries) {
@@ -231,6 +261,7 @@ final class RevisionTies {
           result.add(
               value == fact.getRevision() ? fact : fact.toBuilder().setRevision(value).build()));
     }
+    records.values().forEach(record -> result.addAll(record.readings));
     return result;
   }
 
@@ -253,6 +284,14 @@ final class RevisionTies {
       revision = chooseRevision(row, latest);
     }
     revision.ifPresent(value -> addRevision(row.toBuilder().setRevision(value).build()));
+    for (Fact reading : storedReadings) {
+      if (remainingRowCount == 0
+          && !isActive(row)
+          && latest != null
+          && reading.getRevision() == latest.getRevision()) {
+        disputeOrder(row, reading);
+      }
+    }
     return revision;
   }
 
@@ -295,12 +334,12 @@ final class RevisionTies {
         && row.getFiling().hasOrder()
         && releases.isFromFirstRelease(current)) {
       if ((wasActive && !isRepeat) || mayBeHold(current)) {
-        proposeQuarantine(row, current);
+        disputeOrder(row, current);
       }
       return OptionalLong.empty();
     }
     if (isRepeat && (hasWithdrawal || !isActive(current))) {
-      proposeQuarantine(row, current);
+      disputeOrder(row, current);
       return OptionalLong.empty();
     }
     if (row.getFiling().getTieRule() == Filing.TieRule.ARRIVAL) {
@@ -311,7 +350,7 @@ final class RevisionTies {
     }
     if (!wasActive && isActive(row) && row.getRevision() < current.getRevision()) {
       // The row is the withdrawn original, unless that was lost or quarantined.
-      proposeQuarantine(row, current);
+      disputeOrder(row, current);
     }
     // Until something has been withdrawn, a lower revision is an original that arrives late.
     boolean wasWithdrawn = wasActive && highestWithdrawal >= row.getFiling().getTieFrom();
@@ -319,21 +358,8 @@ final class RevisionTies {
         wasWithdrawn ? Math.max(row.getRevision(), current.getRevision() + 1) : row.getRevision());
   }
 
-  private void proposeQuarantine(Fact row, Fact current) {
-    Fact active = isActive(row) ? row : current;
-    RecordConflicts.proposeItem(
-        RecordConflicts.createItem(
-            formatItemId(active, current),
-            row.toBuilder().setPatientId(active.getPatientId()).build(),
-            List.of(active),
-            "record '"
-                + row.getRecordId()
-                + (isActive(row)
-                    ? "' was sent after its retraction or end"
-                    : "' was retracted again after its reissue")
-                + ", with no time that tells a change from a resend. Send a change with a later time; for a resend, resolve this item"),
-        row,
-        proposal);
+  private void disputeOrder(Fact row, Fact current) {
+    UnorderedRows.disputeOrder(row, List.of(current), proposal).ifPresent(readings::add);
   }
 
   private static String formatItemId(Fact active, Fact current) {

@@ -130,7 +130,7 @@ final class RowLogEditor {
     for (Fact revision : revisions) {
       entries.putEntry(
           revision.getRecordId(),
-          RecordDirectory.addHolder(entries.getEntry(revision.getRecordId()), revision, markers));
+          PatientConflicts.moveRecord(entries.getEntry(revision.getRecordId()), revision, markers));
     }
     for (String recordId : getRecordIds()) {
       RecordHolders entry = entries.getEntry(recordId);

@@ -102,8 +102,11 @@ final class TimeZoneChanges {
                               || (stored.getPrefix()
                                   && row.getRecordId().startsWith(stored.getRecordId()))))
               .toList();
-      checkOrder(row, competing, proposal);
-      result.add(restoreTimes(row, own, competing));
+      if (isUnordered(row, competing)) {
+        UnorderedRows.disputeOrder(row, competing, proposal).ifPresent(result::add);
+      } else {
+        result.add(restoreTimes(row, own, competing));
+      }
     }
     return result;
   }
@@ -254,15 +257,15 @@ final class TimeZoneChanges {
   }
 
   /**
-   * Flags a row that loses by its local time, but is later if the sender's clock changed with the
-   * zone.
+   * Whether {@code row} loses by its local time, but is later if the sender's clock changed with
+   * the zone.
    */
-  private void checkOrder(Fact row, List<Fact> competing, Proposal proposal) {
+  private boolean isUnordered(Fact row, List<Fact> competing) {
     Filing filing = row.getFiling();
     if (!filing.hasClock()
         || (filing.getClock().getZone() != RevisionClock.Zone.SOURCE && !mayFollowLocalVersion(row))
         || competing.stream().anyMatch(stored -> isRepeat(stored, row))) {
-      return;
+      return false;
     }
     long rank =
         Math.max(
@@ -273,14 +276,10 @@ final class TimeZoneChanges {
           && stored.getRevision() >= filing.getTieTo()
           && lead <= -zones.computeRevisionShift(row, zones.findZone(stored.getSystemTime()))
           && !RecordContents.hasSameInput(zones, stored, row)) {
-        RecordConflicts.proposeQuarantine(
-            row,
-            competing.stream().filter(RecordContents::isActive).toList(),
-            RecordConflicts.UNKNOWN_ORDER_CAUSE,
-            proposal);
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   /**

@@ -1,0 +1,68 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Derivation;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.records.Derivations;
+import java.util.List;
+import java.util.Optional;
+
+/** Keeps both readings of a record whose latest version the input does not determine. */
+final class UnorderedRows {
+  private UnorderedRows() {}
+
+  /**
+   * Disputes the record of {@code row}, and returns the fact that makes the row effective beside
+   * the highest of the record's {@code revisions}. A withdrawal needs none: it is the item's
+   * content.
+   */
+  static Optional<Fact> disputeOrder(Fact row, List<Fact> revisions, Proposal proposal) {
+    long revision = revisions.stream().mapToLong(Fact::getRevision).max().orElse(row.getRevision());
+    Fact reading = createReading(row, revision);
+    String cause =
+        RecordContents.isActive(row)
+            ? "has another version, and nothing tells which is the later, so this one is effective too. Send the current version with a later time, or keep or withdraw each reading"
+            : "was withdrawn, but nothing tells whether before or after its latest version, which stays effective. Send the withdrawal with a later time, or keep or withdraw the record";
+    RecordConflicts.proposeItem(
+        RecordConflicts.createDispute(
+                RecordConflicts.formatItemId(reading),
+                row,
+                revisions.stream()
+                    .filter(stored ->
+                        RecordContents.isActive(stored) && stored.getRevision() == revision)
+                    .toList(),
+                List.of(row.getRecordId()),
+                cause)
+            .setDisputedRevision(revision)
+            .build(),
+        row,
+        proposal);
+    return Optional.of(reading).filter(RecordContents::isActive);
+  }
+
+  static boolean isReading(Fact fact) {
+    return fact.getDerivation().getKind() == Derivation.Kind.UNKNOWN_ORDER;
+  }
+
+  /**
+   * Returns {@code row} as a variant of {@code revision}, without anything that would order it
+   * again.
+   */
+  static Fact createReading(Fact row, long revision) {
+    return row.toBuilder()
+        .setRevision(revision)
+        .clearReissueRevision()
+        .setFiling(
+            row.getFiling().toBuilder()
+                .clearOrder()
+                .clearClock()
+                .clearInherits()
+                .clearEarlierReading()
+                .clearRestatementRevision()
+                .clearTieFrom()
+                .clearTieTo()
+                .clearTiePrefix())
+        .setDerivation(Derivations.of(Derivation.Kind.UNKNOWN_ORDER, row))
+        .build();
+  }
+}
