@@ -92,7 +92,7 @@ class ArchitectureTest {
     Pattern pattern = Pattern.compile(memberPattern);
     noClasses()
         .that()
-        .resideInAPackage(ROOT + ".core..")
+        .resideInAnyPackage(ROOT + ".core..", ROOT + ".records..")
         .should()
         .accessTargetWhere(
             describe(

@@ -68,7 +68,7 @@ abstract class NumberedRecordReducer extends Reducer {
             record -> context.isSameMember(record.getPatientId(), event.getPatientId()));
     candidates =
         preferRecords(candidates, record -> !label.isEmpty() && record.label.equals(label));
-    candidates = preferRecords(candidates, record -> isRepeat(record, event));
+    candidates = preferRecords(candidates, record -> namesUse(record, event));
     candidates =
         preferRecords(candidates, record -> record.getPatientId().equals(event.getPatientId()));
     var latestUses = new LinkedHashMap<List<String>, RecordState>();
@@ -77,6 +77,16 @@ abstract class NumberedRecordReducer extends Reducer {
     boolean hasOnePatient =
         candidates.stream().map(RecordState::getPatientId).distinct().count() == 1;
     return hasOnePatient ? List.copyOf(latestUses.values()) : List.of();
+  }
+
+  /** Whether {@code event} identifies this use of the number. A change may state a new code. */
+  private static boolean namesUse(RecordState record, RowEvent event) {
+    if (event.isOriginal()) {
+      return isRepeat(record, event);
+    }
+    return event.inheritsStart()
+        ? event.fact().hasValidTo() && isRepeat(record, event)
+        : hasStart(record, event);
   }
 
   private boolean mayChange(RecordState record, RowEvent event) {
@@ -127,6 +137,23 @@ abstract class NumberedRecordReducer extends Reducer {
     for (RecordState record : doubtful) {
       record.addDoubt(cause, event);
       records.getLast().addDoubt(cause, event);
+    }
+  }
+
+  /**
+   * Of the records that were sent for several patients, the only one left is no longer disputed.
+   */
+  @Override
+  final void finishFold() {
+    List<RecordState> effective = selectRecords(records, RecordState::isEffective);
+    if (effective.stream().map(RecordState::getPatientId).distinct().count() == 1) {
+      for (RecordState record : effective) {
+        if (record.doubt != null
+            && record.doubt.cause() == Dispute.Cause.OTHER_PATIENT
+            && record.doubt.event().hasContent()) {
+          record.doubt = null;
+        }
+      }
     }
   }
 

@@ -16,9 +16,15 @@ import java.util.concurrent.TimeUnit;
  * @param second the recorded time, with a local time read in the source's present zone
  * @param readSecond the recorded time in the zone that the source had at {@code arrivedAt}
  * @param sentAt in microseconds; 0 if unknown
+ * @param resendDelay from {@code sentAt} to the last sending, which may have been a new event
  */
 record OrderingKey(
-    long second, long readSecond, long arrivedAt, long sentAt, List<Sending.Position> positions) {
+    long second,
+    long readSecond,
+    long arrivedAt,
+    long sentAt,
+    long resendDelay,
+    List<Sending.Position> positions) {
   static final Comparator<OrderingKey> TIME_ORDER =
       Comparator.comparingLong(OrderingKey::second).thenComparingLong(OrderingKey::sentAt);
 
@@ -26,7 +32,12 @@ record OrderingKey(
     long second = sending.getRecordedSecond();
     if (sending.getTimeZone().isEmpty()) {
       return new OrderingKey(
-          second, second, sending.getSystemTime(), sending.getSentAt(), sending.getPositionsList());
+          second,
+          second,
+          sending.getSystemTime(),
+          sending.getSentAt(),
+          sending.getResendDelay(),
+          sending.getPositionsList());
     }
     ZoneId zone = ZoneId.of(sending.getTimeZone());
     long converted = convertSecond(second, zone, presentZone);
@@ -41,6 +52,7 @@ record OrderingKey(
         convertSecond(second, zone, zone),
         sending.getSystemTime(),
         sentAt,
+        sending.getResendDelay(),
         sending.getPositionsList());
   }
 
@@ -57,7 +69,9 @@ record OrderingKey(
     int comparison = TIME_ORDER.compare(this, other);
     return comparison == 0
         ? isDeliveredBefore(other)
-        : comparison < 0 && !mayFollowClockChange(other);
+        : comparison < 0
+            && !mayFollowClockChange(other)
+            && (second < other.second || sentAt + resendDelay <= other.sentAt + other.resendDelay);
   }
 
   /** Whether this is the later event if the sender's clock was set back after {@code other}. */
@@ -67,6 +81,9 @@ record OrderingKey(
 
   /** Every delivery that has both must agree, in its first copies and in its last. */
   private boolean isDeliveredBefore(OrderingKey other) {
+    if (positions.size() == 1 && other.positions.size() == 1) {
+      return isBefore(positions.getFirst(), other.positions.getFirst());
+    }
     boolean sharesDelivery = false;
     for (Sending.Position own : positions) {
       for (Sending.Position theirs : other.positions) {

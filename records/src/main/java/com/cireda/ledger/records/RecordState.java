@@ -1,6 +1,7 @@
 package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,7 +69,7 @@ final class RecordState {
   }
 
   boolean isEffective() {
-    return streamEffective().findAny().isPresent();
+    return Iterables.any(versions, FactContents::isActive);
   }
 
   /** Replaces each version by its successor. A single remaining version ends the dispute. */

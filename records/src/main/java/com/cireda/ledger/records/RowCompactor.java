@@ -1,6 +1,7 @@
 package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.Sending;
 import com.cireda.ledger.core.model.SentRow;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Removes the old repeats of a log, such as those of a list that is in every message. A removal is
@@ -51,13 +53,22 @@ public final class RowCompactor {
                     RowCompactor::getSeriesKey, LinkedHashMap::new, Collectors.toList()))
             .values()
             .stream()
-            .flatMap(series ->
-                series.stream().limit(Math.max(0, series.size() - RECENT_REPEAT_COUNT)).skip(1))
+            .flatMap(RowCompactor::streamRemovable)
             .sorted(Comparator.comparingLong(repeat -> repeat.sending().getRecordedSecond()))
             .toList();
     if (removable.size() >= Math.max(MIN_REMOVAL_COUNT, all.size() / 3)) {
       removeRepeats(removable, reducer.get());
     }
+  }
+
+  /** Mentioned items accumulate for life, so only their first and last repeats stay. */
+  private static Stream<Repeat> streamRemovable(List<Repeat> series) {
+    boolean isMention =
+        series.getFirst().content().getFiling().getEvent().getAction()
+            == RecordEvent.Action.MENTION;
+    return series.stream()
+        .limit(Math.max(0, series.size() - (isMention ? 1 : RECENT_REPEAT_COUNT)))
+        .skip(1);
   }
 
   private static List<Object> getSeriesKey(Repeat repeat) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.records;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.model.Sending;
 import com.cireda.ledger.core.model.SentRow;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 public final class SentRows {
   /** Every change of a log reads, reduces and rewrites all of it. */
   public static final int MAX_SENDING_COUNT = 4000;
+
+  public static final int MAX_LIST_SENDING_COUNT = 10_000;
 
   public static final int MAX_CONTENT_BYTES = 2 << 20;
   private static final int MAX_DELIVERY_COUNT = 3;
@@ -92,7 +95,9 @@ public final class SentRows {
 
   /** Whether the log is within its limits, or already has {@code row}. */
   public boolean hasCapacityFor(SentRow row) {
-    return (sendingCount < MAX_SENDING_COUNT && contentBytes < MAX_CONTENT_BYTES)
+    boolean isList = row.getFact().getFiling().getEvent().getKind() == RecordEvent.Kind.LIST;
+    return (sendingCount < (isList ? MAX_LIST_SENDING_COUNT : MAX_SENDING_COUNT)
+            && contentBytes < MAX_CONTENT_BYTES)
         || sendingsByContent
             .getOrDefault(row.getFact(), Collections.emptyNavigableMap())
             .containsKey(row.getSendings(0).getRecordedSecond());
@@ -184,13 +189,15 @@ public final class SentRows {
    */
   private static Sending mergeSendings(Sending stored, Sending repeat) {
     if (repeat.getSentAt() != stored.getSentAt()) {
-      return repeat.getSentAt() > stored.getSentAt()
-          ? stored
-          : stored.toBuilder()
-              .setSentAt(repeat.getSentAt())
-              .clearPositions()
-              .addAllPositions(repeat.getPositionsList())
-              .build();
+      long lastSentAt = Math.max(repeat.getSentAt(), stored.getSentAt() + stored.getResendDelay());
+      Sending.Builder merged = stored.toBuilder();
+      if (repeat.getSentAt() < stored.getSentAt()) {
+        merged
+            .setSentAt(repeat.getSentAt())
+            .clearPositions()
+            .addAllPositions(repeat.getPositionsList());
+      }
+      return merged.setResendDelay(lastSentAt - merged.getSentAt()).build();
     }
     Sending.Position position = repeat.getPositions(0);
     var positions = new ArrayList<>(stored.getPositionsList());

@@ -1,12 +1,13 @@
 package com.cireda.ledger.cli.faults;
 
 import com.cireda.ledger.cli.Executables;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
-import com.cireda.ledger.cli.acceptance.SharedCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+
 /** Runs the console in a browser behind HAProxy, while nodes fail. */
 @Tag("slow")
 @Order(SharedCluster.BEFORE_START)

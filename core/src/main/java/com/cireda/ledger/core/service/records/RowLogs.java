@@ -241,7 +241,9 @@ public final class RowLogs {
             row,
             "has "
                 + SentRows.MAX_SENDING_COUNT
-                + " distinct rows, or "
+                + " distinct rows, "
+                + SentRows.MAX_LIST_SENDING_COUNT
+                + " in its list, or "
                 + SentRows.MAX_CONTENT_BYTES
                 + " bytes of them",
             proposal);

@@ -1,0 +1,121 @@
+package com.cireda.ledger.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.model.SentRow;
+import com.google.common.collect.Collections2;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each history must give its readings in every order of arrival, and again after a redelivery. */
+class ReductionTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 START E start=1; 2 CANCEL; 3 START E start=3; 4 CHANGE I start=3 | a I 3
+          1 START I start=1; 2 CHANGE I start=1; 3 CANCEL; 4 START I start=1 | a I 1 RESEND
+          1 CANCEL; 2 START I start=1 | a I 1 RESEND
+          1 START E start=1; 2 CHANGE E start=1 end=2; 3 CHANGE I start=1 | a I 1..2
+          1 START E start=1; 2 CHANGE I start=1 end=2; 3 START E start=1 | a I 1..2
+          1 START I start=1; 2 CHANGE I start=1 end=2; 3 REOPEN I start=1 | a I 1
+          1 START I start=1; 2 CHANGE I start=1 end=2; 5 START E start=5; 6 CHANGE E start=5 end=6 | a E 5..6; a I 1..2
+          2 CHANGE E start=1 end=2; 5 START E start=5; 6 CHANGE I start=1 end=2 | a E 5; a I 1..2
+          1 START I start=1; 2 START E start=2 patient=b | a I 1; b E 2
+          1 START I start=1; 2 START I start=1 patient=b | a I 1 OTHER_PATIENT; b I 1 OTHER_PATIENT
+          1 START I start=1; 2 START I start=1 patient=b; 3 CANCEL | b I 1
+          1 START I start=1; 2 CHANGE I start=1 patient=b | b I 1
+          1 START I start=1; 2 CANCEL patient=b | a I 1 OTHER_PATIENT
+          1 START E start=1; 1 CHANGE E start=1 end=2; 1 REOPEN E start=1 | a E 1 UNKNOWN_ORDER; a E 1..2 UNKNOWN_ORDER
+          """)
+  void reducesAVisit(String history, String expected) {
+    assertReduction(RecordEvent.Kind.VISIT, history, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 START met; 2 END; 3 START lis; 4 END | a lis 3..4; a met 1..2
+          1 START met; 2 CHANGE lis; 3 START met | a lis 1
+          1 START met; 2 END; 3 START met | a met 1..2; a met 3 RESEND
+          1 START met; 2 END; 3 START lis; 4 CHANGE met | a met 1..2; a met 3
+          1 START met; 2 END; 3 START lis; 4 CHANGE met end=4 | a lis 3; a met 1..4
+          1 START met; 1 END | a met 1..1
+          1 START met; 2 END; 2 CHANGE met | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
+          1 START met label=1; 2 START lis label=2; 3 END label=1 | a lis 2; a met 1..3
+          1 START met label=1; 2 END label=2 | a met 1 AMBIGUOUS_TARGET
+          1 START met; 2 END patient=A merged=a | a met 1..2
+          1 START met; 2 END patient=A linked=a | a met 1 AMBIGUOUS_TARGET
+          1 START met; 2 END patient=b merged=a | a met 1 OTHER_PATIENT
+          1 START met; 2 START lis patient=A merged=a; 3 CANCEL patient=A merged=a | a met 1
+          """)
+  void reducesAnOrder(String history, String expected) {
+    assertReduction(RecordEvent.Kind.ORDER, history, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 START pen id=1; 2 CANCEL pen id=1; 3 START pen id=2; 4 SNAPSHOT pen; 5 CANCEL pen id=2 | ''
+          1 SNAPSHOT pen; 2 CANCEL pen; 3 SNAPSHOT pen; 4 SNAPSHOT pen | a pen 3
+          1 START pen id=1; 2 START pen id=2; 3 CANCEL pen | a pen 1 AMBIGUOUS_TARGET; a pen 2 AMBIGUOUS_TARGET
+          1 START pen id=1; 2 CHANGE mor id=1; 3 CANCEL pen id=1 | ''
+          1 START pen id=1; 2 CLEAR | ''
+          1 START pen id=1; 2 CLEAR sender=west | a pen 1 OTHER_SENDER
+          1 SNAPSHOT pen; 2 CANCEL pen sender=west | a pen 1 OTHER_SENDER
+          1 SNAPSHOT pen; 2 SNAPSHOT pen sender=west; 3 CLEAR | a pen 1 OTHER_SENDER
+          1 SNAPSHOT pen; 2 SNAPSHOT pen sender=west; 3 CLEAR; 4 CLEAR sender=west | ''
+          1 SNAPSHOT pen; 2 SNAPSHOT mor | a mor 2; a pen 1 OMITTED
+          1 SNAPSHOT pen; 2 SNAPSHOT mor sender=west | a mor 2; a pen 1
+          1 SNAPSHOT pen; 2 CLEAR patient=A merged=a | ''
+          1 SNAPSHOT pen; 2 CLEAR patient=A linked=a | a pen 1 OTHER_PATIENT
+          1 SNAPSHOT pen; 2 CLEAR patient=b merged=a | a pen 1
+          1 SNAPSHOT pen; 2 CLEAR delivery=x; 2 SNAPSHOT pen delivery=x | a pen 1
+          """)
+  void reducesAList(String history, String expected) {
+    assertReduction(RecordEvent.Kind.LIST, history, expected);
+  }
+
+  /** The last two rows are at 01:10 and 01:50 of a night that has this hour twice. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 START pen; 1 CANCEL pen | a pen 1 UNKNOWN_ORDER
+          1 START pen delivery=x offset=1; 1 CANCEL pen delivery=x offset=2 | ''
+          1 START pen delivery=x offset=2; 1 CANCEL pen delivery=x offset=1 | a pen 1
+          1 START pen delivery=x offset=1; 1 CANCEL pen delivery=y offset=2 | a pen 1 UNKNOWN_ORDER
+          1 START pen delivery=x offset=1; 1 CANCEL pen delivery=x offset=2; 1 START pen delivery=x offset=3 | a pen 1 UNKNOWN_ORDER
+          1 START pen sent=2; 1 CANCEL pen sent=3 | ''
+          1 START pen sent=2; 1 CANCEL pen sent=3; 1 START pen sent=4 | a pen 1 UNKNOWN_ORDER
+          1 START pen sent=2; 1 CANCEL pen sent=3; 1 START pen sent=4; 1 CANCEL pen sent=5 | ''
+          1 START pen sent=9; 2 CANCEL pen | ''
+          1793513400 START pen start=1; 1793515800 CANCEL pen | a pen 1 UNKNOWN_ORDER
+          """)
+  void ordersEventsOnlyAsFarAsTheirSourceDoes(String history, String expected) {
+    assertReduction(RecordEvent.Kind.LIST, history, expected);
+  }
+
+  private static void assertReduction(RecordEvent.Kind kind, String history, String expected) {
+    List<SentRow> rows =
+        Stream.of(history.split(";", -1))
+            .map(notation -> EventRows.parseRow(kind, notation))
+            .toList();
+    for (List<SentRow> arrivals : Collections2.permutations(rows)) {
+      var log = new SentRows(arrivals);
+      assertThat(EventRows.describeReduction(EventRows.reduceRows(log))).isEqualTo(expected);
+      List<SentRow> stored = log.listRows();
+      rows.forEach(log::addRow);
+      assertThat(log.listRows()).isEqualTo(stored);
+    }
+  }
+}
