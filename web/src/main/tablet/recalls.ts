@@ -34,6 +34,20 @@ export function applyRecalls(state: ActiveState, recalls: Schemas["Recall"][]): 
   }
 }
 
+/** A restore that lost a package may also have lost a merge, for which no recall comes. */
+export function eraseFactsOfLostPackages(state: ActiveState): void {
+  const lostIds = new Set(
+    listOwnEntries(state).flatMap(({ action, result }) =>
+      result?.reason === "unknownPackage" ? action.packageId : [],
+    ),
+  );
+  state.session.data.notices.filter(({ packageId }) => lostIds.has(packageId)).forEach(eraseFacts);
+}
+
+function eraseFacts(notice: StoredNotice): void {
+  Object.assign(notice, { changes: [], changesOmitted: countChanges(notice) });
+}
+
 export function countChanges({ changes = [], changesOmitted = 0 }: Schemas["FactChanges"]): number {
   return changes.length + changesOmitted;
 }
@@ -64,7 +78,7 @@ export function eraseMember(state: ActiveState, recalled: Schemas["HeldPackage"]
     }
   }
   for (const notice of notices.filter(isAffected)) {
-    Object.assign(notice, { changes: [], changesOmitted: countChanges(notice) });
+    eraseFacts(notice);
     if (notice.isRead || !reportsIdentityChange(notice)) {
       notice.summary = ERASED_SUMMARY;
     }

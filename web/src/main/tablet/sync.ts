@@ -1,9 +1,9 @@
 import { ApiError } from "../shared/http";
 import { verifyDownload } from "./downloads";
 import { recordNotices } from "./notices";
-import { findLastVerdict, recordResults, removeExpired } from "./outbox";
+import { findLastVerdict, listPending, recordResults, removeExpired } from "./outbox";
 import { fetchStorageKey, postJson, sendSync } from "./protocol";
-import { applyRecalls, listCited, listHeld } from "./recalls";
+import { applyRecalls, eraseFactsOfLostPackages, listCited, listHeld } from "./recalls";
 import {
   type ActiveSession,
   type ActiveState,
@@ -29,8 +29,12 @@ export function syncTablet(): Promise<void> {
       return;
     }
     try {
-      if (isActive(state) && !state.session.storageKey) {
-        await addStorageKey(state.session);
+      // A new admin token ends the grant that relaying this device's sealed actions needs.
+      const hasSealedActions = listPending(getOutbox(state, deviceId)).some(
+        (entry) => entry.sealedDetails,
+      );
+      if (isActive(state) && (!state.session.storageKey || hasSealedActions)) {
+        await refreshStorageKey(state.session);
       }
       // Earlier decisions go first, but their failure must not keep this clinician from syncing.
       const earlierIds = state.outboxes
@@ -57,7 +61,7 @@ export function syncTablet(): Promise<void> {
   });
 }
 
-async function addStorageKey(session: ActiveSession): Promise<void> {
+async function refreshStorageKey(session: ActiveSession): Promise<void> {
   // A reassigned device's earlier token gets no key, but can still upload.
   const key = await fetchStorageKey(session).catch((failure) =>
     isTokenRefused(failure) ? null : Promise.reject(failure),
@@ -176,6 +180,7 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
     recordResults(getOutbox(current, deviceId), reply);
     recordNotices(current.session.data, reply);
     applyRecalls(current, reply.recalls);
+    eraseFactsOfLostPackages(current);
     current.session.download = download || current.session.download;
     for (const outbox of current.outboxes) {
       removeExpired(outbox, reply.systemTime);

@@ -53,7 +53,7 @@ final class RoutingTable {
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
-            new TabletRoutes(ledger).getRoutes(),
+            new TabletRoutes(ledger, config.adminToken()).getRoutes(),
             new DependencyRoutes(ledger).getRoutes(),
             new ListenerSessionRoutes(ledger).getRoutes(),
             new MemberRoutes(ledger, versionCache).getRoutes(),

@@ -172,7 +172,8 @@ class WriteAuditTest {
     }
     String since = node.getSystemTime();
     Response reply = sendRequest("revokeOwnToken", "{}", since);
-    assertThat(getOnlyRecord("revokeOwnToken", since).get("systemTime")).isEqualTo(reply.json().get("systemTime"));
+    assertThat(getOnlyRecord("revokeOwnToken", since).get("systemTime"))
+        .isEqualTo(reply.json().get("systemTime"));
   }
 
   /** Sends the write twice under one key, and returns its only record. */

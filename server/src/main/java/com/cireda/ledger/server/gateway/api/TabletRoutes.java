@@ -31,8 +31,10 @@ public final class TabletRoutes {
 
   private final Ledger ledger;
   private final TabletService tablets;
+  private final String adminToken;
 
-  public TabletRoutes(Ledger ledger) {
+  public TabletRoutes(Ledger ledger, String adminToken) {
+    this.adminToken = adminToken;
     this.ledger = ledger;
     tablets = ledger.getTablets();
   }
@@ -94,7 +96,7 @@ public final class TabletRoutes {
 
   private Reply issueStorageKey(Request request) {
     String clinicianId = tablets.confirmClinicianId(request.getCaller());
-    var keys = new StorageKeys(tablets.getStorageSecret());
+    var keys = new StorageKeys(tablets.getStorageSecret(), adminToken);
     Base64.Encoder base64 = Base64.getEncoder();
     return Reply.ofJson(json -> {
       json.put("clinicianId", clinicianId);
@@ -106,16 +108,17 @@ public final class TabletRoutes {
 
   private Reply relayActions(Request request) {
     record Body(String originId, List<AuthoredAction> actions, long lastVerdictTime) {}
-    var keys = new StorageKeys(tablets.getStorageSecret());
+    var keys = new StorageKeys(tablets.getStorageSecret(), adminToken);
     Body body =
         request.decodeBody(fields -> {
           String originId = fields.getIdentifier("originDeviceId");
-          keys.checkRelayGrant(originId, fields.get("relayGrant", TabletRoutes::decodeBase64));
-          return new Body(
-              originId,
+          List<AuthoredAction> actions =
               fields.getObjects(
-                  "actions", SyncJson.MAX_ACTION_COUNT, item -> decodeAction(item, originId, keys)),
-              fields.find("lastVerdictTime", Times::parseTime).orElse(0L));
+                  "actions", SyncJson.MAX_ACTION_COUNT, item -> decodeAction(item, originId, keys));
+          keys.checkRelayGrant(
+              originId, fields.get("relayGrant", TabletRoutes::decodeBase64), !actions.isEmpty());
+          return new Body(
+              originId, actions, fields.find("lastVerdictTime", Times::parseTime).orElse(0L));
         });
     SyncReply reply =
         tablets.relayActions(

@@ -3,8 +3,10 @@ package com.cireda.ledger.server.gateway.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.google.common.primitives.Bytes;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import javax.crypto.AEADBadTagException;
@@ -12,14 +14,20 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
-/** The keys with which tablets seal what a clinician leaves behind. */
+/**
+ * The keys with which tablets seal what a clinician leaves behind. They derive from a value in the
+ * catalog, so that they survive any restore. Uploading also needs {@code adminToken}, so a backup
+ * grants no access.
+ */
 public final class StorageKeys {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
 
   private final ClusterSecret secret;
+  private final ClusterSecret adminSecret;
 
-  public StorageKeys(String storageSecret) {
+  public StorageKeys(String storageSecret, String adminToken) {
+    adminSecret = new ClusterSecret(adminToken);
     secret = new ClusterSecret(storageSecret);
   }
 
@@ -37,11 +45,18 @@ public final class StorageKeys {
 
   /** Returns the proof that a tablet was once signed in as {@code deviceId}. */
   public byte[] deriveRelayGrant(String deviceId) {
-    return secret.deriveBytes("relayGrant", deviceId);
+    return Bytes.concat(
+        secret.deriveBytes("relayGrant", deviceId),
+        adminSecret.deriveBytes("relayGrant", deviceId));
   }
 
-  public void checkRelayGrant(String deviceId, byte[] grant) {
-    if (!MessageDigest.isEqual(grant, deriveRelayGrant(deviceId))) {
+  /**
+   * Reading the cursor needs only the first half, so a restore under any admin token is noticed.
+   */
+  public void checkRelayGrant(String deviceId, byte[] grant, boolean hasActions) {
+    byte[] expected = deriveRelayGrant(deviceId);
+    int length = hasActions ? expected.length : expected.length / 2;
+    if (!MessageDigest.isEqual(Arrays.copyOf(grant, length), Arrays.copyOf(expected, length))) {
       throw Problem.FORBIDDEN.toException("relayGrant was not issued for originDeviceId");
     }
   }
