@@ -158,7 +158,8 @@ class DeliveryPropertiesTest {
     return row.action() == Event.Action.CHANGE
         && delivered.stream()
             .filter(other -> other.start().equals(row.start()) && other.action() != row.action())
-            .max(Comparator.comparing(Event::time).thenComparing(DeliveryPropertiesTest::getRank))
+            .max(
+                Comparator.comparing(Event::time).thenComparingInt(DeliveryPropertiesTest::getRank))
             .filter(latest -> getRank(latest) > getRank(row))
             .isPresent();
   }
