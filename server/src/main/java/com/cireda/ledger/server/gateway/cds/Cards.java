@@ -163,6 +163,7 @@ final class Cards {
           case UNCLASSIFIED_CODE, UNRECOGNIZED -> "Unknown code: ";
           case NO_USABLE_RESULT -> "No usable result: ";
           case QUARANTINED -> "Quarantined: ";
+          case UNLINKED_PATIENT -> "Probably missing records: ";
           case UNCONFIRMED_ORDER -> "Old order: ";
         }
         + describeFact(item.getFact());
