@@ -1423,14 +1423,6 @@ components:
         detail: {type: string}
         field: {type: string, description: "The field at fault, such as observations[3].validFrom."}
         acknowledgedThrough: {type: integer, description: "With sequenceGap, sequenceReused and a sync's lostSystemTime."}
-        waitingFor: {type: array, items: {type: string}, description: "As in the status, when the node cannot check a user's token."}
-        warnings: {type: array, items: {type: string}, description: With waitingFor.}
-        settled: {type: boolean, description: With waitingFor.}
-        clockSkewMillis: {type: object, additionalProperties: {type: integer}, description: With waitingFor.}
-        nodes:
-          description: With waitingFor.
-          type: array
-          items: {type: object, required: [id, health], properties: {id: {type: string}, health: {type: string}}}
     Commit:
       type: object
       required: [systemTime]
@@ -1568,6 +1560,7 @@ components:
       properties:
         patients: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/PatientStatement"}}
         enroll: {type: boolean, description: "Creates a member for each unlinked patient. A source's token needs `mayEnroll`."}
+        sourceToken: {type: string, description: "With a user's bearer token: the request applies only while this token of the source is valid too."}
         confirm: {type: boolean, description: Accepts statements that contradict the member. Not for a source's token.}
     PatientOutcomes:
       type: object
@@ -1595,6 +1588,7 @@ components:
         eventId: {type: string, description: "Tells a new event from a repeat of the same kind and occurredAt. If the opposite event came between them, a new id gets 409."}
         localTime: {type: boolean, description: "Whether occurredAt was read in the source's time zone, so that it keeps its order if that changes."}
         enroll: {type: boolean}
+        sourceToken: {type: string, description: As in PatientBatch.}
     IdentityEventReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
@@ -2189,7 +2183,7 @@ components:
           $ref: "#/components/schemas/Time"
           description: >-
             The systemTime of the last verdict that the device retains. If a restore lost it, the answer is 410 lostSystemTime,
-            whose acknowledgedThrough is the device's cursor in the backup.
+            whose acknowledgedThrough is the device's cursor in the backup. Without it, a loss that the cursor may hide opens a review.
     HeldPackage:
       type: object
       required: [memberId, packageId]
@@ -2537,7 +2531,7 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         recalledAt: {oneOf: [{$ref: "#/components/schemas/SystemTime"}, {type: "null"}], description: "The device's first sync after the change."}
-        confirmedAt: {oneOf: [{$ref: "#/components/schemas/SystemTime"}, {type: "null"}], description: "Its first such sync that did not hold the package, and that followed the recall, held a package at least as new or saved an action."}
+        confirmedAt: {oneOf: [{$ref: "#/components/schemas/SystemTime"}, {type: "null"}], description: "Its first such sync that did not hold the package, and that shows it was sent later; see docs/semantics.md."}
     LookupRequest:
       type: object
       required: [identifiers]
@@ -2558,10 +2552,12 @@ components:
     ActionReview:
       description: The severity and summary are those of the version that was decided.
       type: object
-      allOf: [{$ref: "#/components/schemas/Review"}, {$ref: "#/components/schemas/Finding"}, {$ref: "#/components/schemas/FactChanges"}]
-      required: [cause, action]
+      allOf: [{$ref: "#/components/schemas/Review"}, {$ref: "#/components/schemas/FactChanges"}]
+      required: [cause, severity, summary, action]
       properties:
-        cause: {enum: [conflict, split, retraction, restore]}
+        cause: {enum: [conflict, split, retraction, restore, sequenceReuse]}
+        severity: {enum: [info, warning, critical, unknown], description: Unknown for the causes restore and sequenceReuse.}
+        summary: {type: string}
         action: {$ref: "#/components/schemas/DecidedAction"}
         omittedCount: {type: integer, description: "Earlier undermined actions that have no item of their own."}
     AccessReview:

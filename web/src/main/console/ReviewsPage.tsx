@@ -17,6 +17,8 @@ const CAUSES = {
   split: "The decision was applied, but the member was later split.",
   retraction: "The decision was applied, but its evidence was later retracted or corrected.",
   restore: "The decision was rejected, because its package was lost in a restore from a backup.",
+  sequenceReuse:
+    "This is the device's first decision after a restore, and may have the number of a lost one. Ask its clinicians for their decisions since the backup.",
 };
 
 function ReviewSubject({ review }: { review: Review }) {
@@ -45,7 +47,7 @@ function ReviewCause({ review }: { review: Review }) {
     <div class="stack">
       {review.cause === "conflict" ? <VerdictText verdict={review.action} /> : CAUSES[review.cause]}
       <VerdictCause action={review.action} />
-      {review.cause !== "restore" && <ReviewAftermath review={review} />}
+      {!["restore", "sequenceReuse"].includes(review.cause) && <ReviewAftermath review={review} />}
       {review.omittedCount && (
         <p>So were {formatCount(review.omittedCount, "earlier decision")}, which are not listed.</p>
       )}

@@ -61,10 +61,19 @@ export function MemberLink({ memberId, name }: { memberId: string; name?: string
   return <a href={formatRoute("members", memberId)}>{name || memberId}</a>;
 }
 
-export function FindingText({ finding }: { finding: Schemas["Finding"] | null }) {
+export function FindingText({
+  finding,
+}: {
+  finding: Pick<Schemas["ActionReview"], "severity" | "summary"> | null;
+}) {
   return finding ? (
     <>
-      <Badge tone={finding.severity}>{formatLabel(finding.severity)}</Badge> {finding.summary}
+      {finding.severity === "unknown" ? (
+        <Badge>Unknown severity</Badge>
+      ) : (
+        <Badge tone={finding.severity}>{formatLabel(finding.severity)}</Badge>
+      )}{" "}
+      {finding.summary}
     </>
   ) : (
     <span class="muted">No recommendation</span>

@@ -7,6 +7,7 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -18,8 +19,15 @@ public final class PatientClient {
 
   private final AdminClient api;
   private final String sourcePath;
+  private final Map<String, String> delegationFields;
 
   public PatientClient(Transport transport, String sourceId, String token) {
+    this(transport, sourceId, token, token);
+  }
+
+  /** Writes with {@code token}, but only while {@code sourceToken} is valid too. */
+  public PatientClient(Transport transport, String sourceId, String token, String sourceToken) {
+    delegationFields = token.equals(sourceToken) ? Map.of() : Map.of("sourceToken", sourceToken);
     api = new AdminClient(transport, token);
     sourcePath = Request.formatPath("/v1/sources/%s", sourceId);
   }
@@ -29,9 +37,8 @@ public final class PatientClient {
       List<PatientStatement> statements, boolean enroll, boolean confirm) {
     return Json.MAPPER
         .convertValue(
-            api.post(
-                sourcePath + "/patients",
-                Map.of("patients", statements, "enroll", enroll, "confirm", confirm)),
+            postForSource(
+                "/patients", Map.of("patients", statements, "enroll", enroll, "confirm", confirm)),
             Outcomes.class)
         .patients();
   }
@@ -62,8 +69,8 @@ public final class PatientClient {
       boolean enroll,
       String eventId,
       boolean isLocalTime) {
-    return api.post(
-            sourcePath + "/identity-events",
+    return postForSource(
+            "/identity-events",
             Map.of(
                 "kind",
                 kind,
@@ -94,6 +101,12 @@ public final class PatientClient {
         Request.formatPath(
             "?recordId=%s&revision=%s&occurredAt=%s",
             deletion.recordId(), deletion.revision(), occurredAt));
+  }
+
+  private JsonNode postForSource(String path, Map<String, Object> fields) {
+    var body = new HashMap<>(fields);
+    body.putAll(delegationFields);
+    return api.post(sourcePath + path, body);
   }
 
   private List<String> readMergedIds(String patientId, String query) {

@@ -146,8 +146,10 @@ final class RestoreCommand implements Callable<Integer> {
     Path target = directory.root().resolve(source.getFileName());
     for (Path file : DurableFiles.listFiles(source)) {
       if (file.toString().endsWith(nameSuffix)
+          && !Files.isDirectory(file)
           && !DurableFiles.exists(target.resolve(file.getFileName()))) {
-        Files.copy(file, Files.createDirectories(target).resolve(file.getFileName()));
+        DurableFiles.writeAtomically(
+            Files.createDirectories(target).resolve(file.getFileName()), Files.readAllBytes(file));
       }
     }
   }

@@ -43,7 +43,7 @@ public final class LostIntervals {
     return findLastInterval(asOf).map(Interval::restoreTime).orElse(0L);
   }
 
-  Optional<Interval> findLastInterval(long asOf) {
+  public Optional<Interval> findLastInterval(long asOf) {
     return intervals.stream()
         .filter(interval -> interval.restoreTime() <= asOf)
         .max(Comparator.comparingLong(Interval::restoreTime));

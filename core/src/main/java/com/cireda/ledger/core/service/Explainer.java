@@ -111,7 +111,7 @@ final class Explainer {
     Iterator<Explanation> explanations =
         explainAll(
                 reviews.stream()
-                    .filter(review -> !isPackageLost(review))
+                    .filter(review -> !followsRestore(review))
                     .map(Explainer::getSubject)
                     .toList())
             .iterator();
@@ -119,23 +119,30 @@ final class Explainer {
     for (ReviewView review : reviews) {
       explained.add(
           new ExplainedReview(
-              review, isPackageLost(review) ? explainLostPackage(review) : explanations.next()));
+              review, followsRestore(review) ? explainRestore(review) : explanations.next()));
     }
     return explained;
   }
 
-  private static boolean isPackageLost(ReviewView review) {
-    return review.cause() == ReviewItem.Cause.RESTORE;
+  private static boolean followsRestore(ReviewView review) {
+    return review.cause() == ReviewItem.Cause.RESTORE
+        || review.cause() == ReviewItem.Cause.SEQUENCE_REUSE;
   }
 
   /** The cited version and the member may be lost too, and the version's number used again. */
-  private Explanation explainLostPackage(ReviewView review) {
+  private Explanation explainRestore(ReviewView review) {
     Member member =
         snapshot.rewindTo(review.systemTime()).findMember(review.action().eventMemberId());
     var cited =
         RecommendationVersion.newBuilder()
-            .setSeverity(Severity.WARNING)
-            .setSummary("The package that the clinician saw was lost in a restore from a backup.");
+            .setSeverity(
+                snapshot.getEnvironment().engineVersion() >= 4
+                    ? Severity.UNKNOWN
+                    : Severity.WARNING)
+            .setSummary(
+                review.cause() == ReviewItem.Cause.RESTORE
+                    ? "The package that the clinician saw was lost in a restore from a backup."
+                    : "An installation of this device may hold decisions that a restore lost and that it has not resent.");
     return new Explanation(
         member == null ? Demographics.getDefaultInstance() : member.getDemographics(),
         cited.build(),

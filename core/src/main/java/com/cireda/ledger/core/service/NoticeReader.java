@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.ReadNotice;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.VersionId;
@@ -148,12 +149,15 @@ final class NoticeReader {
   static Stream<ReviewView> streamActionReviews(Snapshot snapshot, ReviewItems row) {
     return Stream.concat(
             IntStream.range(0, row.getItemsCount())
-                .filter(index -> row.getItems(index).hasAction())
+                .filter(index ->
+                    row.getItems(index).hasAction()
+                        && row.getItems(index).getCause() != ReviewItem.Cause.SEQUENCE_REUSE)
                 .mapToObj(index -> ReviewView.of(row, index, null)),
             row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
         .map(view ->
             view.withAction(
-                view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))));
+                new ActionAuthors(snapshot, view.action().deviceId()).addClinician(view.action())))
+        .filter(view -> !view.action().clinicianId().isEmpty());
   }
 
   private boolean isOwnNotice(ReviewView view) {

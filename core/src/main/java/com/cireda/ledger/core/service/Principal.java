@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 
+import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.core.model.Credential;
 
 /** The bearer of a token whose signature the gateway has verified. */
@@ -23,6 +24,19 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       case DEVICE -> "device:" + id;
       case SOURCE -> "source:" + id;
     };
+  }
+
+  /** Returns the credential as of {@code asOf}, unless it is unknown, revoked or replaced. */
+  public Credential requireCredential(Credentials credentials, long asOf) {
+    if (equals(ROOT)) {
+      return ROOT_CREDENTIAL;
+    }
+    Credential credential = credentials.get(kind, id, asOf);
+    if (credential == null || !matchesCredential(credential)) {
+      throw new LedgerException(
+          LedgerException.Code.UNAUTHENTICATED, "the token is revoked or unknown");
+    }
+    return credential;
   }
 
   /** Whether this token is the valid one of {@code credential}, which has its kind and id. */

@@ -183,8 +183,8 @@ public final class ReviewService {
                     view.withAction(
                         snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf())
                             ? view.action()
-                            : view.action()
-                                .withClinician(snapshot.getAssignments(view.action().deviceId()))))
+                            : new ActionAuthors(snapshot, view.action().deviceId())
+                                .addClinician(view.action())))
                 .toList();
     Iterator<ExplainedReview> explained = explainer.explainReviews(actionReviews).iterator();
     return reviews.stream()

@@ -10,10 +10,13 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ActionView;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A device's saved actions, found through the sync records in its home partition. */
 record SavedActions(Snapshot snapshot, String deviceId) {
@@ -26,6 +29,37 @@ record SavedActions(Snapshot snapshot, String deviceId) {
   long readCursor() {
     Iterator<DeviceSync> syncs = scanSyncs(1);
     return syncs.hasNext() ? syncs.next().getAcknowledgedThrough() : 0;
+  }
+
+  /** Whether the device's last sync listed a package. */
+  boolean holdsPackages() {
+    Iterator<DeviceSync> syncs = scanSyncs(1);
+    return syncs.hasNext() && syncs.next().getHeldPackageIdsCount() > 0;
+  }
+
+  /**
+   * Returns the action that follows {@code cursor}, which was the device's at {@code systemTime}.
+   */
+  @Nullable ActionView findFirstAfter(long cursor, long systemTime) {
+    if (readCursor() <= cursor) {
+      return null;
+    }
+    Read.Scan scan =
+        snapshot.planHistoryScan(Table.DEVICE_SYNCS, deviceId, systemTime, SCAN_ROW_COUNT, false);
+    DeviceSync sync =
+        Iterables.find(
+            RowScanner.parseRows(
+                DeviceSync.parser(), RowScanner.scanRows(scan, snapshot::readRows)),
+            candidate -> candidate.getFirstSequence() != 0);
+    var found = new ArrayList<ActionView>();
+    visitActions(
+        sync,
+        view -> {
+          if (view.action().getSequence() == sync.getFirstSequence()) {
+            found.add(view);
+          }
+        });
+    return found.getFirst();
   }
 
   /** Returns the verdicts of the leading {@code actions} that are saved, with the same content. */

@@ -99,22 +99,13 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     if (!event.hasActions() || getEnvironment().engineVersion() == 1) {
       return ActionView.listAll(memberId, event);
     }
-    Assignments assignments = getAssignments(event.getDeviceId());
-    return ActionView.listAll(memberId, event).stream()
-        .map(action -> action.withClinician(assignments))
-        .toList();
+    var authors = new ActionAuthors(this, event.getDeviceId());
+    return ActionView.listAll(memberId, event).stream().map(authors::addClinician).toList();
   }
 
   /** Returns the credential of {@code principal} unless it is unknown, revoked or replaced. */
   public Credential authenticatePrincipal(Principal principal) {
-    if (principal.equals(Principal.ROOT)) {
-      return Principal.ROOT_CREDENTIAL;
-    }
-    Credential credential = catalog.getCredentials().get(principal.kind(), principal.id(), asOf);
-    if (credential == null || !principal.matchesCredential(credential)) {
-      throw new LedgerException(Code.UNAUTHENTICATED, "the token is revoked or unknown");
-    }
-    return credential;
+    return principal.requireCredential(catalog.getCredentials(), asOf);
   }
 
   /**

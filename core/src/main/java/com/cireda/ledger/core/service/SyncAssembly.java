@@ -222,6 +222,7 @@ final class SyncAssembly {
 
   /** A clinician learns nothing about the patients of the device's earlier clinicians. */
   private boolean isOwn(ActionView action) {
-    return !isUploadOnly && action.withClinician(assignments).clinicianId().equals(clinicianId);
+    return !isUploadOnly
+        && new ActionAuthors(snapshot, assignments).findClinicianId(action).equals(clinicianId);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
@@ -36,7 +37,10 @@ final class SyncPlan {
 
   private final Principal device;
   private final SyncService.Request request;
-  private final Predicate<String> packageFilter;
+
+  /** If present, the sync must issue the package of exactly one member that passes it. */
+  private final @Nullable Predicate<String> packageFilter;
+
   private boolean proposed;
   private boolean isUploadOnly;
   private List<ActionView> savedResults = List.of();
@@ -44,7 +48,8 @@ final class SyncPlan {
   private int partitionCount;
   private OptionalLong visitsOmittedFrom = OptionalLong.empty();
 
-  SyncPlan(Principal device, SyncService.Request request, Predicate<String> packageFilter) {
+  SyncPlan(
+      Principal device, SyncService.Request request, @Nullable Predicate<String> packageFilter) {
     this.packageFilter = packageFilter;
     this.device = device;
     this.request = request;
@@ -68,14 +73,22 @@ final class SyncPlan {
 
   /**
    * The first proposal assumes that every action is new, and the log checks that. Only after a void
-   * entry are the saved actions read.
+   * entry or a refusal, which is always planned again, are the saved syncs read.
    */
   Proposal createProposal(Snapshot snapshot) {
     String clinicianId = authenticateDevice(snapshot).getClinicianId();
     if (proposed && !request.actions().isEmpty()) {
       savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
     }
+    boolean mayRead = proposed;
     proposed = true;
+    // A replaced token with nothing left is accepted once, to confirm the recalls of its last sync.
+    if (isUploadOnly
+        && request.actions().isEmpty()
+        && request.held().isEmpty()
+        && !(mayRead && new SavedActions(snapshot, device.id()).holdsPackages())) {
+      throw createReassignedException();
+    }
     List<Action> actions = request.actions().subList(savedResults.size(), request.actions().size());
     var actionsByMember = new LinkedHashMap<String, List<Action>>();
     for (Action action : actions) {
@@ -88,6 +101,9 @@ final class SyncPlan {
             .setDeviceId(device.id())
             .addAllActionMemberIds(actionsByMember.keySet());
     request.held().forEach(held -> record.addHeldPackageIds(held.packageId()));
+    if (request.statesCursor()) {
+      record.setNoticesAfter(request.noticesAfter());
+    }
     if (!actions.isEmpty()) {
       long first = actions.getFirst().getSequence();
       long last = actions.getLast().getSequence();
@@ -124,13 +140,6 @@ final class SyncPlan {
       throw createReassignedException();
     }
     return snapshot.authenticateUploader(device);
-  }
-
-  /** Refuses a replaced token that has nothing left. Its committed sync confirms the recalls. */
-  void checkTokenAfterCommit() {
-    if (isUploadOnly && request.actions().isEmpty() && request.held().isEmpty()) {
-      throw createReassignedException();
-    }
   }
 
   private static LedgerException createReassignedException() {
@@ -176,6 +185,9 @@ final class SyncPlan {
 
   private Map<String, List<Visit>> listCaseload(
       Snapshot snapshot, String clinicianId, Proposal proposal) {
+    if (isUploadOnly && packageFilter != null) {
+      throw createReassignedException();
+    }
     if (!request.includePackages() || isUploadOnly) {
       return Map.of();
     }
@@ -183,6 +195,15 @@ final class SyncPlan {
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
     var window = snapshot.catalog().getSchedule().readSyncWindow(clinicianId, snapshot.asOf());
     visitsOmittedFrom = window.omittedFrom();
-    return Maps.filterKeys(window.visitsByMember(), packageFilter::test);
+    if (packageFilter == null) {
+      return window.visitsByMember();
+    }
+    Map<String, List<Visit>> selected =
+        Maps.filterKeys(window.visitsByMember(), packageFilter::test);
+    if (selected.size() != 1) {
+      throw new LedgerException(
+          LedgerException.Code.NOT_FOUND, selected.size() + " members of the caseload match");
+    }
+    return selected;
   }
 }

@@ -36,6 +36,7 @@ public final class SyncService {
    *
    * @param actions with consecutive sequences from at least 1
    * @param noticesAfter the system time through which the device has its notices
+   * @param statesCursor whether the device sent {@code noticesAfter}
    * @param lastVerdictTime the system time of the last verdict that the device retains, or zero
    */
   public record Request(
@@ -43,12 +44,13 @@ public final class SyncService {
       List<HeldPackage> held,
       boolean includePackages,
       long noticesAfter,
+      boolean statesCursor,
       long lastVerdictTime,
       Inbox inbox) {
     /** Creates the request of a device that retains no verdict. */
     public Request(
         List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
-      this(actions, held, includePackages, noticesAfter, 0, Inbox.DEVICE_ONLY);
+      this(actions, held, includePackages, noticesAfter, true, 0, Inbox.DEVICE_ONLY);
     }
 
     /** Assumes that the device has the notices of the reply that carried its newest package. */
@@ -60,16 +62,20 @@ public final class SyncService {
           held.stream()
               .mapToLong(item -> PackageIds.parseSystemTime(item.packageId()))
               .max()
-              .orElse(Long.MAX_VALUE));
+              .orElse(Long.MAX_VALUE),
+          false,
+          0,
+          Inbox.DEVICE_ONLY);
     }
 
     public Request withLastVerdictTime(long systemTime) {
-      return new Request(actions, held, includePackages, noticesAfter, systemTime, inbox);
+      return new Request(
+          actions, held, includePackages, noticesAfter, statesCursor, systemTime, inbox);
     }
 
     public Request withInbox(Inbox replacement) {
       return new Request(
-          actions, held, includePackages, noticesAfter, lastVerdictTime, replacement);
+          actions, held, includePackages, noticesAfter, statesCursor, lastVerdictTime, replacement);
     }
   }
 
@@ -87,13 +93,14 @@ public final class SyncService {
   }
 
   public SyncReply syncDevice(Principal device, Request request, RenderedVersions rendered) {
-    return runSync(new SyncPlan(device, request, _ -> true), rendered);
+    return runSync(new SyncPlan(device, request, null), rendered);
   }
 
   /**
-   * Syncs without actions, and issues only the packages of the members that pass {@code filter}.
+   * Syncs without actions, and issues the package of the caseload's only member that passes {@code
+   * filter}. Otherwise fails with {@code NOT_FOUND} and records nothing.
    */
-  public SyncReply issuePackages(Principal device, Predicate<String> filter) {
+  public SyncReply issuePackage(Principal device, Predicate<String> filter) {
     return runSync(new SyncPlan(device, new Request(List.of(), List.of(), true), filter), _ -> {});
   }
 
@@ -112,7 +119,29 @@ public final class SyncService {
    */
   public CompletableFuture<SyncReply> startSync(
       Principal device, Request request, RenderedVersions rendered, Executor eventLoop) {
-    return startSync(new SyncPlan(device, request, _ -> true), rendered, eventLoop);
+    CompletableFuture<SyncReply> reply =
+        startSync(new SyncPlan(device, request, null), rendered, eventLoop);
+    return SequenceReuseCheck.findCheck(transactions.getLocalSnapshot(), device.id(), request)
+        .map(check ->
+            reply
+                .thenApplyAsync(result -> runCheck(check, result), cluster.createRequestExecutor())
+                .thenApplyAsync(Function.identity(), eventLoop))
+        .orElse(reply);
+  }
+
+  /**
+   * Runs after the sync, so that a refused one applies nothing. A failure makes the client resend.
+   */
+  private SyncReply runCheck(SequenceReuseCheck check, SyncReply reply) {
+    try {
+      check.raiseReview(
+          cluster, transactions.beginRead(Principal.ROOT, OptionalLong.of(reply.systemTime())));
+      return reply;
+    } catch (LedgerException e) {
+      throw new LedgerException(
+          Code.OUTCOME_UNKNOWN,
+          "the check for actions that a restore lost failed: " + e.getMessage());
+    }
   }
 
   private CompletableFuture<SyncReply> startSync(
@@ -200,7 +229,6 @@ public final class SyncService {
       RenderedVersions rendered,
       Executor eventLoop,
       Executor workers) {
-    plan.checkTokenAfterCommit();
     Position position = commit.commit().position();
     Supplier<SyncAssembly> assembly =
         Suppliers.memoize(() ->

@@ -36,21 +36,29 @@ public final class Transactions {
 
   private final @Nullable String requestId;
   private final boolean isRepeatable;
+  private final Principal delegator;
 
   /** With a {@code requestId}, the first attempt that is applied or refused decides all others. */
   public Transactions(Cluster cluster, @Nullable String requestId) {
-    this(cluster, requestId, false);
+    this(cluster, requestId, false, Principal.ROOT);
   }
 
-  private Transactions(Cluster cluster, @Nullable String requestId, boolean isRepeatable) {
+  private Transactions(
+      Cluster cluster, @Nullable String requestId, boolean isRepeatable, Principal delegator) {
     this.cluster = cluster;
     this.requestId = requestId;
     this.isRepeatable = isRepeatable;
+    this.delegator = delegator;
   }
 
   /** For a write that is idempotent by its content, so that only its refusal is recorded. */
   public static Transactions ofRepeatable(Cluster cluster, @Nullable String requestId) {
-    return new Transactions(cluster, requestId, true);
+    return new Transactions(cluster, requestId, true, Principal.ROOT);
+  }
+
+  /** Returns transactions whose entries also need the token of {@code source} to be valid. */
+  public Transactions withDelegator(Principal source) {
+    return new Transactions(cluster, requestId, isRepeatable, source);
   }
 
   /** Returns this node's latest snapshot, which may lack acknowledged writes. */
@@ -160,6 +168,7 @@ public final class Transactions {
   private Plan createPlan(
       Snapshot snapshot, Principal principal, Function<Snapshot, Proposal> planner) {
     snapshot.authenticatePrincipal(principal);
+    snapshot.authenticatePrincipal(delegator);
     OptionalLong appliedAt =
         requestId == null
             ? OptionalLong.empty()
@@ -236,6 +245,40 @@ public final class Transactions {
               }
               return proposal;
             });
+  }
+
+  /**
+   * Adds a read of a source's texts to the trails of their patients' members. A text without
+   * patient ids adds it to those of all of the source's members.
+   */
+  public void auditTexts(
+      Principal principal,
+      String operation,
+      Snapshot snapshot,
+      String sourceId,
+      List<? extends List<String>> patientIdsByText) {
+    auditMembers(
+        principal,
+        operation,
+        patientIdsByText.stream()
+            .flatMap(List::stream)
+            .distinct()
+            .map(patientId -> snapshot.getHolder(sourceId, patientId)));
+    if (patientIdsByText.stream().anyMatch(List::isEmpty)) {
+      String detail = "text of source " + sourceId + " that names no patient";
+      var _ =
+          commitAudit(
+              principal,
+              latest -> {
+                Proposal proposal =
+                    addAudit(new Proposal(), latest, principal, operation, "", detail);
+                proposal
+                    .editSlice(latest.catalog().getPartition(""))
+                    .getAuditBuilder()
+                    .setUnattributedSourceId(sourceId);
+                return proposal;
+              });
+    }
   }
 
   private Position commitAudit(Principal principal, Function<Snapshot, Proposal> planner) {

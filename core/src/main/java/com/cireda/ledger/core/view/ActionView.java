@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.view;
 
-import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.ExtraField;
@@ -8,7 +7,6 @@ import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.partition.ActionReviews;
-import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.VersionId;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,7 +14,7 @@ import java.util.stream.Collectors;
 /**
  * An action and its verdict. Use {@link #getMemberId}: the stored action leaves it out.
  *
- * @param clinicianId empty until {@link #withClinician} derives it
+ * @param clinicianId empty until it is derived, and if it is unknown
  */
 public record ActionView(
     String eventMemberId,
@@ -60,17 +58,8 @@ public record ActionView(
     return VersionId.of(getMemberId(), action);
   }
 
-  /**
-   * An action is that of the clinician who received its package, since the device may be reassigned
-   * before it syncs. One without a valid package is that of the clinician at the time of the sync.
-   */
-  public ActionView withClinician(Assignments assignments) {
-    boolean hasPackage =
-        verdict.getReason() != Verdict.Reason.INVALID
-            && verdict.getReason() != Verdict.Reason.UNKNOWN_PACKAGE;
-    long time = hasPackage ? PackageIds.parseSystemTime(action.getPackageId()) : systemTime;
-    return new ActionView(
-        eventMemberId, deviceId, assignments.getClinicianId(time), systemTime, action, verdict);
+  public ActionView withClinicianId(String id) {
+    return new ActionView(eventMemberId, deviceId, id, systemTime, action, verdict);
   }
 
   public ActionView withAbridgedText() {

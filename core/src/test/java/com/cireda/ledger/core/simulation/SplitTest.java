@@ -25,7 +25,6 @@ import com.cireda.ledger.core.service.TimeRange;
 import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Trace;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -351,7 +350,6 @@ class SplitTest {
   }
 
   @Test
-  @KnownIssue("TG4")
   void emptyTabletConfirmsWithACursorAfterItsPackage() {
     addVisit("a");
     ledger.mergeMember("b", "a");

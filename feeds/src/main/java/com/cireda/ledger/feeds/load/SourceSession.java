@@ -52,7 +52,7 @@ public record SourceSession(
         api,
         new FeedClient(transport, sourceId, token),
         new PatientClient(transport, sourceId, token),
-        new PatientClient(transport, sourceId, privilegedToken),
+        new PatientClient(transport, sourceId, privilegedToken, token),
         readClock(api, sourceId));
   }
 
@@ -88,13 +88,9 @@ public record SourceSession(
         clock);
   }
 
-  /**
-   * Call before each request: a user's token acts for the source only while the source's is valid.
-   */
+  /** A user's token acts for the source only while the source's is valid. */
   PatientClient getPatientClient(ReadOptions options) {
-    return options.enroll() || options.confirmPatient()
-        ? refreshSource().privilegedPatients
-        : patients;
+    return options.enroll() || options.confirmPatient() ? privilegedPatients : patients;
   }
 
   /** Whether the cluster's history includes {@code systemTime}. */

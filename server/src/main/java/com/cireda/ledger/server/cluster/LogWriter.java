@@ -7,6 +7,7 @@ import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
@@ -67,11 +68,15 @@ public final class LogWriter {
    * this node has applied the entry. The entry is void if another successor came first.
    */
   Commit submitTopology(Topology next, @Nullable CatalogChange outcome) {
-    return submitTopology(next, outcome, null);
+    return submitTopology(next, outcome, null, Long.MAX_VALUE);
   }
 
+  /** Also void if a credential was ended after {@code authenticatedIndex}. */
   Commit submitTopology(
-      Topology next, @Nullable CatalogChange outcome, @Nullable AuditRecord audit) {
+      Topology next,
+      @Nullable CatalogChange outcome,
+      @Nullable AuditRecord audit,
+      long authenticatedIndex) {
     var audited = new Proposal();
     if (audit != null) {
       audited.editSlice(replicas.getCatalog().getCatalog().getPartition("")).setAudit(audit);
@@ -86,7 +91,9 @@ public final class LogWriter {
         awaitCommit(
             submitEntry(
                 new LogEntry(
-                    List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
+                    List.of(
+                        new Condition(TOPOLOGY_REGISTER, version, version),
+                        new Condition(Registers.EPOCH, 0, authenticatedIndex)),
                     updates,
                     encodeSlices(audited),
                     outcome == null ? null : ByteBuffer.wrap(outcome.toByteArray()),

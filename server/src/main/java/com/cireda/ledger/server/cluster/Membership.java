@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Refusals;
 import com.cireda.ledger.core.service.WriteAudit;
 import com.cireda.ledger.log.LogConfig;
@@ -39,8 +40,9 @@ public final class Membership {
   }
 
   /** Adds a node, or returns a draining one to service. */
-  public long addNode(NodeAddress address, @Nullable String requestId) {
+  public long addNode(Principal admin, NodeAddress address, @Nullable String requestId) {
     return changeTopology(
+        admin,
         requestId,
         topology -> {
           for (Member member : topology.members()) {
@@ -65,13 +67,15 @@ public final class Membership {
   }
 
   /** Moves a node's replicas and vote elsewhere. It continues as a gateway. */
-  public long drainNode(String nodeId, @Nullable String requestId) {
-    return changeTopology(requestId, topology -> retireMember(topology, nodeId, State.DRAINING));
+  public long drainNode(Principal admin, String nodeId, @Nullable String requestId) {
+    return changeTopology(
+        admin, requestId, topology -> retireMember(topology, nodeId, State.DRAINING));
   }
 
   /** Drains a node, which need not be running, and then drops it. An unknown id is ignored. */
-  public long removeNode(String nodeId, @Nullable String requestId) {
+  public long removeNode(Principal admin, String nodeId, @Nullable String requestId) {
     return changeTopology(
+        admin,
         requestId,
         topology ->
             topology.findMember(nodeId).isEmpty()
@@ -104,26 +108,24 @@ public final class Membership {
     return changed;
   }
 
-  private long changeTopology(@Nullable String requestId, UnaryOperator<Topology> change) {
+  private long changeTopology(
+      Principal admin, @Nullable String requestId, UnaryOperator<Topology> change) {
     AuditRecord audit = WriteAudit.takeRecord();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Position barrier = writer.commitBarrier();
       replicas.awaitCatalog(barrier.index());
       Topology current = replicas.getTopology();
       writer.checkSecret(current);
+      Catalog catalog = replicas.getCatalog().getCatalog();
+      var _ = admin.requireCredential(catalog.getCredentials(), barrier.systemTime());
       // Read after the topology: an attempt that commits later than this changes its version.
       OptionalLong appliedAt =
           requestId == null
               ? OptionalLong.empty()
-              : replicas
-                  .getCatalog()
-                  .getCatalog()
-                  .getAppliedRequests()
-                  .findSystemTime(requestId, Long.MAX_VALUE);
+              : catalog.getAppliedRequests().findSystemTime(requestId, Long.MAX_VALUE);
       if (appliedAt.isPresent()) {
         return appliedAt.getAsLong();
       }
-      Catalog catalog = replicas.getCatalog().getCatalog();
       Refusals.checkNotRefused(catalog, requestId);
       Topology next;
       try {
@@ -149,7 +151,8 @@ public final class Membership {
           writer.submitTopology(
               next,
               requestId == null ? null : CatalogChange.newBuilder().setRequestId(requestId).build(),
-              next.equals(current) ? null : audit);
+              next.equals(current) ? null : audit,
+              barrier.index());
       if (commit.admitted()) {
         return commit.position().systemTime();
       }

@@ -7,9 +7,7 @@ import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.runtime.NodeRuntime;
-import com.cireda.ledger.server.runtime.NodeStatus;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Authenticates the callers of routes that answer from this node alone. Its catalog may lack a
@@ -58,25 +56,13 @@ record CallerConfirmation(AccessService access, NodeRuntime runtime) {
         && !runtime.canCheckTokens();
   }
 
-  private RuntimeException describeFailure(Principal caller, LedgerException failure) {
+  private static RuntimeException describeFailure(Principal caller, LedgerException failure) {
     if (failure.getCode() != LedgerException.Code.UNAVAILABLE
         || caller.kind() != Credential.Kind.USER) {
       return failure;
     }
-    // The token may be revoked, so the reply omits the nodes' addresses and all counts.
-    NodeStatus status = runtime.getStatus();
-    return Problem.NOT_READY
-        .toException(
-            "This node cannot check a user's token (%s), and accepts only adminToken. It waits for %s"
-                .formatted(failure.getMessage(), status.waitingFor()))
-        .withProperty("waitingFor", status.waitingFor())
-        .withProperty("warnings", status.listWarnings())
-        .withProperty("settled", status.settled())
-        .withProperty("clockSkewMillis", status.clockSkewMillis())
-        .withProperty(
-            "nodes",
-            status.nodes().stream()
-                .map(node -> Map.of("id", node.id(), "health", node.health()))
-                .toList());
+    // The token may be revoked, so the reply says nothing about the cluster.
+    return Problem.NOT_READY.toException(
+        "This node cannot check a user's token without the log, and accepts only adminToken");
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -236,12 +238,15 @@ class SupervisionSimulationTest {
     var cluster = new NodeCluster(writer, null, replicas, null, _ -> {});
     var membership = new Membership(access, writer, replicas);
     assertThat(cluster.commitBarrier().index()).isPositive();
-    assertThat(membership.removeNode("unknown", null)).isPositive();
+    assertThat(membership.removeNode(Principal.ROOT, "unknown", null)).isPositive();
+    assertThatThrownBy(() ->
+            membership.removeNode(new Principal(Credential.Kind.USER, "ann", 1), "unknown", null))
+        .hasMessageContaining("revoked or unknown");
 
     var changed = replicas.getTopology().withSecretFingerprint(1).withSecretFingerprint(2);
     log.appendEntry(new byte[0], EntryControls.encode(changed.withVersion(2)));
 
-    assertThatThrownBy(() -> membership.removeNode("unknown", null))
+    assertThatThrownBy(() -> membership.removeNode(Principal.ROOT, "unknown", null))
         .hasMessageContaining("clusterSecret");
     assertThatThrownBy(cluster::commitBarrier).hasMessageContaining("clusterSecret");
     assertThatThrownBy(() -> writer.submitProposal(new Proposal()))

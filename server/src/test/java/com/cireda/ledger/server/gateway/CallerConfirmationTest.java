@@ -11,10 +11,7 @@ import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import com.cireda.ledger.server.runtime.NodeRuntime;
-import com.cireda.ledger.server.runtime.NodeStatus;
 import com.google.common.reflect.Reflection;
-import java.util.List;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,22 +32,7 @@ class CallerConfirmationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void acceptsOnlyTheAdminTokenAndSaysWhatItWaitsFor(boolean isReady) {
-    var status =
-        new NodeStatus(
-            "n1",
-            isReady,
-            List.of("a quorum"),
-            false,
-            "",
-            3,
-            0,
-            0,
-            0,
-            0,
-            0,
-            new TreeMap<>(),
-            List.of());
+  void acceptsOnlyTheAdminTokenAndDescribesNothing(boolean isReady) {
     var confirmation =
         new CallerConfirmation(
             access,
@@ -62,7 +44,7 @@ class CallerConfirmationTest {
                       case "authenticateAtPeer" ->
                           throw new LedgerException(
                               LedgerException.Code.UNAVAILABLE, "no ready node");
-                      default -> status;
+                      default -> throw new AssertionError("unexpected call of " + method);
                     }));
     confirmation.confirmCaller(Principal.ROOT);
     assertThatThrownBy(
@@ -71,7 +53,8 @@ class CallerConfirmationTest {
             ProblemException.class,
             problem -> {
               assertThat(problem.getStatus()).isEqualTo(503);
-              assertThat(problem.getExtensions()).containsEntry("waitingFor", status.waitingFor());
+              assertThat(problem.getExtensions()).isEmpty();
+              assertThat(problem.getDetail()).doesNotContain("no leader", "no ready node");
             });
   }
 

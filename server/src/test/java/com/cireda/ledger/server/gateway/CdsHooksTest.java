@@ -231,7 +231,7 @@ class CdsHooksTest {
     }
   }
 
-  private static String formatCall(String patientId, String patient) {
+  static String formatCall(String patientId, String patient) {
     return formatCall(patientId)
         .replace("'context'", "'prefetch': {'patient': " + patient + "}, 'context'");
   }

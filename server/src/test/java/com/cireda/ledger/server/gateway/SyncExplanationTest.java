@@ -138,6 +138,7 @@ class SyncExplanationTest {
         "{'changeId': 'confirming', 'fromMemberId': 'confirming-twice', 'intoMemberId': 'confirming', 'reason': 'Same person'}");
     node.putDevice(tablet.deviceId, "next");
     tablet.sendSync(formatHeld(payload, ""));
+    String confirmedAt = tablet.sendSync("{}").getText("/systemTime");
     node.tryPost("/v1/devices/" + tablet.deviceId + "/sync", tablet.token, "{}")
         .assertProblem(401, "unauthenticated");
     assertThat(
@@ -145,7 +146,7 @@ class SyncExplanationTest {
                 .json()
                 .findValues("confirmedAt"))
         .singleElement()
-        .matches(JsonNode::isTextual);
+        .returns(confirmedAt, JsonNode::asText);
   }
 
   @Test

@@ -7,11 +7,9 @@ import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;
-import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -106,20 +104,19 @@ class TwoNodeStatusTest {
   }
 
   @Test
-  void nodeWithoutAQuorumGivesAUserItsDiagnosis() throws Exception {
+  void nodeWithoutAQuorumGivesItsDiagnosisOnlyToTheAdminToken() throws Exception {
     startNode(addresses.getLast(), SECRET);
     String token = registerUser();
     nodes.removeFirst().close();
 
-    JsonNode body = TestNode.parseJson(sendRequest(createRequest("/v1/status", token)).body());
+    HttpResponse<String> response = sendRequest(createRequest("/v1/status", token));
 
-    assertThat(body.fieldNames())
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(TestNode.parseJson(response.body()).fieldNames())
         .toIterable()
-        .contains("waitingFor", "warnings", "settled", "clockSkewMillis");
-    assertThat(body.path("nodes"))
-        .hasSize(2)
-        .allSatisfy(
-            node -> assertThat(node.fieldNames()).toIterable().containsOnly("id", "health"));
+        .containsOnly("type", "title", "status", "code", "detail");
+    assertThat(response.body()).contains("adminToken").doesNotContain("n1", "n2");
+    assertThat(waitForResponse(createRequest("/v1/status", ADMIN), 200)).contains("waitingFor");
   }
 
   @Test
@@ -141,18 +138,6 @@ class TwoNodeStatusTest {
         200);
     assertThat(sendRequest(createRequest("/v1/status", token)).statusCode()).isNotEqualTo(200);
     waitForResponse(createRequest("/v1/status", token), 401);
-  }
-
-  @Test
-  @KnownIssue("O10")
-  void userReadsTheStatusOfANodeWithoutAQuorum() throws Exception {
-    startNode(addresses.getLast(), SECRET);
-    String token = registerUser();
-    nodes.removeFirst().close();
-
-    HttpResponse<String> response = sendRequest(createRequest("/v1/status", token));
-
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
   }
 
   private String registerUser() {

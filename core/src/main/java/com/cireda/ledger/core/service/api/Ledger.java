@@ -80,7 +80,12 @@ public final class Ledger {
    * Returns services for one write, which is applied at most once if {@code requestId} is given.
    */
   public RequestServices getRequestServices(@Nullable String requestId) {
-    var transactions = new Transactions(cluster, requestId);
+    return getRequestServices(requestId, Principal.ROOT);
+  }
+
+  /** The write applies only while the token of {@code delegator} is valid too. */
+  public RequestServices getRequestServices(@Nullable String requestId, Principal delegator) {
+    var transactions = new Transactions(cluster, requestId).withDelegator(delegator);
     return new RequestServices(
         new SetupService(transactions),
         new AccessService(transactions),

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
@@ -116,7 +117,7 @@ final class Tracer {
     var unconfirmedByDevice = new LinkedHashMap<String, Set<Issued>>();
     packages.forEach(issued ->
         unconfirmedByDevice.computeIfAbsent(issued.deviceId(), _ -> new HashSet<>()).add(issued));
-    var heldIdsAtRecall = new HashMap<Issued, Set<String>>();
+    var recallingSyncs = new HashMap<Issued, DeviceSync>();
     var recallTimes = new HashMap<String, OptionalLong>();
     var confirmationTimes = new HashMap<Issued, OptionalLong>();
     for (List<String> deviceIds :
@@ -136,8 +137,8 @@ final class Tracer {
           var heldIds = new HashSet<>(sync.getHeldPackageIdsList());
           for (Issued issued : unconfirmed) {
             if (heldIds.contains(issued.packageId())) {
-              heldIdsAtRecall.put(issued, heldIds);
-            } else if (isSentAfterReceipt(sync, issued, heldIdsAtRecall.get(issued))) {
+              recallingSyncs.put(issued, sync);
+            } else if (isSentAfterReceipt(sync, issued, recallingSyncs.get(issued))) {
               confirmationTimes.put(issued, time);
             }
           }
@@ -163,14 +164,31 @@ final class Tracer {
    * A request that the device abandoned can commit at any later time, and lacks the packages that
    * its resend got. So an omission counts only if the request shows that it is newer.
    */
-  private boolean isSentAfterReceipt(
-      DeviceSync sync, Issued issued, @Nullable Set<String> heldIdsAtRecall) {
+  private boolean isSentAfterReceipt(DeviceSync sync, Issued issued, @Nullable DeviceSync recall) {
     long issuedAt = PackageIds.parseSystemTime(issued.packageId());
-    return (heldIdsAtRecall != null && heldIdsAtRecall.containsAll(sync.getHeldPackageIdsList()))
+    return (sync.getNoticesAfter() >= issuedAt && sync.getNoticesAfter() < sync.getSystemTime())
+        || (recall != null && mayFollowRecall(sync, recall, issuedAt))
         || sync.getFirstSequence() != 0
         || sync.getHeldPackageIdsList().stream()
             .anyMatch(id -> PackageIds.parseSystemTime(id) >= issuedAt)
         || getEngineVersion(sync.getSystemTime()) < 3;
+  }
+
+  /**
+   * A client that states {@code noticesAfter} must show its order with that, unless a reassignment
+   * has given it another clinician's. Its very first request states none.
+   */
+  private boolean mayFollowRecall(DeviceSync sync, DeviceSync recall, long issuedAt) {
+    if (recall.getNoticesAfter() >= issuedAt) {
+      Assignments assignments = snapshot.getAssignments(sync.getDeviceId());
+      if (!sync.hasNoticesAfter()
+          || assignments
+              .getClinicianId(issuedAt)
+              .equals(assignments.getClinicianId(sync.getSystemTime()))) {
+        return false;
+      }
+    }
+    return Set.copyOf(recall.getHeldPackageIdsList()).containsAll(sync.getHeldPackageIdsList());
   }
 
   private int getEngineVersion(long systemTime) {

@@ -193,13 +193,12 @@ public final class IngestionService {
                         .map(List::of)
                         .toList());
     var patients = new ArchivedPatients(snapshot, sourceId);
-    transactions.auditMembers(
+    transactions.auditTexts(
         principal,
         "listArchivedMessages",
-        messages.items().stream()
-            .flatMap(message -> patients.listPatientIds(message).stream())
-            .distinct()
-            .map(patientId -> snapshot.getHolder(sourceId, patientId)));
+        snapshot,
+        sourceId,
+        messages.items().stream().map(patients::listPatientIds).toList());
     return messages;
   }
 

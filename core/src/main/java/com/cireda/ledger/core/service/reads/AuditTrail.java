@@ -50,11 +50,12 @@ public final class AuditTrail {
             filter.range(),
             rows ->
                 Messages.parseAll(AuditRecord.parser(), rows).stream()
-                    .map(audit -> selectRecord(audit, filter))
+                    .map(audit -> selectRecord(snapshot, audit, filter))
                     .toList());
   }
 
-  private static List<AuditRecord> selectRecord(AuditRecord audit, Filter filter) {
+  private static List<AuditRecord> selectRecord(
+      Snapshot snapshot, AuditRecord audit, Filter filter) {
     String memberId = filter.memberId();
     if (!filter.actor().isEmpty() && !audit.getActor().equals(filter.actor())) {
       return List.of();
@@ -63,8 +64,21 @@ public final class AuditTrail {
       return List.of(audit);
     }
     return audit.getMemberIdsList().contains(memberId)
+            || mayConcernMember(snapshot, audit, memberId)
         ? List.of(audit.toBuilder().clearMemberIds().setMemberId(memberId).build())
         : List.of();
+  }
+
+  /**
+   * Whether the member has an identifier of the record's source, now or at the time of the read.
+   */
+  private static boolean mayConcernMember(Snapshot snapshot, AuditRecord audit, String memberId) {
+    String sourceId = audit.getUnattributedSourceId();
+    return !sourceId.isEmpty()
+        && Stream.of(snapshot, snapshot.rewindTo(audit.getSystemTime()))
+            .flatMap(state -> Stream.ofNullable(state.findMember(memberId)))
+            .flatMap(member -> member.getIdentifiersList().stream())
+            .anyMatch(identifier -> identifier.getSourceId().equals(sourceId));
   }
 
   /** Lists the changes of a member's demographics and identifiers, newest first. */

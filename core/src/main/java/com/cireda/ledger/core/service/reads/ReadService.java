@@ -81,13 +81,15 @@ public final class ReadService {
             .catalog()
             .getQuarantine()
             .listOpen(sourceId, page.cursor(), snapshot.asOf(), page.limit(), filter);
-    transactions.auditMembers(
+    transactions.auditTexts(
         user,
         "listQuarantine",
+        snapshot,
+        sourceId,
         items.stream()
-            .flatMap(item -> item.getPatientIdsList().stream())
-            .distinct()
-            .map(patientId -> snapshot.getHolder(sourceId, patientId)));
+            .filter(item -> item.getPatientIdsCount() > 0 || !item.getContent().isEmpty())
+            .map(QuarantineItem::getPatientIdsList)
+            .toList());
     return Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
   }
 

@@ -65,7 +65,9 @@ public final class OperationsRoutes {
     String nodeId = request.getPathIdentifier("nodeId");
     return Replies.ofCommit(
         membership.addNode(
-            request.decodeBody(body -> decodeAddress(nodeId, body)), request.computeRequestId()));
+            request.getCaller(),
+            request.decodeBody(body -> decodeAddress(nodeId, body)),
+            request.computeRequestId()));
   }
 
   private static NodeAddress decodeAddress(String nodeId, JsonFields body) {
@@ -83,12 +85,14 @@ public final class OperationsRoutes {
 
   private Reply removeNode(Request request) {
     return Replies.ofCommit(
-        membership.removeNode(request.getPathIdentifier("nodeId"), request.computeRequestId()));
+        membership.removeNode(
+            request.getCaller(), request.getPathIdentifier("nodeId"), request.computeRequestId()));
   }
 
   private Reply drainNode(Request request) {
     return Replies.ofCommit(
-        membership.drainNode(request.getPathIdentifier("nodeId"), request.computeRequestId()));
+        membership.drainNode(
+            request.getCaller(), request.getPathIdentifier("nodeId"), request.computeRequestId()));
   }
 
   private Reply prepareGrowth() {

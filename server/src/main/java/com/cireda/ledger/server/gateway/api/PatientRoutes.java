@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -21,6 +22,7 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -51,20 +53,21 @@ public final class PatientRoutes {
   }
 
   private Reply registerPatients(Request request) {
-    record Body(List<PatientStatement> statements, PatientService.Options options) {}
+    record Body(
+        List<PatientStatement> statements, PatientService.Options options, Principal delegator) {}
     Body body =
         request.decodeBody(fields ->
             new Body(
                 fields.getObjects(
                     "patients", PatientJson.MAX_STATEMENT_COUNT, PatientJson::readStatement),
-                new PatientService.Options(
-                    readEnroll(request, fields), fields.getFlag("confirm"))));
+                new PatientService.Options(readEnroll(request, fields), fields.getFlag("confirm")),
+                readDelegator(request, fields)));
     if (body.options().confirm() && isSource(request)) {
       throw Problem.FORBIDDEN.toException("confirm requires a steward's or an admin's token");
     }
     var result =
         ledger
-            .getRequestServices(request.computeRequestId())
+            .getRequestServices(request.computeRequestId(), body.delegator())
             .patients()
             .registerPatients(
                 request.getCaller(),
@@ -77,13 +80,16 @@ public final class PatientRoutes {
   }
 
   private Reply applyEvent(Request request) {
-    record Body(IdentityEvent event, boolean enroll) {}
+    record Body(IdentityEvent event, boolean enroll, Principal delegator) {}
     Body body =
-        request.decodeBody(
-            fields -> new Body(PatientJson.readEvent(fields), readEnroll(request, fields)));
+        request.decodeBody(fields ->
+            new Body(
+                PatientJson.readEvent(fields),
+                readEnroll(request, fields),
+                readDelegator(request, fields)));
     var result =
         ledger
-            .getRequestServices(request.computeRequestId())
+            .getRequestServices(request.computeRequestId(), body.delegator())
             .patients()
             .applyEvent(
                 request.getCaller(),
@@ -95,6 +101,18 @@ public final class PatientRoutes {
         .withdrawMergedClaims(
             request.getCaller(), request.getPathIdentifier("sourceId"), body.event().patientId());
     return Replies.ofCommit(result.systemTime(), json -> json.put("changed", result.value()));
+  }
+
+  /** Returns the source for which a user acts, or else the caller. */
+  private Principal readDelegator(Request request, JsonFields fields) {
+    Optional<Principal> source =
+        fields.find("sourceToken", token -> tokens.verifyToken("Bearer " + token));
+    if (source.isPresent()
+        && (source.get().kind() != Credential.Kind.SOURCE
+            || !source.get().id().equals(request.getPathIdentifier("sourceId")))) {
+      throw Problem.FORBIDDEN.toException("sourceToken is not a token of this source");
+    }
+    return source.orElse(request.getCaller());
   }
 
   private Reply listMergedIds(Request request) {

@@ -31,10 +31,23 @@ final class Cards {
 
   private Cards() {}
 
-  /** Cards have a {@code uuid}, and so accept feedback, only when they come from a package. */
-  static void writeCards(JsonWriter json, Advice advice, @Nullable String packageId)
+  /**
+   * Cards have a {@code uuid}, and so accept feedback, only when they come from a package.
+   *
+   * @param isUnconfirmed whether the call could also describe another member
+   */
+  static void writeCards(
+      JsonWriter json, Advice advice, @Nullable String packageId, boolean isUnconfirmed)
       throws IOException {
     List<Card> cards = new ArrayList<>();
+    if (isUnconfirmed) {
+      cards.add(
+          new Card(
+              "Check the patient's name: this id also names another member",
+              "These cards were selected by id, birth date and caseload. Prefetch the name, or use the base URL /cds/SOURCE.",
+              Severity.WARNING,
+              null));
+    }
     for (RecommendationView view : advice.recommendations()) {
       if (view.disposition() == RecommendationView.Disposition.OPEN) {
         cards.add(createCard(view, packageId));

@@ -4,6 +4,8 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.Advice;
@@ -24,9 +26,9 @@ import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,34 +99,34 @@ public final class CdsHooksRoutes {
       Advice advice =
           ledger.getReads().getAdvice(caller, member.getMemberId(), OptionalLong.empty()).value();
       PatientResolver.checkSameIdentity(member, advice.member());
-      return Reply.ofJson(json -> Cards.writeCards(json, advice, null));
+      return Reply.ofJson(json -> Cards.writeCards(json, advice, null, /* isUnconfirmed= */ false));
     }
     PackageView issued =
         issuePackage(
-            caller,
-            () -> PatientResolver.resolveMemberForDevice(candidates, sourceId, call.patient()));
-    return Reply.ofJson(
-        json -> Cards.writeCards(json, issued.advice(), issued.issued().getPackageId()));
+            caller, PatientResolver.findDeviceCandidates(candidates, sourceId, call.patient()));
+    boolean isUnconfirmed =
+        PatientResolver.isAmbiguous(candidates, sourceId)
+            && PatientResolver.compareNames(call.patient(), issued.advice().member())
+                == Agreement.UNKNOWN;
+    return Reply.ofJson(json ->
+        Cards.writeCards(json, issued.advice(), issued.issued().getPackageId(), isUnconfirmed));
   }
 
   /** Every refusal is the same, so that it says nothing about a member outside the caseload. */
-  private PackageView issuePackage(Principal device, Supplier<Member> resolver) {
+  private PackageView issuePackage(Principal device, Map<String, Member> candidatesById) {
     ProblemException refusal =
         Problem.PATIENT_UNAVAILABLE.toException(
             "context.patientId and prefetch.patient do not identify one member with whom the device's clinician has a current visit");
-    Member member;
+    SyncReply reply;
     try {
-      member = resolver.get();
-    } catch (ProblemException _) {
-      // The refusal for a member outside the caseload follows a sync too.
-      var _ = ledger.getSync().issuePackages(device, _ -> false);
-      throw refusal;
+      reply = ledger.getSync().issuePackage(device, candidatesById::containsKey);
+    } catch (LedgerException e) {
+      throw e.getCode() == LedgerException.Code.NOT_FOUND ? refusal : e;
     }
-    PackageView issued =
-        ledger.getSync().issuePackages(device, member.getMemberId()::equals).packages().stream()
-            .findAny()
-            .orElseThrow(() -> refusal);
-    PatientResolver.checkSameIdentity(member, issued.advice().member());
+    PackageView issued = reply.packages().stream().findAny().orElseThrow(() -> refusal);
+    Member member = issued.advice().member();
+    PatientResolver.checkSameIdentity(
+        Objects.requireNonNull(candidatesById.get(member.getMemberId())), member);
     return issued;
   }
 

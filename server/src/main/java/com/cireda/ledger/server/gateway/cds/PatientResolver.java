@@ -3,12 +3,15 @@ package com.cireda.ledger.server.gateway.cds;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.gateway.problem.ProblemException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the member that a caller's patient id names, or refuses with a 412 problem. */
@@ -37,13 +40,11 @@ final class PatientResolver {
     List<Member> candidates =
         (sourceId == null ? membersBySource.values().stream() : Optional.ofNullable(named).stream())
             .distinct()
-            .filter(member ->
-                !DemographicMatch.of(described, member.getDemographics()).isContradiction())
+            .filter(member -> !compareWithoutName(described, member).isContradiction())
             .toList();
     if (candidates.size() == 1
         && (candidates.getFirst().equals(named)
-            || DemographicMatch.of(described, candidates.getFirst().getDemographics())
-                .isConfirmation())) {
+            || compareWithoutName(described, candidates.getFirst()).isConfirmation())) {
       return candidates.getFirst();
     }
     if (!candidates.isEmpty()) {
@@ -55,20 +56,42 @@ final class PatientResolver {
             : "prefetch.patient contradicts the member that context.patientId names");
   }
 
+  /** Whether the id names several members, and the call does not say whose ids it uses. */
+  static boolean isAmbiguous(Map<String, Member> membersBySource, @Nullable String sourceId) {
+    return sourceId == null && membersBySource.values().stream().distinct().count() > 1;
+  }
+
   /**
-   * Like {@link #resolveMember}, but if the id names several members, {@code described} must have
-   * the result's whole birth date. Otherwise a device could vary it, and learn from the refusals
-   * which values exclude a member outside its caseload.
+   * Returns the members that a device may mean. For an ambiguous id, each is compared by itself and
+   * must have the described birth date, so that no reply depends on the demographics of a member
+   * outside the caseload.
    */
-  static Member resolveMemberForDevice(
+  static Map<String, Member> findDeviceCandidates(
       Map<String, Member> membersBySource, @Nullable String sourceId, Demographics described) {
-    Member member = resolveMember(membersBySource, sourceId, described);
-    if (sourceId == null
-        && !membersBySource.values().stream().allMatch(member::equals)
-        && !DemographicMatch.of(described, member.getDemographics()).isConfirmation()) {
-      throw Problem.PATIENT_UNAVAILABLE.toException(AMBIGUITY_DETAIL);
+    if (isAmbiguous(membersBySource, sourceId)) {
+      return membersBySource.values().stream()
+          .distinct()
+          .filter(member ->
+              member.getMergedInto().isEmpty()
+                  && compareWithoutName(described, member).isConfirmation()
+                  && compareNames(described, member) != Agreement.DIFFERENT)
+          .collect(Collectors.toMap(Member::getMemberId, member -> member));
     }
-    return member;
+    try {
+      Member member = resolveMember(membersBySource, sourceId, described);
+      return Map.of(member.getMemberId(), member);
+    } catch (ProblemException _) {
+      return Map.of();
+    }
+  }
+
+  static Agreement compareNames(Demographics described, Member member) {
+    return DemographicMatch.of(described, member.getDemographics()).name();
+  }
+
+  /** People change their names, so a name counts only to choose among several members. */
+  private static DemographicMatch compareWithoutName(Demographics described, Member member) {
+    return DemographicMatch.of(described.toBuilder().clearName().build(), member.getDemographics());
   }
 
   /** Refuses if a merge or split came between the look-up and the read of the recommendations. */
@@ -93,9 +116,23 @@ final class PatientResolver {
       return readBundle(patient);
     }
     return Demographics.newBuilder()
+        .setName(
+            String.join(
+                " ",
+                patient
+                    .findObjects("name", MAX_ENTRY_COUNT, PatientResolver::readName)
+                    .orElse(List.of())))
         .setBirthDate(patient.find("birthDate", Texts::checkLabel).orElse(""))
         .setSex(patient.find("gender", Texts::checkLabel).orElse(""))
         .build();
+  }
+
+  /** Returns a HumanName's family name, or else its text. */
+  private static String readName(JsonFields name) {
+    return name.ignoreUnknownFields()
+        .find("family", String::strip)
+        .or(() -> name.find("text", String::strip))
+        .orElse("");
   }
 
   private static Demographics readBundle(JsonFields bundle) {

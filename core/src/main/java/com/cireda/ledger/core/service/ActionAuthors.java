@@ -1,0 +1,42 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.view.ActionView;
+
+/** Derives the clinicians of one device's actions, which state no author. */
+record ActionAuthors(Snapshot snapshot, Assignments assignments) {
+  ActionAuthors(Snapshot snapshot, String deviceId) {
+    this(snapshot, snapshot.getAssignments(deviceId));
+  }
+
+  ActionView addClinician(ActionView action) {
+    return action.withClinicianId(findClinicianId(action));
+  }
+
+  /**
+   * Returns the clinician who received the action's package, since the device may be reassigned
+   * before it syncs. Without a valid package the result is empty, unless the device is known to
+   * have had one clinician from the cited time until the sync. A restore may have lost a
+   * reassignment.
+   */
+  String findClinicianId(ActionView action) {
+    long citedTime = PackageIds.parseSystemTime(action.action().getPackageId());
+    Verdict.Reason reason = action.verdict().getReason();
+    if (reason != Verdict.Reason.INVALID && reason != Verdict.Reason.UNKNOWN_PACKAGE) {
+      return assignments.getClinicianId(citedTime);
+    }
+    long syncTime = action.systemTime();
+    long earliestTime = citedTime < syncTime ? Math.max(citedTime, 0) : 0;
+    String uploaderId = assignments.getClinicianId(syncTime);
+    boolean isCertain =
+        snapshot.catalog().getLostIntervals().findLastRestoreTime(syncTime) <= earliestTime
+            && assignments.history().stream()
+                .mapToLong(
+                    assignment -> Math.clamp(assignment.systemTime(), earliestTime, syncTime))
+                .mapToObj(assignments::getClinicianId)
+                .allMatch(uploaderId::equals);
+    return isCertain || snapshot.getEnvironment().engineVersion() < 4 ? uploaderId : "";
+  }
+}
