@@ -13,3 +13,5 @@ message without ids, as 0.2.0 archived them, the read takes the patients from PI
 Other text that a program archives without ids names no patient that the ledger could know.
 
 **Test.** Five cases of `AccessRecordTest`, and `ImportSafetyTest#readOfAnArchivedMessageIsInItsMembersTrail`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

@@ -12,3 +12,5 @@ so it cannot vary its guess. A refusal still shows that the other member has tha
 is what keeps one patient's cards from being shown for the other.
 
 **Test.** `CdsHooksTest#deviceLearnsNothingAboutAMemberOutsideItsCaseload` and `#deviceCannotProbeAMemberThatSharesAnIdWithOneInItsCaseload`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

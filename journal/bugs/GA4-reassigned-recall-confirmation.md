@@ -10,3 +10,5 @@
 `confirmedAt`, but still fails because it expects 200.
 
 **Test.** `SyncExplanationTest#earlierTokenOfAReassignedDeviceConfirmsItsRecalls`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

@@ -10,3 +10,5 @@
 told from one that deleted its only package.
 
 **Test.** `SplitTest#abandonedSyncDoesNotConfirmAnAbandonedRecall`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

@@ -9,3 +9,5 @@
 **Fix:** A sync states the time of its last verdict, and gets 410 with the backup's cursor if a restore lost it. Naming the restore in the reply was rejected: new actions would be saved before the lost ones. A client that omits `lastVerdictTime` behaves as before.
 
 **Test:** `RestoredClientTest.aLostActionPrecedesNewOnesAlthoughAnotherInstallationUsedItsSequence`, `TabletSequenceTest`, `sequence-faults.test.ts`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

@@ -9,3 +9,5 @@
 **Fix:** The source's token is checked before each frame and each such request, at one read each. A request in flight at the revocation can still commit.
 
 **Test:** `ListenerTest.aRevokedSourceEnrolsNobody`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

@@ -1,4 +1,4 @@
-# O10: A node that was not ready refused a user's status request (partly open; the rest has no fix)
+# O10: A node that was not ready refused a user's status request
 
 **Who found it.** A model tester.
 
@@ -22,3 +22,5 @@ Checking the token against that disk and the third voter would therefore admit a
 **Test.** `TwoNodeStatusTest#nodeWithoutACatalogGivesItsStatusToAUserUntilTheRevocation`, `userReadsTheStatusWhileTheLogCommitsAndNoNodeIsReady`,
 `nodeWithoutAQuorumGivesAUserItsDiagnosis`, `OperationsTest.restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches`.
 Expected to fail: `TwoNodeStatusTest#userReadsTheStatusOfANodeWithoutAQuorum`.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

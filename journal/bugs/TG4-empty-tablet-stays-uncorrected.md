@@ -1,4 +1,4 @@
-# TG4: A tablet without packages stays uncorrected in a trace (open)
+# TG4: A tablet without packages stays uncorrected in a trace
 
 **Who found it.** A model tester. It is a cost of the fix of [I4](I4-late-sync-confirms-recall.md); 0.2.0 confirmed such a tablet.
 
@@ -10,3 +10,5 @@
 follows the package, so storing it in `DeviceSync` should fix this. The reference model and the history checker would need the same rule.
 
 **Test.** `SplitTest#emptyTabletConfirmsWithACursorAfterItsPackage`, which is expected to fail.
+
+**Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

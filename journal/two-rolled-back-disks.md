@@ -1,0 +1,48 @@
+# Two rolled-back disks
+
+## Problem
+
+A model, checking a Rust model of the recovery rule, found two schedules that lose a committed entry within assumption A2.
+Both reproduced on real voters at the first attempt (`TwoRolledBackDisksTest`): the remaining voters committed without the only copy.
+
+- **NEW41.** C misses D's addition. A, B and D commit. A and B roll back, D is down, and "every voter" of {A,B,C} has replied.
+- **NEW42.** Of five voters, B acknowledges an entry and rolls back. It polls C, which lacks the entry. The leader sends it to C, commits with
+  B's old acknowledgement, rolls back and then answers B. No reply shows the entry. The code resets a match index when the connection
+  closes, so the test pauses the leader's appender thread.
+
+## NEW42: two rounds of replies
+
+Replies count only if all were requested after each replier's current process and session were first seen. There is then an instant at which all of them ran.
+A leader that still held the lost acknowledgement at that instant replies with the entry. One that had ended had committed before it.
+The cost is one more poll, 20 to 40 ms. A shorter report lifetime was rejected: it only narrows the window.
+
+## NEW41
+
+| Option | Result |
+|---|---|
+| A cold start waits for every node that could be a voter | Passes the Rust model. Rejected: one dead gateway makes every full restart need an operator, and an old disk does not know later nodes |
+| Ignore an added voter's acknowledgements until its addition commits | Not built. A dead voter of three could never be replaced |
+| Check that all voters run before an addition | Not built. C can fail during D's catch-up, which is what the test does |
+| Add D as a Ratis listener first | Not built. It depends on a promotion path that this log does not use |
+| Announce the addition | Chosen |
+
+The announcement travels with the known voters in the polls. The leader waits until a majority of the *resulting* voters, not counting D, has saved it, and
+has then applied one further entry. For a growth from three that is all three. For the replacement of a dead C it is A and B, which are a majority before and after.
+
+**What no rule can cover.** Replace a dead C, grow to five, roll A and B back to before all that, start C's old disk, and stop every added node.
+A, B and C then see exactly a power cut of a cluster that never changed, which must start by itself. A2 excludes this as it is worded, since the quorum {A,B} stored entries
+and neither kept its disk. The Rust model read A2 as covering only the current voters. The Java model has both readings, and checks the weaker one on four nodes,
+without the replacement of a dead voter.
+
+## What failed
+
+- With the announcement, the real test was safe but never elected a leader. D had the only complete log, and Ratis refuses to vote for a node that its own
+  log does not list. The model checks only safety and could not show it. `RaftInbox.decideVote` now lets such a vote through.
+- `MembershipTest.snapshotThatPrecedesAChangeOfVotersRevivesNoEarlierVoters` grew three voters with one down, which is now refused. It starts from four, with the same assertions.
+- The model's first schedules rarely changed the voters, because a random node was asked to. It now asserts its own counts of commits and changes.
+
+## Evidence
+
+`ProtocolModelTest` with 12,000 seeds took 433 s and found no divergence: 72,000 random schedules of 5,000 actions on three to six nodes, and 60,000 continuations of the
+counterexamples' prefixes. CI runs 200 seeds in 9 s. Each of five mutants diverges in its script and in a random continuation.
+The Rust model needed 80,000 unguided schedules to find NEW42, so the unguided runs are weak evidence for five voters. Its exhaustive search was not ported or repeated.
