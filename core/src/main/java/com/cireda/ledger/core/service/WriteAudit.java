@@ -87,12 +87,13 @@ public final class WriteAudit {
     }
     AuditRecord planned = proposal.removeAudit();
     var summary = new WriteSummary(snapshot, proposal);
+    List<String> memberIds = summary.listMemberIds();
     AuditRecord.Builder record =
         planned == null
-            ? template.toBuilder().setDetail(summary.describeWrite(template.getDetail()))
+            ? template.toBuilder()
+                .setDetail(summary.describeWrite(template.getDetail(), memberIds.size()))
             : planned.toBuilder();
     if (record.getMemberId().isEmpty() && record.getMemberIdsCount() == 0) {
-      List<String> memberIds = summary.listMemberIds();
       if (memberIds.size() == 1) {
         record.setMemberId(memberIds.getFirst());
       } else {

@@ -64,7 +64,7 @@ final class WriteSummary {
   }
 
   /** Names changed fields, but not their values, which the member's history has. */
-  String describeWrite(String target) {
+  String describeWrite(String target, int memberCount) {
     Stream<String> edits =
         change.hasIdentityChange()
             ? Stream.of(getChangeId() + ": " + change.getIdentityChange().getReason())
@@ -82,7 +82,15 @@ final class WriteSummary {
                         visit.getVisitId(),
                         visit.getClinicianId()));
     List<String> parts =
-        Streams.concat(Stream.of(target), edits, links, visits)
+        Streams.concat(
+                Stream.of(
+                    target,
+                    memberCount > 1 && !change.hasIdentityChange()
+                        ? "among " + memberCount + " members"
+                        : ""),
+                edits,
+                links,
+                visits)
             .filter(part -> !part.isEmpty())
             .distinct()
             .toList();
