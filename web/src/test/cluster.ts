@@ -1,12 +1,14 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import type { TestContext } from "node:test";
 import { promisify } from "node:util";
-import { type Page, request } from "playwright-core";
+import { chromium, type Page, request } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { clickButton } from "./pages";
+import { clickButton, TIMEOUT_MS, waitForSync, waitForText } from "./pages";
 
 interface ClusterFile {
   adminToken: string;
@@ -125,11 +127,11 @@ export class TestCluster {
   }
 
   /** Enrols a member with an alert, whom the clinician of the same `id` visits. */
-  async createCaseload(id: string): Promise<void> {
+  async createCaseload(id: string, name = id): Promise<void> {
     await this.callApi("/v1/sources/lab", { kind: "lab" }, { method: "PUT" });
     const identifiers = [{ sourceId: "lab", patientId: id }];
     await this.callApi("/v1/members", {
-      members: [{ memberId: id, name: id, birthDate: "1950", sex: "female", identifiers }],
+      members: [{ memberId: id, name, birthDate: "1950", sex: "female", identifiers }],
     });
     await this.callApi("/v1/visits", {
       visits: [{ visitId: id, clinicianId: id, memberId: id, start: this.#startTime }],
@@ -138,7 +140,7 @@ export class TestCluster {
   }
 
   /** Each `revision` supersedes the member's alert. */
-  async sendPotassium(patientId: string, revision: number): Promise<void> {
+  async sendPotassium(patientId: string, revision: number, display?: string): Promise<void> {
     const result = {
       patientId,
       recordId: patientId,
@@ -146,6 +148,7 @@ export class TestCluster {
       type: "lab",
       system: "http://loinc.org",
       code: "2823-3",
+      display,
       value: 6.5 + revision / 100,
       unit: "mmol/L",
       validFrom: this.#startTime,
@@ -176,6 +179,17 @@ export class TestCluster {
     return `#code=${code}`;
   }
 
+  /** Returns once a sync that uploads every decision has completed. */
+  async signIn(tablet: Page, deviceId: string, clinicianId: string): Promise<void> {
+    await tablet.goto("about:blank");
+    await tablet.unrouteAll({ behavior: "ignoreErrors" });
+    const fragment = await this.registerDevice(deviceId, clinicianId);
+    await waitForSync(tablet, () =>
+      tablet.goto(`https://127.0.0.1:${this.basePort}/tablet/${fragment}`),
+    );
+    await waitForText(tablet, `Signed in as ${clinicianId}`);
+  }
+
   async listActions(memberId: string): Promise<Schemas["DecidedAction"][]> {
     return (await this.callApi<Schemas["ActionPage"]>(`/v1/members/${memberId}/actions`)).actions;
   }
@@ -183,6 +197,27 @@ export class TestCluster {
   async listNotes(memberId: string): Promise<(string | undefined)[]> {
     return (await this.listActions(memberId)).map(({ note }) => note);
   }
+}
+
+/** Starts one node and a browser. Returns a function that opens a new profile. */
+export async function launchForRestores(context: TestContext, cluster: TestCluster) {
+  const browser = await chromium.launch({
+    executablePath: getVariable("CIREDA_CHROMIUM"),
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+  context.after(() => browser.close().finally(() => cluster.deleteNodes()));
+  await cluster.startNodes("--nodes=1");
+  return async (): Promise<Page> => {
+    // Each restore has a new certificate authority.
+    const page = await browser.newPage({ ignoreHTTPSErrors: true, serviceWorkers: "block" });
+    page.setDefaultTimeout(TIMEOUT_MS);
+    return page;
+  };
+}
+
+/** Returns a number below `limit` that depends only on `seed`. */
+export function drawNumber(seed: string, limit: number): number {
+  return createHash("sha256").update(seed).digest().readUInt32BE() % limit;
 }
 
 export async function submitDecision(tablet: Page, note: string): Promise<void> {

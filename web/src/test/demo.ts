@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
@@ -16,18 +16,38 @@ function findDemoOutput(pattern: RegExp): string {
   return match;
 }
 
-export const CONSOLE_URL = new URL(findDemoOutput(/Console: +(\S+)/));
-export const TABLET_URL = new URL(findDemoOutput(/Tablet: +(\S+)/));
-const ADMIN_TOKEN: string = JSON.parse(
-  readFileSync(`${findDemoOutput(/Cluster directory: (.+)/)}/cluster.json`, "utf8"),
-).adminToken;
+/** Of a node that was started for one file, or else of the demo's first. */
+const NODE_DIRECTORY =
+  process.env.CIREDA_NODE_DIRECTORY ?? `${findDemoOutput(/Cluster directory: (.+)/)}/n1`;
+const {
+  node,
+  adminToken: ADMIN_TOKEN,
+}: { node: { host: string; httpPort: number }; adminToken: string } = JSON.parse(
+  readFileSync(`${NODE_DIRECTORY}/node.json`, "utf8"),
+);
 
-/** Trusts the demo's certificate through the option that the demo prints. */
+/** Returns what the demo has printed under `pattern`, or `ownValue` without a demo. */
+function findSetting(pattern: RegExp, ownValue: string): string {
+  return process.env.CIREDA_NODE_DIRECTORY ? ownValue : findDemoOutput(pattern);
+}
+
+const NODE_URL = `https://${node.host}:${node.httpPort}`;
+export const CONSOLE_URL = new URL(findSetting(/Console: +(\S+)/, `${NODE_URL}/console/`));
+export const TABLET_URL = new URL(findSetting(/Tablet: +(\S+)/, `${NODE_URL}/tablet/`));
+
+function computeKeyDigest(): string {
+  const { publicKey } = new X509Certificate(readFileSync(`${NODE_DIRECTORY}/cert.pem`));
+  return createHash("sha256")
+    .update(publicKey.export({ type: "spki", format: "der" }))
+    .digest("base64");
+}
+
+/** Trusts the node's certificate through the option that the demo prints. */
 export function launchBrowser(): Promise<Browser> {
   return chromium.launch({
     executablePath: process.env.CIREDA_CHROMIUM,
     args: [
-      findDemoOutput(/(--ignore-certificate-errors-spki-list=\S+)/),
+      `--ignore-certificate-errors-spki-list=${findSetting(/-spki-list=(\S+)/, computeKeyDigest())}`,
       "--disable-gpu",
       "--disable-quic",
     ],

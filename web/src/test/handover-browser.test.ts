@@ -1,9 +1,9 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by TabletAppHandoverTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { launchBrowser, openConsole } from "./demo";
-import { clickButton, signOut, waitForText } from "./pages";
+import { clearSiteData, clickButton, signOut, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -284,11 +284,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
 
   test("clearing the site's data reports the lost decision", async (context) => {
     const { tablet, card, signIn, id } = await openDecided(context, browser, true);
-    const session = await tablet.context().newCDPSession(tablet);
-    await session.send("Storage.clearDataForOrigin", {
-      origin: new URL(tablet.url()).origin,
-      storageTypes: "indexeddb",
-    });
+    await clearSiteData(tablet, "indexeddb");
     await waitForText(tablet, "was cleared, with 1 unsent decision");
     await signIn(id);
     await card.waitFor();

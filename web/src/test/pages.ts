@@ -61,6 +61,21 @@ export function dumpStorage(tablet: Page): Promise<string> {
   });
 }
 
+/** Returns once `trigger` has caused a complete sync that left nothing unsent. */
+export async function waitForSync(tablet: Page, trigger: () => Promise<unknown>): Promise<void> {
+  await Promise.all([tablet.waitForResponse("**/sync"), trigger()]);
+  await tablet.getByRole("button", { name: "Sync now", disabled: false }).waitFor();
+  await waitForText(tablet, "Nothing to send");
+}
+
+export async function clearSiteData(tablet: Page, storageTypes = "all"): Promise<void> {
+  const session = await tablet.context().newCDPSession(tablet);
+  await session.send("Storage.clearDataForOrigin", {
+    origin: new URL(tablet.url()).origin,
+    storageTypes,
+  });
+}
+
 export async function signOut(tablet: Page): Promise<void> {
   tablet.once("dialog", (dialog) => dialog.accept());
   await clickButton(tablet, "Sign out and erase");

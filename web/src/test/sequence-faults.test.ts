@@ -1,10 +1,9 @@
 // Started by TabletAppFaultTest in the cli module.
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { test } from "node:test";
-import { chromium, type Page } from "playwright-core";
-import { getVariable, recordDecision, TestCluster } from "./cluster";
-import { clickButton, dumpStorage, signOut, TIMEOUT_MS, waitForText } from "./pages";
+import type { Page } from "playwright-core";
+import { drawNumber, launchForRestores, recordDecision, TestCluster } from "./cluster";
+import { clickButton, dumpStorage, signOut, waitForText } from "./pages";
 
 const SEEDS = [1, 2, 3];
 const ROUND_COUNT = 2;
@@ -12,19 +11,6 @@ const STEPS_PER_PHASE = 10;
 
 const cluster = new TestCluster();
 const appUrl = new URL(`https://127.0.0.1:${cluster.basePort}/tablet/`);
-
-/** Returns once a sync that uploads every decision has completed. */
-async function signIn(tablet: Page, deviceId: string, clinicianId: string): Promise<void> {
-  await tablet.goto("about:blank");
-  await tablet.unrouteAll({ behavior: "ignoreErrors" });
-  const fragment = await cluster.registerDevice(deviceId, clinicianId);
-  const syncStart = tablet.waitForResponse("**/sync");
-  await tablet.goto(appUrl + fragment);
-  await syncStart;
-  await tablet.getByRole("button", { name: "Sync now", disabled: false }).waitFor();
-  await waitForText(tablet, "Nothing to send");
-  await tablet.getByRole("heading", { name: `Signed in as ${clinicianId}` }).waitFor();
-}
 
 /** Seeded events on browser profiles that share a device id. A clinician has one patient. */
 class DeviceSequence {
@@ -87,12 +73,7 @@ class DeviceSequence {
   }
 
   #drawNumber(limit: number): number {
-    return (
-      createHash("sha256")
-        .update(`${this.#deviceId} ${++this.#drawCount}`)
-        .digest()
-        .readUInt32BE() % limit
-    );
+    return drawNumber(`${this.#deviceId} ${++this.#drawCount}`, limit);
   }
 
   async #runStep(tablet: Page): Promise<unknown> {
@@ -125,7 +106,7 @@ class DeviceSequence {
 
   /** Leaves the tablet without a connection, so that only the steps sync. */
   async #signIn(tablet: Page): Promise<void> {
-    await signIn(tablet, this.#deviceId, this.#assignedId);
+    await cluster.signIn(tablet, this.#deviceId, this.#assignedId);
     this.#holders.set(tablet, this.#assignedId);
     await tablet.route("**/sync", (route) => route.abort());
   }
@@ -151,19 +132,7 @@ class DeviceSequence {
 }
 
 test("a restored cluster", async (context) => {
-  const browser = await chromium.launch({
-    executablePath: getVariable("CIREDA_CHROMIUM"),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
-  context.after(() => browser.close().finally(() => cluster.deleteNodes()));
-  await cluster.startNodes("--nodes=1");
-
-  /** Each restore has a new certificate authority. */
-  async function openProfile(): Promise<Page> {
-    const page = await browser.newPage({ ignoreHTTPSErrors: true, serviceWorkers: "block" });
-    page.setDefaultTimeout(TIMEOUT_MS);
-    return page;
-  }
+  const openProfile = await launchForRestores(context, cluster);
 
   await context.test(
     "gets each decision once, and a clinician sees only their own patients",
@@ -193,14 +162,14 @@ test("a restored cluster", async (context) => {
       const tablet = await openProfile();
       await cluster.createCaseload("author");
       await cluster.createCaseload("successor");
-      await signIn(tablet, "device-a", "author");
+      await cluster.signIn(tablet, "device-a", "author");
       await cluster.createBackup();
       await recordDecision(tablet, "before the handover");
       await waitForText(tablet, "Last accepted");
       await signOut(tablet);
-      await signIn(tablet, "device-b", "successor");
+      await cluster.signIn(tablet, "device-b", "successor");
       await cluster.restoreBackup();
-      await signIn(tablet, "device-b", "successor");
+      await cluster.signIn(tablet, "device-b", "successor");
       assert.deepEqual(
         (await cluster.listActions("author")).map(({ note, deviceId, clinicianId, outcome }) => [
           note,
@@ -221,15 +190,15 @@ test("a restored cluster", async (context) => {
       await cluster.createBackup();
       const [discarded, tablet] = [await openProfile(), await openProfile()];
       for (const page of [discarded, tablet]) {
-        await signIn(page, "device", "lost");
+        await cluster.signIn(page, "device", "lost");
         await clickButton(page, "Work offline");
         await recordDecision(page, "after the backup");
-        await signIn(page, "device", "lost");
+        await cluster.signIn(page, "device", "lost");
       }
       await discarded.close();
       await signOut(tablet);
       await cluster.restoreBackup();
-      await signIn(tablet, "device", "lost");
+      await cluster.signIn(tablet, "device", "lost");
       await waitForText(tablet, "the decision is in review");
       await waitForText(tablet, "this tablet no longer has decision 1");
       assert.doesNotMatch(await tablet.content(), /malformed|Unknown member/);

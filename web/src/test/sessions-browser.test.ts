@@ -1,4 +1,4 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by TabletAppSessionTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
@@ -6,7 +6,7 @@ import type { LegacyState } from "../main/tablet/legacy";
 import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
-import { clickButton, dumpStorage, signOut, waitForText } from "./pages";
+import { clearSiteData, clickButton, dumpStorage, signOut, waitForText } from "./pages";
 
 const PATIENT_DATA = /Berger|etformin|Called the prescriber/;
 
@@ -152,11 +152,7 @@ describe("the tablet's session", { concurrency: 4 }, () => {
 
   test("clearing all site data ends the session and reports the loss", async (context) => {
     const { tablet, card, signIn, id } = await openDecided(context, browser, true);
-    const session = await tablet.context().newCDPSession(tablet);
-    await session.send("Storage.clearDataForOrigin", {
-      origin: new URL(tablet.url()).origin,
-      storageTypes: "all",
-    });
+    await clearSiteData(tablet);
     await waitForText(tablet, "was cleared, with 1 unsent decision");
     assert.doesNotMatch(await tablet.content(), PATIENT_DATA);
     await signIn(id);

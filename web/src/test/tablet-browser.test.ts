@@ -1,4 +1,4 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by TabletAppTest in the cli module.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { after, describe, test } from "node:test";

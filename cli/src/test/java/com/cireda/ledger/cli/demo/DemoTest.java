@@ -2,14 +2,15 @@ package com.cireda.ledger.cli.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.web.BrowserRunner;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code cireda demo} as a process, and the browser tests of the web module against it. */
 @EnabledIf(value = "isEnabled", disabledReason = "slow on fewer than 4 CPUs; pass -DrunDemo")
@@ -65,15 +68,18 @@ class DemoTest {
             "400 facts and 90 recommendation versions", "20 during the silence", "Violations: 0");
   }
 
-  @Test
-  void webApplicationsWorkInChromium() throws IOException, InterruptedException {
-    Path chromium = Executables.findOrSkipTest("chromium", "chromium-browser", "google-chrome");
-    var builder = new ProcessBuilder("../web/run-npm", "run", "--silent", "test-browser");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "browser",
+        "console-browser",
+        "console-member-browser",
+        "console-queues-browser",
+        "console-session-browser",
+        "screens-browser"
+      })
+  void webApplicationsWorkInChromium(String fileName) throws IOException, InterruptedException {
     Path outputFile = Files.writeString(directory.resolve("output.txt"), output);
-    builder.environment().put("CIREDA_DEMO_OUTPUT", outputFile.toString());
-    builder.environment().put("CIREDA_CHROMIUM", chromium.toString());
-    Process tests = builder.redirectErrorStream(true).start();
-    tests.inputReader().lines().forEach(System.out::println);
-    assertThat(tests.waitFor()).as("the exit status of the browser tests").isZero();
+    BrowserRunner.runFile(fileName, Map.of("CIREDA_DEMO_OUTPUT", outputFile.toString()));
   }
 }

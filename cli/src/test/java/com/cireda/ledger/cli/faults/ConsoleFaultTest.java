@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.faults;
 
 import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.web.BrowserRunner;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ConsoleFaultTest {
   @Test
   void worksThroughTheFailureOfItsNode() throws IOException, InterruptedException {
-    TabletAppFaultTest.runBrowserTests(
+    BrowserRunner.runFaultFile(
         "console-faults",
         Map.of("CIREDA_HAPROXY", Executables.findOrSkipTest("haproxy").toString()));
   }

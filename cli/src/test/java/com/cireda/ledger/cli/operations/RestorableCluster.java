@@ -33,7 +33,7 @@ public final class RestorableCluster implements AutoCloseable {
     return admin;
   }
 
-  Path getDirectory() {
+  public Path getDirectory() {
     return cluster.getDirectory();
   }
 
