@@ -173,6 +173,10 @@ public final class SentRows {
             .build());
   }
 
+  public void removeRow(SentRow row) {
+    row.getSendingsList().forEach(sending -> removeSending(row.getFact(), sending));
+  }
+
   void removeSending(Fact content, Sending sending) {
     NavigableMap<Long, Sending> sendings = sendingsByContent.get(content);
     if (sendings != null && sendings.remove(sending.getRecordedSecond()) != null) {

@@ -38,12 +38,17 @@ final class TestSource {
   List<String> enrollMembers(int count) {
     List<String> ids =
         Stream.generate(() -> "p" + ID_COUNT.incrementAndGet() + "x").limit(count).toList();
-    admin.enrollMembers(
-        ids.stream()
-            .map(id ->
-                new Member(id, "Ann Model", "1950-02-03", "female", null, listIdentifiers(id)))
-            .toList());
+    admin.enrollMembers(ids.stream().map(id -> createMember(id, id)).toList());
     return ids;
+  }
+
+  void linkPatient(String patientId, String memberId) {
+    admin.enrollMembers(List.of(createMember(memberId, patientId)));
+  }
+
+  private Member createMember(String memberId, String patientId) {
+    return new Member(
+        memberId, "Ann Model", "1950-02-03", "female", null, listIdentifiers(patientId));
   }
 
   void mergeMembers(String retiredId, String survivorId) {

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.service.records.RestoredRecord;
@@ -32,7 +33,9 @@ public final class SplitEffects {
     Map<String, SplitSides> sidesBySource =
         Maps.uniqueIndex(
             SplitSides.listSharedSources(snapshot, plan.change()), SplitSides::sourceId);
-    Set<Identifier> moved = Set.copyOf(plan.change().getIdentifiersList());
+    Set<Identifier> keptIds = Set.copyOf(plan.from().getIdentifiersList());
+    Set<Identifier> targetIds = Set.copyOf(plan.into().getIdentifiersList());
+    var otherFacts = new ArrayList<Fact>();
     MemberUpdate.Builder from = editUpdate(snapshot, plan.from(), proposal);
     MemberUpdate.Builder into = editUpdate(snapshot, plan.into(), proposal);
     for (String sourceId : Sets.union(sidesBySource.keySet(), plan.stewardItems().keySet())) {
@@ -46,12 +49,27 @@ public final class SplitEffects {
       List<Fact> facts =
           sides == null ? List.of() : SeparatedRecords.separateRecords(sides, proposal);
       for (Fact fact : QuarantineMarkers.addMarkers(snapshot, facts, proposal)) {
-        (Timeline.isFrom(fact, moved) ? into : from).addAddedFacts(fact);
+        if (Timeline.isFrom(fact, targetIds)) {
+          into.addAddedFacts(fact);
+        } else if (Timeline.isFrom(fact, keptIds)) {
+          from.addAddedFacts(fact);
+        } else {
+          // A row log may have other patients with the same number.
+          otherFacts.add(fact);
+          proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
+        }
       }
       if (QuarantineMarkers.changesQuarantine(catalog.getProgress())) {
         catalog.addSplitProgress(catalog.getProgress());
       }
       catalog.clearProgress();
+    }
+    if (!otherFacts.isEmpty()) {
+      IngestionService.addRoutedFacts(
+          snapshot,
+          otherFacts.getFirst().getSourceId(),
+          IngestionService.routeFacts(snapshot, otherFacts),
+          proposal);
     }
   }
 

@@ -98,11 +98,19 @@ public final class ReadService {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
     snapshot.getSource(sourceId);
+    // A full chart also refuses the ledger's own markers.
+    boolean listsMarkers = snapshot.getEnvironment().engineVersion() < 4;
     Page<Fact> facts =
         Pager.ofAllPartitions(snapshot, Table.QUARANTINED_FACTS, Keys.encode(sourceId))
             .readPage(
                 page,
-                rows -> Messages.parseAll(Fact.parser(), rows).stream().map(List::of).toList());
+                rows ->
+                    Messages.parseAll(Fact.parser(), rows).stream()
+                        .map(fact ->
+                            listsMarkers || Timeline.isObservation(fact)
+                                ? List.of(fact)
+                                : List.<Fact>of())
+                        .toList());
     transactions.auditMembers(
         user,
         "listQuarantine",

@@ -1,13 +1,18 @@
 package com.cireda.ledger.core.service.records;
 
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.DisputeIndex;
 import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.PatientScopedIds;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -15,8 +20,12 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -90,6 +99,29 @@ final class AliasedRecords {
     }
   }
 
+  /** Returns a row log's {@code row} as its sent number would have it after the split. */
+  Fact refileRow(Fact row) {
+    String patientId = row.getPatientId();
+    String ownerId =
+        isAliased(row) ? resolveNumber(row.getFiling().getSentPatientId(), patientId) : patientId;
+    if (!sides.areSeparated(patientId, ownerId)) {
+      return row;
+    }
+    UnaryOperator<String> replacePatient =
+        id -> PatientScopedIds.replacePatient(id, patientId, ownerId);
+    Fact.Builder refiled =
+        row.toBuilder().setPatientId(ownerId).setRecordId(replacePatient.apply(row.getRecordId()));
+    Filing.Builder filing = refiled.getFilingBuilder();
+    filing.getEventBuilder().setListId(replacePatient.apply(filing.getEvent().getListId()));
+    if (filing.hasInstance()) {
+      RecordInstance.Builder instance = filing.getInstanceBuilder();
+      instance
+          .setId(replacePatient.apply(instance.getId()))
+          .setBaseId(replacePatient.apply(instance.getBaseId()));
+    }
+    return refiled.build();
+  }
+
   /** Returns the member's patient id for {@code number}, or else {@code defaultId}. */
   private String resolveNumber(String number, String defaultId) {
     if (sides.nextHolders().containsKey(number)) {
@@ -116,7 +148,34 @@ final class AliasedRecords {
     var facts = new ArrayList<Fact>();
     targetIdsByRecord.forEach(
         (record, targetId) -> facts.addAll(moveRecord(record, targetId, entries)));
+    moveDisputes(disputes);
     return facts;
+  }
+
+  private void moveDisputes(SplitDisputes disputes) {
+    Catalog catalog = sides.snapshot().catalog();
+    var itemIds = new TreeSet<String>();
+    targetIdsByRecord
+        .keySet()
+        .forEach(record ->
+            itemIds.addAll(catalog.getDisputes().listItemIds(DisputeIndex.truncateKey(record))));
+    for (String itemId : itemIds) {
+      QuarantineItem item =
+          catalog.getQuarantine().get(sides.sourceId(), itemId, sides.snapshot().asOf());
+      if (item != null && item.getResolution().isEmpty()) {
+        var patientIds = new LinkedHashSet<String>();
+        for (String patientId : item.getPatientIdsList()) {
+          item.getDisputedRecordIdsList()
+              .forEach(id ->
+                  patientIds.add(
+                      targetIdsByRecord.getOrDefault(
+                          new RecordKey(sides.sourceId(), patientId, id), patientId)));
+        }
+        if (!patientIds.equals(Set.copyOf(item.getPatientIdsList()))) {
+          disputes.replacePatients(item, patientIds);
+        }
+      }
+    }
   }
 
   private void proposeItems(
@@ -141,7 +200,12 @@ final class AliasedRecords {
                     + cause
                     + ", which is now another person. Send each person's records again; then resolve this item")
             .addAllPatientIds(patientIds)
-            .addAllTypes(records.stream().map(RecordSummary::type).distinct().toList())
+            .addAllTypes(
+                records.stream()
+                    .map(RecordSummary::type)
+                    .filter(type -> type != Fact.Type.TYPE_UNSPECIFIED)
+                    .distinct()
+                    .toList())
             .build());
   }
 
@@ -173,6 +237,9 @@ final class AliasedRecords {
             .addSentPatientIds(OWN_NUMBER);
     entry.getHoldersBuilder(0).setPatientId(targetId);
 
+    if (entry.hasPrefixRetraction()) {
+      entry.getPrefixRetractionBuilder().setPatientId(targetId);
+    }
     if (entry.hasReissues()) {
       entry
           .getReissuesBuilder()

@@ -15,6 +15,7 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +55,15 @@ public final class CrossWithdrawals {
   private List<RestoredRecord> compareCharts() {
     var ownFacts = ChartBlock.newBuilder();
     for (RecordHistory history : shared.getRecords().values()) {
+      var causingIds = new HashSet<String>();
       for (Fact fact : history.getRevisions()) {
-        findCause(fact)
-            .ifPresentOrElse(cause -> causes.put(fact, cause), () -> ownFacts.addFacts(fact));
+        findCause(fact, causingIds)
+            .ifPresentOrElse(
+                cause -> {
+                  causes.put(fact, cause);
+                  causingIds.add(cause.getPatientId());
+                },
+                () -> ownFacts.addFacts(fact));
         if (fact.getPrefix() && causes.containsKey(fact)) {
           causedPrefixes.put(RecordKey.of(fact), fact);
         }
@@ -93,7 +100,8 @@ public final class CrossWithdrawals {
     if (missing.isEmpty() && (effective.isEmpty() || !ownFacts.isEmpty())) {
       return Optional.empty();
     }
-    return findLastWithdrawal(key, history)
+    return streamWithdrawals(key, history)
+        .max(Comparator.comparingLong(Fact::getRevision))
         .map(withdrawal -> {
           Derivation cause =
               Objects.requireNonNull(causes.get(withdrawal)).toBuilder()
@@ -119,22 +127,26 @@ public final class CrossWithdrawals {
               facts,
               (facts.isEmpty() ? effective : facts).getFirst(),
               cause.getPatientId(),
-              other == null ? List.of() : other.listEffective());
+              other == null ? List.of() : other.listEffective(),
+              streamWithdrawals(key, history)
+                  .allMatch(fact -> fact.hasDerivation() && !RecordHistory.isResolution(fact)));
         });
   }
 
-  private Optional<Fact> findLastWithdrawal(RecordKey key, RecordHistory history) {
+  private Stream<Fact> streamWithdrawals(RecordKey key, RecordHistory history) {
     return Stream.concat(
-            history.getRevisions().stream().filter(causes::containsKey),
-            IntStream.rangeClosed(1, key.recordId().length())
-                .mapToObj(end ->
-                    new RecordKey(
-                        key.sourceId(), key.patientId(), key.recordId().substring(0, end)))
-                .flatMap(prefix -> causedPrefixes.get(prefix).stream()))
-        .max(Comparator.comparingLong(Fact::getRevision));
+        history.getRevisions().stream().filter(causes::containsKey),
+        IntStream.rangeClosed(1, key.recordId().length())
+            .mapToObj(end ->
+                new RecordKey(key.sourceId(), key.patientId(), key.recordId().substring(0, end)))
+            .flatMap(prefix -> causedPrefixes.get(prefix).stream()));
   }
 
-  private Optional<Derivation> findCause(Fact fact) {
+  /**
+   * {@code causingIds} have taken over the record of {@code fact}, so their later rows correct
+   * nothing.
+   */
+  private Optional<Derivation> findCause(Fact fact, Set<String> causingIds) {
     if (!fact.hasDerivation()) {
       return unattributed.inferCause(fact);
     }
@@ -146,7 +158,9 @@ public final class CrossWithdrawals {
           // do so before its merge arrives.
           case PATIENT_CORRECTION ->
               Stream.of(derivation)
-                  .filter(cause -> listMergedIds(fact).contains(cause.getPatientId()));
+                  .filter(cause ->
+                      causingIds.contains(cause.getPatientId())
+                          || listMergedIds(fact).contains(cause.getPatientId()));
           case RESOLUTION -> streamResolvedPatients(fact);
           default -> Stream.empty();
         };
@@ -160,15 +174,12 @@ public final class CrossWithdrawals {
         fact.getPatientId(), _ -> MergedIds.listIds(sides.snapshot(), fact, Long.MAX_VALUE));
   }
 
-  /** A steward may have withdrawn the record as a duplicate of the other side's. */
+  /**
+   * A steward who took the two for one person may have withdrawn the record because of the other's.
+   */
   private Stream<Derivation> streamResolvedPatients(Fact resolution) {
     Snapshot then = sides.snapshot().rewindTo(resolution.getSystemTime());
-    return Optional.ofNullable(
-            then.catalog()
-                .getQuarantine()
-                .get(sides.sourceId(), resolution.getDerivation().getQuarantineId(), then.asOf()))
-        .stream()
-        .flatMap(item -> item.getPatientIdsList().stream())
+    return sides.nextHolders().keySet().stream()
         .filter(id -> then.hasSameHolder(sides.sourceId(), id, resolution.getPatientId()))
         .map(id -> Derivation.newBuilder().setPatientId(id).build());
   }

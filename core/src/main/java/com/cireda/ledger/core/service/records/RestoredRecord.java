@@ -2,9 +2,11 @@ package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.legacy.RecordSeeds;
 import com.cireda.ledger.core.storage.Keys;
-import java.util.LinkedHashSet;
+import java.time.ZoneId;
 import java.util.List;
 
 /**
@@ -15,9 +17,15 @@ import java.util.List;
  *     where an active variant prevails, and so uses none of the source's revisions.
  * @param sample an active variant, restored or else derived from the other side's row
  * @param otherFacts what the other patient has under the same record id
+ * @param isCausedByRow false if a steward or an earlier release withdrew it, which no reducer
+ *     undoes
  */
 public record RestoredRecord(
-    List<Fact> facts, Fact sample, String otherPatientId, List<Fact> otherFacts) {
+    List<Fact> facts,
+    Fact sample,
+    String otherPatientId,
+    List<Fact> otherFacts,
+    boolean isCausedByRow) {
   /**
    * Opens the disputes, and keeps later rows of the other side from withdrawing the records again.
    */
@@ -38,37 +46,70 @@ public record RestoredRecord(
    * for.
    */
   static boolean undoesRestoration(Fact derived, RecordEntries entries) {
-    return !RecordContents.isActive(derived)
-        && entries
-            .getEntry(derived.getRecordId())
-            .getRestorationsList()
-            .contains(
-                createRestoration(derived.getPatientId(), derived.getDerivation().getPatientId()));
+    if (RecordContents.isActive(derived)) {
+      return false;
+    }
+    RecordHolders entry = entries.getEntry(derived.getRecordId());
+    long ownRevision =
+        entry.getHoldersList().stream()
+            .filter(holder -> holder.getPatientId().equals(derived.getPatientId()))
+            .mapToLong(RecordHolders.Holder::getHighestRevision)
+            .max()
+            .orElse(0);
+    return entry.getRestorationsList().stream()
+        .anyMatch(restoration ->
+            restoration.getPatientId().equals(derived.getPatientId())
+                && restoration.getOtherPatientId().equals(derived.getDerivation().getPatientId())
+                && (!restoration.hasRevision() || ownRevision <= restoration.getRevision()));
   }
 
-  /** Otherwise the two patients' records only share a number. */
+  /** Adds the content to {@code log}, whose reducer then stores it. */
+  void addToLog(RowLogId logId, RowLogEditor log, ZoneId zone) {
+    for (Fact fact : facts) {
+      Fact.Builder row = RecordSeeds.createSyntheticRow(logId, fact, RecordEvent.Action.SEED);
+      row.getFilingBuilder().getEventBuilder().setReadingKey("\0");
+      log.getRows().appendRow(row.build(), zone);
+    }
+    log.saveLog();
+  }
+
+  /**
+   * Disputes those of a reducer's {@code revisions} that restore this record. Their ids may be new.
+   */
+  void disputeReadings(List<Fact> revisions, SplitDisputes disputes) {
+    revisions.stream()
+        .filter(fact ->
+            RecordContents.isActive(fact)
+                && fact.getPatientId().equals(sample.getPatientId())
+                && fact.getCode().equals(sample.getCode()))
+        .forEach(fact ->
+            disputes.addItem(
+                new RestoredRecord(facts, fact, otherPatientId, List.of(), false).createItem()));
+  }
+
+  /** Otherwise an earlier release stored two patients' records under one reused number. */
   private boolean mayBeOneRecord() {
-    return otherFacts.stream().allMatch(other -> other.getCode().equals(sample.getCode()));
+    return isCausedByRow
+        || otherFacts.stream().allMatch(other -> other.getCode().equals(sample.getCode()));
   }
 
   private void addRestorations(RecordEntries entries) {
     RecordHolders entry = entries.getEntry(sample.getRecordId());
-    var restorations = new LinkedHashSet<>(entry.getRestorationsList());
-    restorations.add(createRestoration(sample.getPatientId(), otherPatientId));
-    if (!mayBeOneRecord()) {
-      restorations.add(createRestoration(otherPatientId, sample.getPatientId()));
+    RecordHolders.Builder updated = entry.toBuilder();
+    RecordHolders.Restoration.Builder restoration =
+        updated
+            .addRestorationsBuilder()
+            .setPatientId(sample.getPatientId())
+            .setOtherPatientId(otherPatientId);
+    if (mayBeOneRecord()) {
+      restoration.setRevision(sample.getRevision());
+    } else {
+      updated
+          .addRestorationsBuilder()
+          .setPatientId(otherPatientId)
+          .setOtherPatientId(sample.getPatientId());
     }
-    entries.putEntry(
-        sample.getRecordId(),
-        entry.toBuilder().clearRestorations().addAllRestorations(restorations).build());
-  }
-
-  private static RecordHolders.Restoration createRestoration(
-      String patientId, String otherPatientId) {
-    return RecordHolders.Restoration.newBuilder()
-        .setPatientId(patientId)
-        .setOtherPatientId(otherPatientId)
-        .build();
+    entries.putEntry(sample.getRecordId(), updated.build());
   }
 
   private QuarantineItem createItem() {

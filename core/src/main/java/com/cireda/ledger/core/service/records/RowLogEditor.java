@@ -90,7 +90,7 @@ final class RowLogEditor {
         seeds.findEffective(logId, recordId).ifPresent(this::addForeignRevision);
       }
     }
-    if (rows.isEmpty()) {
+    if (rows.isEmpty() && readings.asMap().isEmpty()) {
       RecordSeeds.Seeds stored = seeds.readSeeds(logId, patientId, newRows);
       stored.rows().forEach(rows::addRow);
       stored.highestRevisions().forEach(fact -> readings.putRevision("", fact));
@@ -213,7 +213,8 @@ final class RowLogEditor {
     itemIdsByDisputeKey.forEach(
         (key, itemId) -> log.addDisputesBuilder().setKey(key).setQuarantineId(itemId));
     RecordHolders entry = RecordHolders.newBuilder().setRowLog(log).build();
-    if (!rows.isEmpty() && !entry.equals(entries.getEntry(logId.formatEntryId()))) {
+    RecordHolders stored = entries.getEntry(logId.formatEntryId());
+    if ((!rows.isEmpty() || stored.hasRowLog()) && !entry.equals(stored)) {
       entries.putEntry(logId.formatEntryId(), entry);
     }
   }

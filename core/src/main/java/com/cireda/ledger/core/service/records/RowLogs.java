@@ -92,7 +92,7 @@ public final class RowLogs {
               logs.findGroup(RowLogId.of(row), row.getPatientId()), _ -> new ArrayList<>())
           .add(row);
     }
-    return logs.reduceGroups(rowsByGroup);
+    return logs.reduceGroups(rowsByGroup, UnaryOperator.identity());
   }
 
   /**
@@ -108,6 +108,22 @@ public final class RowLogs {
       UnaryOperator<String> holders,
       Proposal proposal) {
     var entries = new RecordEntries(snapshot, sourceId, proposal);
+    List<Fact> revisions =
+        reduceAgain(
+            snapshot, sourceId, recordIds, holders, UnaryOperator.identity(), entries, proposal);
+    entries.proposeChanges();
+    return revisions;
+  }
+
+  /** {@code refileRow} may give a stored row another patient id of its member. */
+  static List<Fact> reduceAgain(
+      Snapshot snapshot,
+      String sourceId,
+      Collection<String> recordIds,
+      UnaryOperator<String> holders,
+      UnaryOperator<Fact> refileRow,
+      RecordEntries entries,
+      Proposal proposal) {
     entries.loadEntries(List.copyOf(recordIds));
     var logs = new RowLogs(snapshot, sourceId, entries, holders, proposal);
     var groups = new LinkedHashMap<Map<RowLogId, String>, List<Fact>>();
@@ -120,9 +136,7 @@ public final class RowLogs {
             List.of());
       }
     }
-    List<Fact> revisions = logs.reduceGroups(groups);
-    entries.proposeChanges();
-    return revisions;
+    return logs.reduceGroups(groups, refileRow);
   }
 
   /**
@@ -195,7 +209,8 @@ public final class RowLogs {
             .toList();
   }
 
-  private List<Fact> reduceGroups(Map<Map<RowLogId, String>, List<Fact>> rowsByGroup) {
+  private List<Fact> reduceGroups(
+      Map<Map<RowLogId, String>, List<Fact>> rowsByGroup, UnaryOperator<Fact> refileRow) {
     List<RowLogId> logIds =
         rowsByGroup.keySet().stream().flatMap(group -> group.keySet().stream()).distinct().toList();
     entries.loadEntries(
@@ -210,12 +225,23 @@ public final class RowLogs {
       group.forEach(
           (logId, patientId) -> getEditor(logId).adoptStoredRecords(seeds, patientId, rows));
       List<RowLogEditor> logs = group.keySet().stream().map(this::getEditor).toList();
+      logs.forEach(log -> refileRows(log, refileRow));
       addToGroup(logs, rows);
       revisions.addAll(storeReduction(logs, reduceLogs(logs)));
       RecordLimits.checkDerivedRowCount(revisions.size());
     });
     editors.values().forEach(RowLogEditor::saveLog);
     return revisions;
+  }
+
+  private void refileRows(RowLogEditor log, UnaryOperator<Fact> refileRow) {
+    for (SentRow row : log.getRows().listRows()) {
+      Fact refiled = refileRow.apply(row.getFact());
+      if (!refiled.equals(row.getFact())) {
+        log.getRows().removeRow(row);
+        getEditor(RowLogId.of(refiled)).getRows().addRow(row.toBuilder().setFact(refiled).build());
+      }
+    }
   }
 
   private RowLogEditor getEditor(RowLogId logId) {

@@ -2,17 +2,22 @@ package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RowLog;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Leaves the records of one source as if the two sides of a split had never been one member, or
@@ -25,60 +30,120 @@ public final class SeparatedRecords {
 
   private record Findings(List<RestoredRecord> restored, List<RecordSummary> records) {}
 
-  private SeparatedRecords() {}
+  private final Snapshot snapshot;
+  private final SplitSides sides;
+  private final Proposal proposal;
+  private final RecordEntries entries;
+  private final SplitDisputes disputes;
+
+  private SeparatedRecords(Snapshot snapshot, SplitSides sides, Proposal proposal) {
+    this.snapshot = snapshot;
+    this.sides = sides;
+    this.proposal = proposal;
+    entries = new RecordEntries(snapshot, sides.sourceId(), proposal);
+    disputes = new SplitDisputes(snapshot, sides, proposal);
+  }
 
   /** Adds the items and the directory's updates to {@code proposal}; returns the derived facts. */
   public static List<Fact> separateRecords(SplitSides sides, Proposal proposal) {
-    Snapshot snapshot = sides.snapshot();
-    var disputes = new SplitDisputes(snapshot, sides, proposal);
+    return new SeparatedRecords(sides.snapshot(), sides, proposal).compareSides();
+  }
+
+  /**
+   * As {@link #separateRecords}, for only {@code records} of a split that precedes {@code
+   * snapshot}.
+   */
+  public static List<Fact> restoreRecords(
+      Snapshot snapshot, SplitSides sides, List<RestoredRecord> records, Proposal proposal) {
+    return new SeparatedRecords(snapshot, sides, proposal)
+        .proposeChanges(
+            records,
+            Set.of(),
+            id -> snapshot.getHolder(sides.sourceId(), id),
+            UnaryOperator.identity());
+  }
+
+  private List<Fact> compareSides() {
     Findings findings =
         sides.readTimeline(timeline -> {
           if (hasDirectory(sides)) {
             disputeSharedRevisions(sides, timeline, disputes);
           }
           return new Findings(
-              CrossWithdrawals.listRestorations(sides, timeline), RecordSummary.listAll(timeline));
+              CrossWithdrawals.listRestorations(sides, timeline),
+              timeline.getRecords().values().stream().map(RecordSummary::of).toList());
         });
     var aliased = new AliasedRecords(sides);
+    var loggedIds = new LinkedHashSet<String>();
     for (List<RecordSummary> records : Lists.partition(findings.records(), ENTRIES_PER_READ)) {
-      // Only the entries that change are claimed and kept.
+      // Only the entries that may change are claimed and kept.
       var unclaimed = new RecordEntries(snapshot, sides.sourceId(), new Proposal());
-      unclaimed.loadEntries(Lists.transform(records, record -> record.key().recordId()));
+      List<String> recordIds = Lists.transform(records, record -> record.key().recordId());
+      unclaimed.loadEntries(recordIds);
+      entries.loadEntries(
+          recordIds.stream()
+              .map(id -> unclaimed.getEntry(id).getRowLogId())
+              .filter(id -> !id.isEmpty())
+              .toList());
       for (RecordSummary record : records) {
         RecordHolders entry = unclaimed.getEntry(record.key().recordId());
-        aliased.checkRecord(
-            record,
-            entry.getSentPatientIdsList(),
-            record.isEffective() && entry.getHoldersCount() == 1);
+        if (entry.getRowLogId().isEmpty()) {
+          aliased.checkRecord(record, entry.getSentPatientIdsList(), entry.getHoldersCount() == 1);
+        } else {
+          loggedIds.add(record.key().recordId());
+          if (hasRowWithoutNumber(entries.getEntry(entry.getRowLogId()).getRowLog())) {
+            aliased.checkRecord(record, List.of(), false);
+          }
+        }
       }
     }
-    var entries = new RecordEntries(snapshot, sides.sourceId(), proposal);
     var facts = new ArrayList<>(aliased.proposeChanges(entries, disputes));
-    facts.addAll(restoreRecords(sides, findings.restored(), entries, disputes));
+    facts.addAll(
+        proposeChanges(findings.restored(), loggedIds, sides::getNextHolder, aliased::refileRow));
     return facts;
   }
 
-  /**
-   * As {@link #separateRecords}, for only {@code records}. The split may precede {@code snapshot}.
-   */
-  public static List<Fact> restoreRecords(
-      Snapshot snapshot, SplitSides sides, List<RestoredRecord> records, Proposal proposal) {
-    return restoreRecords(
-        sides,
-        records,
-        new RecordEntries(snapshot, sides.sourceId(), proposal),
-        new SplitDisputes(snapshot, sides, proposal));
+  private static boolean hasRowWithoutNumber(RowLog log) {
+    return log.getRowsList().stream()
+        .anyMatch(row -> row.getFact().getFiling().getSentPatientId().isEmpty());
   }
 
-  private static List<Fact> restoreRecords(
-      SplitSides sides,
-      List<RestoredRecord> records,
-      RecordEntries entries,
-      SplitDisputes disputes) {
-    RestoredRecord.proposeRestorations(records, hasDirectory(sides), entries, disputes);
+  /**
+   * A reducer derives the records of {@code loggedIds}, and itself undoes what the other side's
+   * rows did.
+   */
+  private List<Fact> proposeChanges(
+      List<RestoredRecord> restored,
+      Set<String> loggedIds,
+      UnaryOperator<String> holders,
+      UnaryOperator<Fact> refileRow) {
+    entries.loadEntries(Lists.transform(restored, record -> record.sample().getRecordId()));
+    var zones = new SourceZones(snapshot, sides.sourceId());
+    var reducedIds = new LinkedHashSet<>(loggedIds);
+    var unlogged = new ArrayList<RestoredRecord>();
+    var seeded = new ArrayList<RestoredRecord>();
+    for (RestoredRecord record : restored) {
+      String entryId = entries.getEntry(record.sample().getRecordId()).getRowLogId();
+      if (entryId.isEmpty()) {
+        unlogged.add(record);
+      } else if (!record.isCausedByRow()) {
+        entries.loadEntries(List.of(entryId));
+        RowLogId logId = RowLogId.parseEntryId(entryId);
+        record.addToLog(logId, new RowLogEditor(logId, entries, zones), zones.getPresentZone());
+        reducedIds.add(record.sample().getRecordId());
+        seeded.add(record);
+      }
+    }
+    var facts =
+        new ArrayList<>(
+            RowLogs.reduceAgain(
+                snapshot, sides.sourceId(), reducedIds, holders, refileRow, entries, proposal));
+    seeded.forEach(record -> record.disputeReadings(facts, disputes));
+    RestoredRecord.proposeRestorations(unlogged, hasDirectory(sides), entries, disputes);
+    unlogged.forEach(record -> facts.addAll(record.facts()));
     disputes.proposeGroupedItems();
     entries.proposeChanges();
-    return records.stream().flatMap(record -> record.facts().stream()).toList();
+    return facts;
   }
 
   /** Makes a concurrent split of their members plan again, and so see what {@code facts} did. */

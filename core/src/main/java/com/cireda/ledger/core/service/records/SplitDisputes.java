@@ -11,6 +11,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /** Opens the disputes of one source for a split. */
 final class SplitDisputes {
@@ -69,6 +70,18 @@ final class SplitDisputes {
               .addAllDisputedRecordIds(ids)
               .build());
     }
+  }
+
+  /** Closes the open {@code item}, and opens a copy for {@code patientIds}. */
+  void replacePatients(QuarantineItem item, Set<String> patientIds) {
+    RecordConflicts.proposeResolution(
+        item.getQuarantineId(), Fact.newBuilder().setSourceId(sides.sourceId()).build(), proposal);
+    proposeItem(
+        item.toBuilder()
+            .setQuarantineId("split-" + Keys.computeDigest(item.getQuarantineId() + patientIds))
+            .clearPatientIds()
+            .addAllPatientIds(patientIds)
+            .build());
   }
 
   /** Opens {@code item} again if it was resolved, because that resolution assumed one person. */

@@ -39,6 +39,10 @@ public record SplitSides(
         .toList();
   }
 
+  public String getNextHolder(String patientId) {
+    return nextHolders.getOrDefault(patientId, snapshot.getHolder(sourceId, patientId));
+  }
+
   public boolean areSeparated(String patientId, String otherPatientId) {
     String holder = nextHolders.get(patientId);
     return holder != null && !holder.equals(nextHolders.getOrDefault(otherPatientId, holder));
