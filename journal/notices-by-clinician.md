@@ -9,7 +9,8 @@ The options were compared by reasoning; none was timed.
 | Put everything in `notices` | A 0.3.0 program would take another device's sequence for its own, and a conflict for an undermined action. |
 | The same behind `clinicianNotices`, with a second index and read marks in the catalog | Chosen. A sync without news still reads no store. A conflict is read once more, when its notice arrives. |
 
-Read notices are skipped before they count towards the 500 of a reply. Filtering afterwards could give an empty page, after which a tablet without packages would never advance its cursor.
+Read notices are skipped before they count towards the 500 of a reply. Filtering afterwards could give an empty page, and delay an unread notice by one sync per 500 read ones.
+Tablets used to infer a replaced token from a reply without packages or notices (LE3), so an empty caseload never advanced its cursor and never confirmed a recall. The reply now says `tokenReplaced`.
 Rows from before the upgrade are indexed only by device and have no marks, so they are offered for 30 days, on that device only.
 
 ## Whom a notice opens (NEW23)

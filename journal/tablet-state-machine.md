@@ -18,7 +18,10 @@ Retained actions exist for a restore, so their key must survive one.
 | A new secret in the configuration | Lost by a restore without `--definition`, and every existing `node.json` would need it. |
 | One secret in the catalog, recorded when a node starts | Chosen. It is in every new backup. Its first value derives from `adminToken`, which a restore keeps, so a backup of 0.3.0 gets the same one. |
 
-Costs: a backup now holds a secret, and a clinician's key cannot be rotated. A 0.3.0 backup that is restored under another `adminToken` gets another secret; sealed actions then become rejected placeholders.
+The first version also derived relay grants from that value, so a backup and any device token could have forged another device's actions. Grants now need `adminToken` too.
+Deriving the keys from `adminToken` alone would keep everything out of backups, but changing that token would destroy unsent decisions.
+
+Costs: a backup together with a tablet reveals what 0.3.0 left in plain text, and a clinician's key cannot be rotated. A 0.3.0 backup that is restored under another `adminToken` gets another secret; sealed actions then become rejected placeholders.
 
 WebCrypto could not be used: awaiting it ends an IndexedDB transaction, and a transition must be one write. `@noble/ciphers` is synchronous.
 
@@ -37,6 +40,10 @@ An empty relay only reads the cursor. A recorded sync could confirm a recall for
 - What 0.3.0 had already hidden has no key. It loses its names at the upgrade, but its notes stay plain, and only its own device id can send it.
 - The active session is not encrypted, and Chromium's database log keeps overwritten records until it compacts them. Both need the locked state.
 
+## What the seeded sequences found
+
+Before NEW15 was fixed, a resent action on a lost package was filed under the device's next clinician. With notices by clinician, that also showed the next clinician the earlier one's patient. Both sequence tests failed on it. Such an action now has no clinician and gives no notice.
+
 ## Lost storage
 
-The `close` event was taken as proof of a loss. It also fires without one, and clearing all site data went unnoticed. A loss is now a missing record, checked every 2 s. Rewriting the lost decisions from memory was rejected: whoever clears the data wants it gone.
+The `close` event was taken as proof of a loss. It also fires without one, and after clearing all site data the patients stayed on screen. A loss is now a missing record, checked every 2 s. Rewriting the lost decisions from memory was rejected: whoever clears the data wants it gone.
