@@ -408,6 +408,19 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/DuplicatePage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/identity/distinctions:
+    post:
+      operationId: distinguishPatient
+      summary: State that an unlinked patient is not this member; 404 unless they are a probable match
+      security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DistinctionRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/patients/{patientId}/facts:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1823,6 +1836,14 @@ components:
               readingId: {type: string}
               patientId: {$ref: "#/components/schemas/Id"}
               facts: {type: array, items: {$ref: "#/components/schemas/Fact"}}
+    DistinctionRequest:
+      type: object
+      required: [memberId, sourceId, patientId, reason]
+      properties:
+        memberId: {$ref: "#/components/schemas/Id"}
+        sourceId: {$ref: "#/components/schemas/Id"}
+        patientId: {$ref: "#/components/schemas/Id"}
+        reason: {type: string}
     NoteRequest:
       type: object
       required: [note]
@@ -2341,6 +2362,7 @@ components:
       type: object
       required: [packageId, systemTime, deviceId, clinicianId]
       properties:
+        memberId: {$ref: "#/components/schemas/Id", description: "Present if the package was issued for a member that is merged into this one."}
         packageId: {type: string}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         deviceId: {$ref: "#/components/schemas/Id"}
@@ -2398,7 +2420,9 @@ components:
             allOf: [{$ref: "#/components/schemas/Fact"}]
             required: [reason]
             properties:
-              reason: {enum: [unclassifiedCode, noUsableResult, quarantined, unconfirmedOrder]}
+              reason:
+                enum: [unclassifiedCode, noUsableResult, quarantined, unconfirmedOrder, unlinkedPatient]
+                description: With unlinkedPatient, sourceId and patientId name an unlinked patient who is probably this member.
               quarantineId: {$ref: "#/components/schemas/Id"}
     Finding:
       type: object
@@ -2567,6 +2591,13 @@ components:
       properties:
         cause: {enum: [unusualAccess]}
         access: {$ref: "#/components/schemas/UnusualAccess"}
+    IncompleteScanReview:
+      description: A retraction, merge or split did not examine the member's actions before the newest 1 GiB.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Review"}]
+      required: [cause]
+      properties:
+        cause: {enum: [incompleteScan]}
     UnusualAccess:
       type: object
       allOf: [{$ref: "#/components/schemas/DeviceRequest"}, {$ref: "#/components/schemas/ReasonRequest"}]
@@ -2599,7 +2630,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Page"}]
       required: [items]
       properties:
-        items: {type: array, items: {oneOf: [{$ref: "#/components/schemas/ActionReview"}, {$ref: "#/components/schemas/AccessReview"}]}}
+        items: {type: array, items: {oneOf: [{$ref: "#/components/schemas/ActionReview"}, {$ref: "#/components/schemas/AccessReview"}, {$ref: "#/components/schemas/IncompleteScanReview"}]}}
     AuditRecord:
       type: object
       required: [systemTime, actor, operation]

@@ -22,6 +22,9 @@ const CAUSES = {
 };
 
 function ReviewSubject({ review }: { review: Review }) {
+  if (review.cause === "incompleteScan") {
+    return <strong>Older decisions were not examined</strong>;
+  }
   return review.cause === "unusualAccess" ? (
     <>
       <strong>Opened without a visit</strong>
@@ -41,6 +44,9 @@ function ReviewSubject({ review }: { review: Review }) {
 }
 
 function ReviewCause({ review }: { review: Review }) {
+  if (review.cause === "incompleteScan") {
+    return <p>A correction, merge or split was checked against only the newest decisions.</p>;
+  }
   return review.cause === "unusualAccess" ? (
     <p>The tablet opened {review.access.accessCount} members without a visit in 24 hours.</p>
   ) : (
@@ -63,7 +69,7 @@ function listRows({ asOf, items }: Schemas["ReviewPage"]): ReviewRow[] {
     ...item,
     asOf,
     key:
-      item.cause === "unusualAccess"
+      item.cause === "unusualAccess" || item.cause === "incompleteScan"
         ? item.reviewId
         : JSON.stringify([item.systemTime, item.action.deviceId, item.action.sequence]),
   }));

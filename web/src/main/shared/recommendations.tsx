@@ -145,6 +145,7 @@ const UNKNOWN_RECORD_LABELS = {
   noUsableResult: "No usable result",
   quarantined: "Needs review",
   unconfirmedOrder: "Order with an unknown end",
+  unlinkedPatient: "Records are probably missing",
 };
 
 /** Shows the rules that the same records may affect, and those records. */

@@ -94,6 +94,22 @@ public final class AdminClient {
     return getSystemTime(post("/v1/identity/splits", split));
   }
 
+  /** States that an unlinked patient, who is a probable match of the member, is another person. */
+  public Instant distinguishPatient(String memberId, Identifier patient, String reason) {
+    return getSystemTime(
+        post(
+            "/v1/identity/distinctions",
+            Map.of(
+                "memberId",
+                memberId,
+                "sourceId",
+                patient.sourceId(),
+                "patientId",
+                patient.patientId(),
+                "reason",
+                reason)));
+  }
+
   /** Returns the member id of each identifier that is linked. */
   public Map<Identifier, String> lookUpLinks(Collection<Identifier> identifiers) {
     Map<Identifier, String> memberIds = new HashMap<>();

@@ -85,7 +85,7 @@ public final class Catalog {
     Environment environment = environments.get(systemTime);
     List<HolderFacts> routed =
         directory.routeFacts(change.getUnroutedFactsList(), systemTime, environment);
-    if (engineVersion >= 4) {
+    if (environment.engineVersion() >= 4) {
       probableMatches.applyChange(
           change, Lists.transform(routed, HolderFacts::getHolder), systemTime, writer);
       indexBuilds.applyChange(change, systemTime, writer);

@@ -72,6 +72,25 @@ public final class ProbableMatches {
     return !Keys.isMember(holder) && reader.get(Table.UNLINKED_CHARTS, Keys.encode(holder)) == null;
   }
 
+  /**
+   * Lists the source's unlinked patients that have had a fact, in key order after {@code afterId}.
+   */
+  public List<String> listUnlinkedIds(String sourceId, String afterId, long asOf, int limit) {
+    Iterable<Row> rows =
+        RowScanner.scanRows(
+            reader,
+            Table.UNLINKED_CHARTS,
+            Keys.getSuccessor(Keys.encode(sourceId, afterId)),
+            Keys.getPrefixEnd(Keys.encode(sourceId)),
+            false);
+    return Streams.stream(rows)
+        .filter(row -> Keys.decodeNumber(row.value()) <= asOf)
+        .map(row -> Keys.decodeId(row.key()).substring(sourceId.length() + 1))
+        .filter(id -> !Keys.isMember(directory.getHolder(sourceId, id, asOf)))
+        .limit(limit)
+        .toList();
+  }
+
   /** Returns whether a steward had stated by {@code asOf} that the two are different people. */
   public boolean isDistinct(String memberId, Identifier identifier, long asOf) {
     byte[] statedAt = reader.get(Table.DISTINCT_PATIENTS, encodePair(memberId, identifier));

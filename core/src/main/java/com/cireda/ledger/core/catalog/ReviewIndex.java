@@ -63,6 +63,10 @@ public final class ReviewIndex {
         Messages.parseFirst(ReviewProgress.parser(), latest), ReviewProgress.getDefaultInstance());
   }
 
+  public OpenReviewRows getOpenRows() {
+    return new OpenReviewRows(reader);
+  }
+
   public boolean isIndexed(byte[] reviewKey) {
     return Arrays.compareUnsigned(reviewKey, getProgress(Long.MAX_VALUE).getNextKey().toByteArray())
         < 0;
@@ -100,6 +104,7 @@ public final class ReviewIndex {
     for (ReadNotice notice : change.getReadNoticesList()) {
       writer.put(Table.READ_NOTICES, encodeReadKey(notice), new byte[0]);
     }
+    getOpenRows().applyChange(change, systemTime, writer);
     if (!change.getResolvedActionKey().isEmpty()) {
       writer.put(
           Table.ACTION_RESOLUTIONS,

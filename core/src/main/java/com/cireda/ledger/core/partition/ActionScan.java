@@ -64,8 +64,9 @@ final class ActionScan {
 
   /**
    * Visits the actions before {@code beforeTime}, newest first, until {@code maxBytes} are read.
+   * Returns false if that limit ended the scan.
    */
-  void visitActions(long beforeTime, Visitor visitor) {
+  boolean visitActions(long beforeTime, Visitor visitor) {
     long earliestTime = findEarliestTime();
     long endTime = beforeTime;
     while (endTime > earliestTime
@@ -74,7 +75,7 @@ final class ActionScan {
       endTime = visitEvents(earliestTime, endTime, visitor);
     }
     if (endTime <= earliestTime) {
-      return;
+      return true;
     }
     PeekingIterator<AbridgedEvent> copies =
         Iterators.peekingIterator(
@@ -87,6 +88,8 @@ final class ActionScan {
               ? visitEvents(startTime, endTime, visitor)
               : Math.min(endTime, visitCopy(copies.next(), visitor));
     }
+    // An end time of 1 means that no earlier decision exists.
+    return endTime <= Math.max(earliestTime, 1);
   }
 
   /** Visits a batch of the newest events in the range, and returns the end time of the next. */

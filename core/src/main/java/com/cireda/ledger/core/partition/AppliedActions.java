@@ -40,7 +40,7 @@ final class AppliedActions {
    */
   private static final int MAX_LEGACY_BYTES = 64 << 20;
 
-  /** Holds about four million actions of one member. Older ones are not examined. */
+  /** Holds about four million actions of one member. Older ones open one review between them. */
   private static final long MAX_SCANNED_BYTES = 1L << 30;
 
   private final int engineVersion;
@@ -50,6 +50,7 @@ final class AppliedActions {
   private final List<AppliedAction.Builder> newestFirst = new ArrayList<>();
   private final Map<VersionId, AppliedAction.Builder> oldestByVersion = new HashMap<>();
   private int byteCount;
+  private boolean isComplete = true;
 
   private record DeviceVersion(String deviceId, VersionId version) {}
 
@@ -76,24 +77,25 @@ final class AppliedActions {
       long beforeTime,
       Predicate<RecommendationVersion> filter) {
     var scan = new ActionScan(reader, memberId, filter, maxScannedBytes);
-    scan.visitActions(
-        beforeTime,
-        new ActionScan.Visitor() {
-          @Override
-          public boolean needsEachAction() {
-            return byteCount < maxBytes / 2;
-          }
+    isComplete &=
+        scan.visitActions(
+            beforeTime,
+            new ActionScan.Visitor() {
+              @Override
+              public boolean needsEachAction() {
+                return byteCount < maxBytes / 2;
+              }
 
-          @Override
-          public void visitAction(MemberEvent event, DecidedAction decided, int actionCount) {
-            VersionId id = VersionId.of(memberId, decided.getAction());
-            Supplier<AppliedAction> factory = () -> joinWithVersion(scan, id, event, decided);
-            offerAction(id, event.getDeviceId(), 1, factory);
-            if (actionCount > 1) {
-              offerAction(id, event.getDeviceId(), actionCount - 1, factory);
-            }
-          }
-        });
+              @Override
+              public void visitAction(MemberEvent event, DecidedAction decided, int actionCount) {
+                VersionId id = VersionId.of(memberId, decided.getAction());
+                Supplier<AppliedAction> factory = () -> joinWithVersion(scan, id, event, decided);
+                offerAction(id, event.getDeviceId(), 1, factory);
+                if (actionCount > 1) {
+                  offerAction(id, event.getDeviceId(), actionCount - 1, factory);
+                }
+              }
+            });
     return this;
   }
 
@@ -116,6 +118,7 @@ final class AppliedActions {
     for (Row row : rows) {
       scannedBytes += row.value().length;
       if (scannedBytes > maxScannedBytes) {
+        isComplete = false;
         break;
       }
       InheritedActions inherited = Messages.parse(InheritedActions.parser(), row.value());
@@ -140,6 +143,11 @@ final class AppliedActions {
       }
     }
     return this;
+  }
+
+  /** Returns whether a scan left actions unexamined, which is reported from engine version 4. */
+  boolean isIncomplete() {
+    return !isComplete && engineVersion >= 4;
   }
 
   /** Lists the selected actions, oldest first. */

@@ -19,7 +19,7 @@ import java.util.List;
  * What a member takes over with identifiers: their facts, and the actions that other members'
  * devices applied on those facts, so that a later retraction still sends the actions to review.
  */
-record Imports(List<Fact> facts, List<AppliedAction> actions) {
+record Imports(List<Fact> facts, List<AppliedAction> actions, boolean lacksActions) {
   /** Its timeline drops only identical rows, so every stored delivery moves. */
   private static final int EXACT_COPY_ENGINE_VERSION = 2;
 
@@ -44,19 +44,18 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
    */
   static Imports parse(MemberUpdate update, Iterator<List<Row>> answers, long systemTime) {
     var facts = new ArrayList<Fact>();
-    var actions = new ArrayList<AppliedAction>();
+    var actions = InheritedActions.newBuilder();
     for (MemberUpdate.Import source : update.getImportsList()) {
       facts.addAll(
           Timeline.of(StoredChart.ofRows(answers.next()), systemTime - 1, EXACT_COPY_ENGINE_VERSION)
               .listRevisions(source.getIdentifiersList()));
       if (Keys.isMember(source.getHolder())) {
-        Messages.parseAll(InheritedActions.parser(), answers.next())
-            .forEach(row -> actions.addAll(row.getActionsList()));
+        Messages.parseAll(InheritedActions.parser(), answers.next()).forEach(actions::mergeFrom);
       }
     }
     update
         .getAddedFactsList()
         .forEach(fact -> facts.add(fact.toBuilder().setSystemTime(systemTime).build()));
-    return new Imports(facts, actions);
+    return new Imports(facts, actions.getActionsList(), actions.getIncomplete());
   }
 }

@@ -52,6 +52,10 @@ public record InheritanceRead(
     return List.of(
         new Row(
             Keys.FIRST,
-            InheritedActions.newBuilder().addAllActions(actions.toList()).build().toByteArray()));
+            InheritedActions.newBuilder()
+                .addAllActions(actions.toList())
+                .setIncomplete(actions.isIncomplete())
+                .build()
+                .toByteArray()));
   }
 }

@@ -62,6 +62,9 @@ final class MemberUpdates {
       timeline.addBlock(charts.appendMoved(memberId, block.build(), context), _ -> true);
     }
     context.reviews().excludeImports(update);
+    if (imports.lacksActions()) {
+      context.reviews().addIncompleteScan(memberId);
+    }
     store.putInheritedActions(memberId, imports.actions(), context);
     if (before != null && update.getSplit()) {
       context.reviews().addAfterSplit(before, update.getUnlinkedList());

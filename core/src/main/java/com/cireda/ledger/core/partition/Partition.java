@@ -97,7 +97,12 @@ public final class Partition {
     if (slice.hasAudit()) {
       AuditRecord audit = slice.getAudit().toBuilder().setSystemTime(systemTime).build();
       writer.put(Table.AUDIT, Keys.encode(systemTime), audit.toByteArray());
+      ListIndex.encodeKeys(audit)
+          .forEach(key -> ListIndex.putKey(key, context.environment(), writer));
     }
+    slice
+        .getListIndexKeysList()
+        .forEach(key -> ListIndex.putKey(key.toByteArray(), context.environment(), writer));
     context.reviews().writeReviews(systemTime, catalog, writer);
     return syncRows;
   }

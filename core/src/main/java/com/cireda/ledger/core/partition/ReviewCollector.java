@@ -122,8 +122,11 @@ final class ReviewCollector {
    */
   void addAfterSplit(MemberStore.Head before, List<Identifier> separated) {
     int endedVersion = before.member().getIdentityVersion();
-    listApplied(before, version -> Recommendations.isAffected(version, endedVersion, separated))
-        .forEach(action -> addApplied(before, ReviewItem.Cause.SPLIT, action));
+    addApplied(
+        before,
+        ReviewItem.Cause.SPLIT,
+        findApplied(
+            before, version -> Recommendations.isAffected(version, endedVersion, separated)));
   }
 
   /**
@@ -179,9 +182,12 @@ final class ReviewCollector {
               .map(compareReplacement)
               .anyMatch(isEquivalent -> isEquivalent != null && (withdrawnNow || !isEquivalent));
         };
-    listApplied(
-            before, version -> isUndermined.test(version.getRuleId(), version.getSupportingList()))
-        .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
+    addApplied(
+        before,
+        ReviewItem.Cause.RETRACTION,
+        findApplied(
+            before,
+            version -> isUndermined.test(version.getRuleId(), version.getSupportingList())));
     Supplier<Map<RecordKey, Fact>> streamedRevisions =
         Suppliers.memoize(() ->
             UnreadEvidence.readStreamedRevisions(
@@ -192,17 +198,17 @@ final class ReviewCollector {
             mayLackEvidence && compareReplacement.apply(cited) != null
                 ? streamedRevisions.get().getOrDefault(RecordKey.of(cited), cited)
                 : cited;
-    new AppliedActions(environment.engineVersion())
-        .addInherited(
-            reader,
-            before.member().getMemberId(),
-            Long.MAX_VALUE,
-            action ->
-                isUndermined.test(
-                    action.getRuleId(),
-                    action.getSupportingList().stream().map(completeCitation).toList()))
-        .toList()
-        .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
+    AppliedActions inherited =
+        new AppliedActions(environment.engineVersion())
+            .addInherited(
+                reader,
+                before.member().getMemberId(),
+                Long.MAX_VALUE,
+                action ->
+                    isUndermined.test(
+                        action.getRuleId(),
+                        action.getSupportingList().stream().map(completeCitation).toList()));
+    addApplied(before, ReviewItem.Cause.RETRACTION, inherited);
   }
 
   /** Adds items that a gateway raised. */
@@ -231,6 +237,8 @@ final class ReviewCollector {
       }
       writer.put(
           Table.REVIEWS, Keys.append(Keys.encode(systemTime), memberId), row.build().toByteArray());
+      ListIndex.putKey(
+          ListIndex.REVIEWS_BY_MEMBER.encodeKey(memberId, systemTime), environment, writer);
     });
   }
 
@@ -251,23 +259,36 @@ final class ReviewCollector {
         .anyMatch(fact -> history.isEffective(fact) && environment.rules().isRelevant(fact));
   }
 
-  private void addApplied(MemberStore.Head head, ReviewItem.Cause cause, AppliedAction action) {
-    addReview(
-        head.member().getMemberId(),
-        cause,
-        action.getDeviceId(),
-        action.getActionTime(),
-        action.getAction(),
-        action.getOmittedCount());
+  private void addApplied(MemberStore.Head head, ReviewItem.Cause cause, AppliedActions actions) {
+    String memberId = head.member().getMemberId();
+    for (AppliedAction action : actions.toList()) {
+      addReview(
+          memberId,
+          cause,
+          action.getDeviceId(),
+          action.getActionTime(),
+          action.getAction(),
+          action.getOmittedCount());
+    }
+    if (actions.isIncomplete()) {
+      addIncompleteScan(memberId);
+    }
   }
 
-  private List<AppliedAction> listApplied(
+  /** Raises one item for all of the member's actions that this entry has not examined. */
+  void addIncompleteScan(String memberId) {
+    addItems(
+        ReviewItems.newBuilder()
+            .setMemberId(memberId)
+            .addItems(ReviewItem.newBuilder().setCause(ReviewItem.Cause.INCOMPLETE_SCAN))
+            .build());
+  }
+
+  private AppliedActions findApplied(
       MemberStore.Head head, Predicate<RecommendationVersion> filter) {
-    if (!Recommendations.hasDecision(head.state())) {
-      return List.of();
-    }
-    return new AppliedActions(environment.engineVersion())
-        .addOwn(reader, head.member().getMemberId(), Long.MAX_VALUE, filter)
-        .toList();
+    var actions = new AppliedActions(environment.engineVersion());
+    return Recommendations.hasDecision(head.state())
+        ? actions.addOwn(reader, head.member().getMemberId(), Long.MAX_VALUE, filter)
+        : actions;
   }
 }

@@ -163,6 +163,13 @@ final class SyncApplication {
             Table.EVENTS,
             Keys.append(sync.memberKey(), context.systemTime()),
             sync.toStoredRow(outcome.event()));
+    if (!outcome.verdicts().isEmpty()) {
+      ListIndex.putKey(
+          ListIndex.ACTIONS_BY_MEMBER.encodeKey(
+              Keys.decodeId(sync.memberKey()), context.systemTime()),
+          context.environment(),
+          context.writer());
+    }
     AbridgedEvents.putCopy(sync, outcome.event(), outcome.previousDecisionTime(), context);
     for (Verdict verdict : outcome.verdicts()) {
       if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE) {

@@ -13,6 +13,7 @@ import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Finds the value sets of a fact from all its codings.
@@ -85,7 +86,11 @@ record Classifier(
       return classifyLiterally(fact);
     }
     LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
-    if (fact.getQualifiersCount() > 0 || hasEffectiveOtherCoding(fact, localCodes != null)) {
+    if (fact.getQualifiersCount() > 0
+        || (engineVersion >= 4
+            && fact.getOtherCodingsCount() > 0
+            && !Keywords.hasLetter(fact.getDisplay()))
+        || hasEffectiveOtherCoding(fact, localCodes != null)) {
       return resolveCodings(fact, fact.getOtherCodingsCount());
     }
     Classification first = cache.find(fact, localCodes);
@@ -169,6 +174,9 @@ record Classifier(
 
     private boolean hasUnknownCoding;
 
+    /** Whether a coding is known by more than its absence from the lists of such a system. */
+    private boolean hasConclusiveCoding;
+
     Accumulator(Fact fact) {
       this.fact = fact;
       unitName = Units.normalizeName(fact.getUnit());
@@ -182,14 +190,16 @@ record Classifier(
       if (composition != null) {
         addComposition(composition);
       }
-      hasOpenEndedCode |=
+      boolean isOpenEnded =
           code.system().equals(IndexedFact.isResult(fact.getType()) ? Code.LOINC : Code.SNOMED)
               && !vocabulary.hasMapping(fact.getSourceId(), system, text)
               && !isIgnored(code);
+      hasOpenEndedCode |= isOpenEnded;
       if ((composition != null && (engineVersion < 3 || !IndexedFact.isResult(fact.getType())))
           || isListedFor(fact, listedSets)
           || (isKnownWithoutListing(fact, code) && !isDoubtful(code))) {
         status = Status.CLASSIFIED;
+        hasConclusiveCoding |= !isOpenEnded || !listedSets.isEmpty();
       } else if (!isIgnored(code)) {
         hasUnknownCoding = true;
       } else if (status == Status.UNCLASSIFIED) {
@@ -203,6 +213,9 @@ record Classifier(
           && fact.getQualifiersList().contains(MIXTURE_QUALIFIER)) {
         status = Status.UNCLASSIFIED;
       }
+      if (engineVersion >= 4 && lacksNeededDisplay()) {
+        status = Status.UNCLASSIFIED;
+      }
       if (topicalSets.intersects(systemicFormSets)) {
         topicalSets = (BitSet) topicalSets.clone();
         topicalSets.andNot(systemicFormSets);
@@ -210,6 +223,30 @@ record Classifier(
       return new Classification(
               status, sets, topicalSets, systemicFormSets, NO_SETS, ingredients, unitName)
           .withSuggestedSets(findSuggestedSets());
+    }
+
+    /** Only its display shows that an unlisted SNOMED CT code is unrelated to the value sets. */
+    private boolean lacksNeededDisplay() {
+      return status == Status.CLASSIFIED
+          && !hasConclusiveCoding
+          && !IndexedFact.isResult(fact.getType())
+          && !ValueSet.isDrugOrAllergy(fact)
+          && listDisplays().stream().noneMatch(Keywords::hasLetter);
+    }
+
+    /** A local coding's display counts from engine version 4, if there is no other. */
+    private List<String> listDisplays() {
+      var displays = new ArrayList<>(List.of(fact.getDisplay()));
+      for (Coding other : fact.getOtherCodingsList()) {
+        if (Code.isStandardSystem(Code.normalizeSystem(other.getSystem()))) {
+          displays.add(other.getDisplay());
+        }
+      }
+      return engineVersion < 4
+              || IndexedFact.isResult(fact.getType())
+              || displays.stream().anyMatch(Keywords::hasLetter)
+          ? displays
+          : fact.getOtherCodingsList().stream().map(Coding::getDisplay).toList();
     }
 
     private BitSet findSuggestedSets() {
@@ -221,19 +258,17 @@ record Classifier(
           || (IndexedFact.isResult(fact.getType()) && isListedFor(fact, sets))) {
         return NO_SETS;
       }
-      var displays = new StringBuilder(Keywords.normalizeText(fact.getDisplay()));
-      for (Coding other : fact.getOtherCodingsList()) {
-        if (Code.isStandardSystem(Code.normalizeSystem(other.getSystem()))) {
-          displays.append(Keywords.normalizeText(other.getDisplay()));
-        }
-      }
-      String text = displays.toString();
+      List<String> displays = listDisplays();
+      String text = displays.stream().map(Keywords::normalizeText).collect(Collectors.joining());
+      boolean readsClauses = engineVersion >= 4 && !IndexedFact.isResult(fact.getType());
       BitSet selectedSets = usage.getSets(fact.getType());
       var suggested = new BitSet();
       for (ValueSet set : suggestibleSets) {
         if (selectedSets.get(set.index())
             && !sets.get(set.index())
-            && set.isSuggestedBy(text, unitName)) {
+            && (set.isSuggestedBy(text, unitName)
+                || (readsClauses
+                    && displays.stream().anyMatch(set.displayFilter()::matchesClause)))) {
           suggested.set(set.index());
         }
       }

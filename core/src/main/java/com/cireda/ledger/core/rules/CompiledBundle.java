@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -239,8 +240,61 @@ final class CompiledBundle implements RuleBundle {
           break;
         }
       }
+      if (classifier.engineVersion() >= 4) {
+        Assessment interior =
+            evaluateInteriorDates(
+                rule,
+                outcomes.get(index),
+                readSetBits[index],
+                input.withFacts(facts),
+                dates -> createContext(input, facts, dates, omittedFacts, standing));
+        outcomes.set(index, interior.outcomes().getFirst());
+        readSetBits[index] = interior.readSetBits();
+        nextChangeAt = Math.min(nextChangeAt, interior.nextChangeAt());
+      }
     }
     return new Assessment(outcomes, nextChangeAt, ImmutableLongArray.copyOf(readSetBits));
+  }
+
+  /** Continues an evaluation that gave {@code atBounds} and read {@code boundSetBits}. */
+  private Assessment evaluateInteriorDates(
+      CompiledRule rule,
+      RuleOutcome atBounds,
+      long boundSetBits,
+      RuleInput input,
+      Function<DateReading, EvaluationContext> contextFactory) {
+    FactIndex facts = indexFacts(input.facts());
+    List<IndexedFact> recent =
+        facts.getImpreciseFacts().stream()
+            .filter(fact ->
+                input.now() < InteriorDates.getExpiryTime(fact) && rule.hasRead(fact, boundSetBits))
+            .toList();
+    long nextChangeAt =
+        recent.stream().mapToLong(InteriorDates::getExpiryTime).min().orElse(Long.MAX_VALUE);
+    RuleOutcome outcome = atBounds;
+    long readSetBits = boundSetBits;
+    if (recent.size() > DateReading.MAX_GROUP_COUNT) {
+      outcome = outcome.toIndeterminate();
+    } else if (!recent.isEmpty()) {
+      // The instants depend on facts that the rule may not have read.
+      readSetBits = SetBits.ALL;
+      List<Long> otherTimes =
+          facts.getIndexedFacts().reversed().stream()
+              .filter(rule::mayRead)
+              .flatMap(fact -> Stream.of(fact.start(), fact.end()))
+              .filter(time -> time != Long.MAX_VALUE)
+              .distinct()
+              .toList();
+      for (DateReading dates :
+          recent.stream()
+              .flatMap(fact -> InteriorDates.streamReadings(fact, otherTimes))
+              .toList()) {
+        EvaluationContext context = contextFactory.apply(dates);
+        outcome = combineOutcomes(outcome, rule.evaluate(input, context));
+        nextChangeAt = Math.min(nextChangeAt, context.getNextChangeAt());
+      }
+    }
+    return new Assessment(List.of(outcome), nextChangeAt, ImmutableLongArray.of(readSetBits));
   }
 
   private List<DateReading> listMixedReadings(
@@ -271,13 +325,7 @@ final class CompiledBundle implements RuleBundle {
           secondFinding.severity().compareTo(firstFinding.severity()) < 0
               ? secondFinding
               : firstFinding;
-      return new RuleOutcome.Fires(
-          certain.severity(),
-          certain.summary(),
-          certain.supporting(),
-          certain.contradicting(),
-          certain.unknownRecords(),
-          /* indeterminate= */ true);
+      return certain.toIndeterminate();
     }
     return first;
   }

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bound that of the birth date
  * @param narrowedFacts selects by arrival order; null if all facts have {@code bound}
+ * @param movedFact replaces the fact of its arrival order, with a date between the bounds
  */
-record DateReading(DateBound bound, @Nullable LongPredicate narrowedFacts) {
-  static final DateReading WIDEST = new DateReading(DateBound.WIDEST, null);
-  static final DateReading NARROWEST = new DateReading(DateBound.NARROWEST, null);
+record DateReading(
+    DateBound bound, @Nullable LongPredicate narrowedFacts, @Nullable IndexedFact movedFact) {
+  static final DateReading WIDEST = new DateReading(DateBound.WIDEST, null, null);
+  static final DateReading NARROWEST = new DateReading(DateBound.NARROWEST, null, null);
 
   /** Each further group doubles the number of evaluations. */
-  private static final int MAX_GROUP_COUNT = 4;
+  static final int MAX_GROUP_COUNT = 4;
 
   /**
    * Lists the combinations of bounds other than the two uniform ones. If there are too many {@code
@@ -42,10 +44,10 @@ record DateReading(DateBound bound, @Nullable LongPredicate narrowedFacts) {
       LongPredicate narrowed =
           order -> (groupBitsByFact.getOrDefault(order, 0) & narrowedBits) != 0;
       if (bits != 0 && (bits != allBits || hasImpreciseBirthDate)) {
-        readings.add(new DateReading(DateBound.WIDEST, narrowed));
+        readings.add(new DateReading(DateBound.WIDEST, narrowed, null));
       }
       if (bits != allBits && hasImpreciseBirthDate) {
-        readings.add(new DateReading(DateBound.NARROWEST, narrowed));
+        readings.add(new DateReading(DateBound.NARROWEST, narrowed, null));
       }
     }
     return readings;

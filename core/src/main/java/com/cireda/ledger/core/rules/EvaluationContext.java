@@ -70,7 +70,10 @@ final class EvaluationContext {
     this.omittedFacts = omittedFacts;
     format = classifier.format();
     engineVersion = classifier.engineVersion();
-    index = dates.equals(DateReading.NARROWEST) ? inputFacts.getNarrowIndex() : inputFacts;
+    index =
+        dates.bound() == DateBound.NARROWEST && dates.narrowedFacts() == null
+            ? inputFacts.getNarrowIndex()
+            : inputFacts;
     visibleFactsBySet = new FactList[setCount];
     bindingValues = new Object[bindingCount];
     for (IndexedFact fact : readIndexes(source -> List.copyOf(source.getUnknownFacts()))) {
@@ -82,6 +85,15 @@ final class EvaluationContext {
 
   private List<IndexedFact> readIndexes(Function<FactIndex, List<IndexedFact>> reader) {
     List<IndexedFact> facts = readAtBounds(reader);
+    IndexedFact moved = dates.movedFact();
+    if (moved != null
+        && facts.stream().anyMatch(fact -> fact.arrivalOrder() == moved.arrivalOrder())) {
+      facts =
+          facts.stream()
+              .map(fact -> fact.arrivalOrder() == moved.arrivalOrder() ? moved : fact)
+              .sorted()
+              .toList();
+    }
     return omittedFacts.isEmpty()
         ? facts
         : FactList.selectItems(facts, fact -> !omittedFacts.contains(fact.arrivalOrder()));

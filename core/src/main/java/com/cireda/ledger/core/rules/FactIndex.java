@@ -149,10 +149,7 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
 
   private void updateNarrowIndex(IndexedFact wide, boolean isAdded) {
     if (narrowIndex != null) {
-      narrowIndex.updateIndexes(
-          IndexedFact.of(
-              wide.fact(), wide.arrivalOrder(), DateBound.NARROWEST, wide.classification()),
-          isAdded);
+      narrowIndex.updateIndexes(wide.toNarrowest(), isAdded);
     }
   }
 

@@ -31,6 +31,14 @@ record IndexedFact(
     return new IndexedFact(fact, arrivalOrder, start, end, classification);
   }
 
+  IndexedFact toNarrowest() {
+    return of(fact, arrivalOrder, DateBound.NARROWEST, classification);
+  }
+
+  IndexedFact withPeriod(long newStart, long newEnd) {
+    return new IndexedFact(fact, arrivalOrder, newStart, newEnd, classification);
+  }
+
   @Override
   public int compareTo(IndexedFact other) {
     int order = Long.compare(start, other.start);

@@ -39,6 +39,10 @@ record Keywords(List<String> phrases) {
     return words.toString();
   }
 
+  static boolean hasLetter(String text) {
+    return text.chars().anyMatch(Character::isLetter);
+  }
+
   boolean isEmpty() {
     return phrases.isEmpty();
   }

@@ -13,6 +13,19 @@ public sealed interface RuleOutcome {
     return List.of();
   }
 
+  /** Returns this outcome as one that another reading of a partial date may change. */
+  default RuleOutcome toIndeterminate() {
+    return this instanceof Fires finding
+        ? new Fires(
+            finding.severity(),
+            finding.summary(),
+            finding.supporting(),
+            finding.contradicting(),
+            unknownRecords(),
+            /* indeterminate= */ true)
+        : new Unknown(true, unknownRecords());
+  }
+
   /** Returns this outcome as one that also depends on {@code added}. */
   default RuleOutcome addUnknownRecords(List<UnknownRecords.Item> added) {
     if (added.isEmpty()) {

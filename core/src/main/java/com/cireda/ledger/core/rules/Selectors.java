@@ -99,13 +99,18 @@ final class Selectors {
     }
     EvaluationContext context = codes.context();
     FactList drugs = selectAffirmed(codes, IndexedFact::isMedication);
+    boolean readsGaps = context.getEngineVersion() >= 4;
+    if (readsGaps) {
+      drugs = convertToCandidates(drugs, Reason.UNCONFIRMED_ORDER, CourseGaps::isUncertain);
+    }
     FactList current =
         selectFirstPerSourceAndCode(
             includesTopical ? drugs : separateContradictedRoutes(drugs),
             /* newestFirst= */ true,
             fact -> {
               if ((!includesTopical && isTopical(fact, codes))
-                  || context.isBefore(fact.start() + shift)) {
+                  || context.isBefore(fact.start() + shift)
+                  || (readsGaps && CourseGaps.isInGap(fact, shift, context))) {
                 return false;
               }
               if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {
@@ -256,13 +261,7 @@ final class Selectors {
             .facts()
             .stream()
             .filter(drug -> !context.isUnexpired(drug, drug.end()))
-            .map(drug ->
-                new IndexedFact(
-                    drug.fact(),
-                    drug.arrivalOrder(),
-                    drug.end(),
-                    Long.MAX_VALUE,
-                    drug.classification()))
+            .map(drug -> drug.withPeriod(drug.end(), Long.MAX_VALUE))
             .toList();
     return negated.union(negated.withFacts(stops));
   }

@@ -121,7 +121,11 @@ final class TimeFilters {
 
   static FactList selectLastEndedWithin(FactList list, long days) {
     long window = convertDaysToMicros(days);
-    FactList ended = list.filter(fact -> !list.context().isBefore(fact.getFirstInstantOfEnd()));
+    boolean readsQualifiers = list.context().getEngineVersion() >= 4;
+    FactList ended =
+        list.filter(fact ->
+            !(readsQualifiers && (fact.hasQualifier("died") || fact.hasQualifier("notDischarged")))
+                && !list.context().isBefore(fact.getFirstInstantOfEnd()));
     long lastEnd = findLastEnd(ended);
     return ended.filter(fact ->
         fact.getFirstInstantOfEnd() >= lastEnd

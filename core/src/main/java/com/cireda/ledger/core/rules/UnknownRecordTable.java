@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds and reads the bounded table of unknown records in a member's evaluation. */
 public final class UnknownRecordTable {
@@ -13,6 +14,14 @@ public final class UnknownRecordTable {
   /** The newest records of one rule, and how many it has in all. */
   public record Excerpt(List<UnknownRecords.Item> items, int recordCount) {
     public static final Excerpt EMPTY = new Excerpt(List.of(), 0);
+
+    public Excerpt prependRecords(List<UnknownRecords.Item> added) {
+      return added.isEmpty()
+          ? this
+          : new Excerpt(
+              Stream.concat(added.stream(), items.stream()).limit(MAX_ITEMS_PER_RULE).toList(),
+              recordCount + added.size());
+    }
   }
 
   private UnknownRecordTable() {}

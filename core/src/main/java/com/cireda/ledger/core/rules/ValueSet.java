@@ -2,6 +2,7 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
+import com.google.common.base.Splitter;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
@@ -45,6 +46,32 @@ record ValueSet(
   record DisplayFilter(Keywords keywords, Keywords required, Keywords excluded) {
     static final DisplayFilter NONE =
         new DisplayFilter(Keywords.NONE, Keywords.NONE, Keywords.NONE);
+
+    private static final Splitter CLAUSE_SPLITTER =
+        Splitter.onPattern(
+            "(?i)\\b(and|or|with|after|following|complicat\\w+|(due|secondary) to|caused by)\\b|[;&+]");
+
+    /**
+     * Returns whether {@code display} names several concepts, of which one has a keyword and no
+     * exclusion, as "diabetes mellitus and insipidus" does.
+     */
+    boolean matchesClause(String display) {
+      String text = display.substring(0, Math.min(display.length(), Keywords.MAX_TEXT_LENGTH));
+      String words = Keywords.normalizeText(text);
+      return keywords.matchesText(words)
+          && (required.isEmpty() || required.matchesText(words))
+          && CLAUSE_SPLITTER.splitToStream(text).anyMatch(this::matchesListItem);
+    }
+
+    /** An item without a keyword qualifies the others, as in "diabetes, gestational". */
+    private boolean matchesListItem(String clause) {
+      List<String> items =
+          Splitter.on(',').splitToStream(clause).map(Keywords::normalizeText).toList();
+      return items.stream()
+              .anyMatch(item -> keywords.matchesText(item) && !excluded.matchesText(item))
+          && items.stream()
+              .noneMatch(item -> !keywords.matchesText(item) && excluded.matchesText(item));
+    }
   }
 
   /** A code without its dots, or a prefix of such codes. */

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.FlatState;
@@ -98,13 +99,17 @@ public final class AdviceAssembler {
     RuleFlags flags = getFlags(member, pending);
     Evaluation evaluation = state.parseEvaluation();
     var cannotAssess = new ArrayList<Advice.CannotAssess>();
+    List<UnknownRecords.Item> unlinked = UnlinkedRecords.listRecords(snapshot, member);
     boolean isAssessed =
-        !flags.member().isSourceBehind()
+        unlinked.isEmpty()
+            && !flags.member().isSourceBehind()
             && !evaluation.hasUnknown()
             && evaluation.getIndeterminateRuleIdsCount() == 0;
     for (Rule rule : isAssessed ? List.<Rule>of() : environment.rules().getRules()) {
       Staleness staleness = flags.byRule().getOrDefault(rule.id(), flags.member());
-      var records = UnknownRecordTable.getExcerpt(evaluation.getUnknown(), rule.id());
+      var records =
+          UnknownRecordTable.getExcerpt(evaluation.getUnknown(), rule.id())
+              .prependRecords(unlinked);
       boolean indeterminate =
           records.recordCount() > 0 || evaluation.getIndeterminateRuleIdsList().contains(rule.id());
       if (indeterminate || staleness.isSourceBehind()) {

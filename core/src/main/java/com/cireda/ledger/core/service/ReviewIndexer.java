@@ -1,8 +1,10 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.NoticeBatch;
+import com.cireda.ledger.core.model.OpenReviewRow;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.storage.Keys;
@@ -38,7 +40,7 @@ public final class ReviewIndexer {
     byte[] finalKey = Keys.encode(snapshot.asOf());
     while (!snapshot.catalog().getReviewIndex().isIndexed(finalKey)) {
       ReviewIndex index = snapshot.catalog().getReviewIndex();
-      NoticeBatch batch = readBatch(snapshot, index.getProgress(snapshot.asOf()));
+      CatalogChange batch = readBatch(snapshot, index.getProgress(snapshot.asOf()));
       if (batch == null) {
         return;
       }
@@ -47,7 +49,7 @@ public final class ReviewIndexer {
               .setReadIndex(snapshot.index())
               .requireUnchanged(Registers.REVIEW_INDEX, snapshot.index())
               .markChanged(Registers.REVIEW_INDEX);
-      proposal.editCatalog().setNoticeBatch(batch);
+      proposal.editCatalog().mergeFrom(batch);
       Cluster.Commit commit = snapshot.cluster().submitProposal(proposal);
       if (!commit.admitted()) {
         return;
@@ -57,7 +59,7 @@ public final class ReviewIndexer {
   }
 
   /** Reads the first items that {@code indexed} does not cover; null if there are none. */
-  static @Nullable NoticeBatch readBatch(Snapshot snapshot, ReviewProgress indexed) {
+  static @Nullable CatalogChange readBatch(Snapshot snapshot, ReviewProgress indexed) {
     Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS);
     byte[] startKey = indexed.getNextKey().toByteArray();
     if (Arrays.compareUnsigned(startKey, pager.to()) >= 0) {
@@ -69,13 +71,32 @@ public final class ReviewIndexer {
       return null;
     }
     List<ReviewItems> items = Messages.parseAll(ReviewItems.parser(), rows);
-    long openCount = StoredReview.countOpen(snapshot, items);
-    return groupByRecipient(snapshot, items)
-        .setProgress(
-            ReviewProgress.newBuilder()
-                .setNextKey(ByteString.copyFrom(endKey))
-                .setOpenCount(openCount))
+    List<OpenReviewRow> openRows = StoredReview.listOpenRows(snapshot, items);
+    var progress =
+        ReviewProgress.newBuilder()
+            .setNextKey(ByteString.copyFrom(endKey))
+            .setOpenCount(openRows.stream().mapToLong(OpenReviewRow::getOpenCount).sum());
+    return CatalogChange.newBuilder()
+        .setNoticeBatch(groupByRecipient(snapshot, items).setProgress(progress))
+        .addAllOpenReviewRows(openRows)
         .build();
+  }
+
+  /**
+   * Adds the open ones among those {@code rows} that earlier batches covered. A concurrent
+   * resolution leaves a count too high, which only costs a list one more read.
+   */
+  public static void addIndexedOpenRows(Snapshot snapshot, List<Row> rows, Proposal proposal) {
+    List<Row> indexed =
+        rows.stream()
+            .filter(row ->
+                Keys.decodeNumber(row.key()) <= snapshot.asOf()
+                    && snapshot.catalog().getReviewIndex().isIndexed(row.key()))
+            .toList();
+    proposal
+        .editCatalog()
+        .addAllOpenReviewRows(
+            StoredReview.listOpenRows(snapshot, Messages.parseAll(ReviewItems.parser(), indexed)));
   }
 
   private static NoticeBatch.Builder groupByRecipient(Snapshot snapshot, List<ReviewItems> rows) {

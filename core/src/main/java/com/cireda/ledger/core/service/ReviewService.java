@@ -2,7 +2,8 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.ReviewIndex;
-import com.cireda.ledger.core.model.NoticeBatch;
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
@@ -10,9 +11,11 @@ import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.AccessReview;
 import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.IncompleteScanReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.ReviewView;
@@ -42,23 +45,13 @@ public final class ReviewService {
       Principal user, String memberId, boolean openOnly, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listReviews", memberId, "");
-    Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS);
-    Predicate<StoredReview> filter =
-        review ->
-            (!openOnly || review.isOpen())
-                && (memberId.isEmpty() || review.row().getMemberId().equals(memberId));
+
     // The items of release 0.1.0 have no changes, so its longer pages read no charts.
     boolean hasChanges = !snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf());
     for (int limit = hasChanges ? Math.min(page.limit(), MAX_PAGE_SIZE) : page.limit(); ; ) {
       Page<StoredReview> stored =
-          (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
-              .readPage(
-                  new PageRequest(page.asOf(), page.cursor(), limit),
-                  rows ->
-                      StoredReview.readAll(snapshot, Messages.parseAll(ReviewItems.parser(), rows))
-                          .stream()
-                          .map(reviews -> reviews.stream().filter(filter).toList())
-                          .toList());
+          readPage(
+              snapshot, memberId, openOnly, new PageRequest(page.asOf(), page.cursor(), limit));
       // A chart grows after asOf, so a limit on the bytes read would change the page later.
       var explainer = new Explainer(snapshot, hasChanges ? Long.MAX_VALUE : 0);
       List<QueueItem> items = explainItems(snapshot, explainer, stored.items());
@@ -76,15 +69,38 @@ public final class ReviewService {
     }
   }
 
+  private static Page<StoredReview> readPage(
+      Snapshot snapshot, String memberId, boolean openOnly, PageRequest page) {
+    List<String> memberIds = MemberLists.listMemberIds(snapshot, memberId);
+    Predicate<StoredReview> filter =
+        review ->
+            (!openOnly || review.isOpen())
+                && (memberId.isEmpty() || memberIds.contains(review.row().getMemberId()));
+    Function<List<Row>, List<List<StoredReview>>> expand =
+        rows ->
+            StoredReview.readAll(snapshot, Messages.parseAll(ReviewItems.parser(), rows)).stream()
+                .map(reviews -> reviews.stream().filter(filter).toList())
+                .toList();
+    if (snapshot.getEnvironment().engineVersion() < 4 || (memberId.isEmpty() && !openOnly)) {
+      Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS);
+      return (memberId.isEmpty() ? pager : pager.restrictTo(memberId)).readPage(page, expand);
+    }
+    OrderedRows rows =
+        memberId.isEmpty()
+            ? OrderedRows.ofOpenReviews(snapshot)
+            : OrderedRows.ofReviews(snapshot, memberIds);
+    return rows.readPage(page, TimeRange.ALL, expand);
+  }
+
   /** Counts the open items of all members. */
   public long countOpenReviews(Principal user) {
     Snapshot snapshot = transactions.beginRead(user, OptionalLong.empty());
     ReviewProgress indexed = snapshot.catalog().getReviewIndex().getProgress(snapshot.asOf());
     long openCount = indexed.getOpenCount();
-    for (NoticeBatch batch = ReviewIndexer.readBatch(snapshot, indexed);
+    for (CatalogChange batch = ReviewIndexer.readBatch(snapshot, indexed);
         batch != null;
-        batch = ReviewIndexer.readBatch(snapshot, batch.getProgress())) {
-      openCount += batch.getProgress().getOpenCount();
+        batch = ReviewIndexer.readBatch(snapshot, batch.getNoticeBatch().getProgress())) {
+      openCount += batch.getNoticeBatch().getProgress().getOpenCount();
     }
     return openCount;
   }
@@ -189,17 +205,24 @@ public final class ReviewService {
     Iterator<ExplainedReview> explained = explainer.explainReviews(actionReviews).iterator();
     return reviews.stream()
         .<QueueItem>map(review ->
-            review.getItem().hasAction() ? explained.next() : explainAccess(snapshot, review))
+            review.getItem().hasAction()
+                ? explained.next()
+                : explainWithoutAction(snapshot, review))
         .toList();
   }
 
-  private static AccessReview explainAccess(Snapshot snapshot, StoredReview review) {
+  private static QueueItem explainWithoutAction(Snapshot snapshot, StoredReview review) {
     ReviewItem item = review.getItem();
     long systemTime = review.row().getSystemTime();
+    String reviewId = ReviewView.formatId(review.row(), review.index());
+    Member member = snapshot.rewindTo(systemTime).getMember(review.row().getMemberId());
+    if (item.getCause() == ReviewItem.Cause.INCOMPLETE_SCAN) {
+      return new IncompleteScanReview(reviewId, systemTime, member, review.resolution());
+    }
     return new AccessReview(
-        ReviewView.formatId(review.row(), review.index()),
+        reviewId,
         systemTime,
-        snapshot.rewindTo(systemTime).getMember(review.row().getMemberId()),
+        member,
         item.getDeviceId(),
         snapshot.getAssignments(item.getDeviceId()).getClinicianId(systemTime),
         item.getAccessReason(),

@@ -30,7 +30,10 @@ public final class SectionPager {
   private static final Pattern CURSOR =
       Pattern.compile("([0-9]{1,9})\\.([0-9a-f]*)\\.([0-9]{1,9})");
 
-  /** Bounds one request's work when few rows have items; the page is then short. */
+  /**
+   * Bounds one request's work when few rows have items; the page is then short. From engine version
+   * 4 it is never empty.
+   */
   private static final int MAX_SCANNED_BYTES = 32 << 20;
 
   private final ScanLimit limit;
@@ -84,6 +87,7 @@ public final class SectionPager {
             ? Math.max(afterTime + 1, Keys.decodeNumber(startKey)) - 1
             : afterTime;
     return collectRows(
+        snapshot,
         snapshot.scanEvents(memberId, scanAfter),
         event -> Keys.encode(event.getSystemTime()),
         expand);
@@ -100,6 +104,7 @@ public final class SectionPager {
     }
     byte[] from = Arrays.compareUnsigned(startKey, prefix) > 0 ? startKey : prefix;
     return collectRows(
+        snapshot,
         snapshot.scanVersions(memberId, from, Keys.getPrefixEnd(prefix)),
         version -> VersionId.of(version).encodeKey(),
         version -> filter.test(version) ? List.of(version) : List.of());
@@ -119,10 +124,14 @@ public final class SectionPager {
   }
 
   private <R extends MessageLite, T> List<T> collectRows(
-      Iterable<R> rows, Function<R, byte[]> encodeKey, Function<R, List<T>> expand) {
+      Snapshot snapshot,
+      Iterable<R> rows,
+      Function<R, byte[]> encodeKey,
+      Function<R, List<T>> expand) {
     var page = new ArrayList<T>();
     for (R row : rows) {
-      if (scannedBytes >= MAX_SCANNED_BYTES) {
+      if (scannedBytes >= MAX_SCANNED_BYTES
+          && (itemCount > 0 || snapshot.getEnvironment().engineVersion() < 4)) {
         endPage(encodeKey.apply(row), 0);
       } else {
         scannedBytes += row.getSerializedSize();

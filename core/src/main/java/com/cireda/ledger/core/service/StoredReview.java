@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.OpenReviewRow;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
@@ -10,6 +11,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -105,8 +107,11 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
         .toList();
   }
 
-  /** Recent rows usually follow every resolution's key, which one read per partition shows. */
-  static long countOpen(Snapshot snapshot, List<ReviewItems> rows) {
+  /**
+   * Counts the open items of those {@code rows} that have any. Recent rows usually follow every
+   * resolution's key, which one read per partition shows.
+   */
+  static List<OpenReviewRow> listOpenRows(Snapshot snapshot, List<ReviewItems> rows) {
     var lowestIds = new HashMap<Integer, String>();
     for (ReviewItems row : rows) {
       lowestIds.merge(
@@ -123,7 +128,20 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
         snapshot.readRows(scans).stream().allMatch(List::isEmpty)
             ? listOriginals(snapshot, rows)
             : readAll(snapshot, rows);
-    return reviews.stream().flatMap(List::stream).filter(StoredReview::isOpen).count();
+    var openRows = new ArrayList<OpenReviewRow>();
+    for (List<StoredReview> ofRow : reviews) {
+      int openCount = (int) ofRow.stream().filter(StoredReview::isOpen).count();
+      if (openCount > 0) {
+        ReviewItems row = ofRow.getFirst().row;
+        byte[] key = planRowRead(snapshot, row.getMemberId(), row.getSystemTime()).key();
+        openRows.add(
+            OpenReviewRow.newBuilder()
+                .setKey(ByteString.copyFrom(key))
+                .setOpenCount(openCount)
+                .build());
+      }
+    }
+    return openRows;
   }
 
   /** Returns the review of an action as it was raised. */

@@ -1,5 +1,13 @@
 package com.cireda.ledger.core.view;
 
-/** That a device received a member's package. */
+/**
+ * That a device received a member's package.
+ *
+ * @param mergedMemberId the package's member if that was merged into the listed one, or else empty
+ */
 public record IssuedPackage(
-    String packageId, long systemTime, String deviceId, String clinicianId) {}
+    String mergedMemberId,
+    String packageId,
+    long systemTime,
+    String deviceId,
+    String clinicianId) {}

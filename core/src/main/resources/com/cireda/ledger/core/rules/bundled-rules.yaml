@@ -3,7 +3,7 @@
 # docs/terminology.md has the notices for RxNorm and LOINC content.
 format: 2
 orderExpiryDays: 3650
-unrelated: nonDrugAllergy
+unrelated: unrelatedConcept
 excludedKeywords: [family history, family hx, FH, FHx, no history, no known, screening, risk, fear]
 
 systems:
@@ -199,6 +199,20 @@ valueSets:
         # Latex, mites, dander, venom, pollen and mold.
         111088007, 260147004, 264287008, 288328004, 782576004, 256277009, 84489001, 300916003,
         232350006, 232347008, 424213003, 419263009, 418689008, 419474003]
+  # Frequent codes, which then need no display.
+  unrelatedConcept:
+    include: [nonDrugAllergy]
+    codes:
+      SNOMED: [
+        # Hypertension, lipids, obesity, prediabetes, coronary disease, atrial fibrillation.
+        38341003, 59621000, 55822004, 302870006, 162864005, 408512008, 237602007, 15777000, 53741008,
+        414545008, 49436004,
+        # Anemia, osteoarthritis, osteoporosis, chronic pain, sleep apnea, kidney disease stages 1 to 3.
+        271737000, 239872002, 239873007, 64859006, 278860009, 78275009, 431855005, 431856006, 433144002,
+        # Sinusitis, pharyngitis, bronchitis, otitis and urinary infection.
+        40055000, 444814009, 75498004, 195662009, 43878008, 10509002, 65363002, 197927001,
+        # Check-up, examination and follow-up encounters.
+        185349003, 162673000, 390906007]
   egfr:
     title: eGFR
     codes:

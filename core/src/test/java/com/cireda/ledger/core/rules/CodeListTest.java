@@ -63,8 +63,14 @@ class CodeListTest {
             code -> BUNDLE.isUnclassified(createFact(Fact.Type.CONDITION, Code.ICD_10, code)));
   }
 
+  /** Without a display, every unlisted SNOMED CT code would be read. */
   private static Fact createFact(Fact.Type type, String system, String code) {
-    return Fact.newBuilder().setType(type).setSystem(system).setCode(code).build();
+    return Fact.newBuilder()
+        .setType(type)
+        .setSystem(system)
+        .setCode(code)
+        .setDisplay("Concept")
+        .build();
   }
 
   private static List<String> readCodes(String fileName, String regex) throws IOException {

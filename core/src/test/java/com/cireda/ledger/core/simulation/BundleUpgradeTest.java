@@ -154,6 +154,18 @@ class BundleUpgradeTest {
     }
   }
 
+  @Test
+  void theThirdReleasesRulesGainTheCodesThatNeedNoDisplay() throws IOException {
+    var scenario = new ScenarioLedger(3, readRules("0.3.0"));
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "h condition sct:59621000 400");
+
+    upgradeCluster(scenario);
+
+    assertThat(scenario.formatStanding("m", "hba1c-overdue")).isEqualTo("none");
+    assertThat(scenario.readAdvice("m").cannotAssess()).isEmpty();
+  }
+
   static void upgradeCluster(ScenarioLedger scenario) {
     scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
     scenario.ledger.getRules().upgradeUneditedRules();

@@ -34,6 +34,7 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.IncompleteScanReview;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
@@ -57,6 +58,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Requests over many large rows read only a few of them at a time, and bound their replies. */
@@ -269,6 +271,43 @@ class LargeRowTest {
     syncSmallActions(50_000, 100_000);
 
     assertThat(countBytesScannedByAMerge()).isLessThan(earlierBytes * 3 / 2);
+  }
+
+  @Test
+  @Tag("slow")
+  void anEntryThatLeavesActionsUnexaminedOpensOneReview() {
+    syncSmallActions(0, 4_200_000);
+
+    ingestFact(createFact("m0", Fact.Type.ALLERGY, 2).setStatus(Fact.Status.RETRACTED));
+    syncDevice(List.of(), List.of());
+    ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("merge")
+                .setFromMemberId("m0")
+                .setIntoMemberId("m1")
+                .build());
+
+    assertThat(listIncompleteScans("m0")).hasSize(1);
+    assertThat(listIncompleteScans("m1"))
+        .map(review -> review.member().getMemberId())
+        .containsExactly("m0", "m1");
+  }
+
+  private List<IncompleteScanReview> listIncompleteScans(String memberId) {
+    var reviews = new ArrayList<IncompleteScanReview>();
+    for (String cursor = ""; cursor != null; ) {
+      var page =
+          new Ledger(gateway)
+              .getReviews()
+              .listReviews(
+                  ROOT, memberId, true, new PageRequest(OptionalLong.empty(), cursor, 200));
+      Iterables.addAll(reviews, Iterables.filter(page.items(), IncompleteScanReview.class));
+      cursor = page.nextCursor();
+    }
+    return reviews;
   }
 
   private void syncSmallActions(long afterSequence, long lastSequence) {

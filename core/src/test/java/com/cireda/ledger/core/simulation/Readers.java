@@ -11,7 +11,9 @@ import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.BiConsumer;
@@ -55,7 +57,15 @@ record Readers(Client client, AnswerChecks checks, Random random) {
             checks.checkActions(
                 views,
                 model.actions.stream()
-                    .filter(saved -> saved.action().getMemberId().equals(memberId))
+                    .filter(saved ->
+                        Stream.iterate(
+                                model.members.get(saved.action().getMemberId()),
+                                Objects::nonNull,
+                                member -> model.members.get(member.mergedInto))
+                            .anyMatch(member -> member.memberId.equals(memberId)))
+                    .sorted(
+                        Comparator.comparingLong(MemberModel.SavedAction::time)
+                            .thenComparing(saved -> saved.action().getMemberId()))
                     .toList()));
   }
 

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
+import com.cireda.ledger.core.service.legacy.IndexBuilder;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
@@ -185,6 +186,11 @@ final class NodeServices implements NodeRuntime {
     var indexer = new ReviewIndexer(cluster);
     tasks.schedulePeriodicTask(
         "reviews", Duration.ofSeconds(1), () -> runOnOneMember(indexer::indexNewItems));
+    var indexBuilder = new IndexBuilder(cluster);
+    tasks.schedulePeriodicTask(
+        "list-indexes",
+        Duration.ofSeconds(1),
+        () -> runOnOneMember(indexBuilder::advanceListIndexes));
     var earlierSplits = new EarlierSplits(cluster);
     tasks.schedulePeriodicTask(
         "earlier-splits",
@@ -261,6 +267,7 @@ final class NodeServices implements NodeRuntime {
           .bootstrapStorageSecret(StorageKeys.deriveInitialSecret(config.adminToken()));
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
+      new IndexBuilder(cluster).indexUnlinkedCharts();
       health.markStarted();
     }
   }

@@ -273,6 +273,28 @@ class ApiContractTest {
     assertThat(node.get(source, patient.labToken).getText("/quarantinedCount")).isEqualTo("0");
   }
 
+  private void checkProbableMatch() {
+    String person = "'name': 'Rosa Okafor', 'birthDate': '1941-11-23', 'sex': 'female'";
+    String enrolment = "{'members': [{'memberId': 'rosa', " + person + ", 'identifiers': [%s]}]}";
+    String identifier = "'sourceId': 'contract-lab', 'patientId': 'namesake'";
+    node.post("/v1/members", ADMIN, enrolment.formatted(""));
+    node.post(
+        "/v1/sources/contract-lab/observations",
+        patient.labToken,
+        "{'observations': [{'patientId': 'namesake', 'patient': {"
+            + person
+            + "}, 'recordId': 'unlinked', 'revision': 1, 'type': 'lab', 'system': 'http://loinc.org', 'code': '2951-2', 'validFrom': '2026'}]}");
+    String advice = "/v1/members/rosa/recommendations";
+    assertThat(node.get(advice, ADMIN).getText("/cannotAssess/0/records/0/reason"))
+        .isEqualTo("unlinkedPatient");
+    node.post(
+        "/v1/identity/distinctions",
+        ADMIN,
+        "{'memberId': 'rosa', " + identifier + ", 'reason': 'Another address'}");
+    assertThat(node.get(advice, ADMIN).json().toString()).doesNotContain("unlinkedPatient");
+    node.post("/v1/members", ADMIN, enrolment.formatted("{" + identifier + "}"));
+  }
+
   private void checkPatients() {
     String source = "/v1/sources/contract-lab";
     assertThat(node.get(source + "/token", ADMIN).getText("/token")).isEqualTo(patient.labToken);
@@ -285,6 +307,7 @@ class ApiContractTest {
             node.get(source + "/unlinked-patients", patient.labToken)
                 .listTexts("/patients", "patientId"))
         .containsExactly("duplicate");
+    checkProbableMatch();
     String statements =
         "{'enroll': true, 'patients': [{'patientId': 'contract', 'medicareNumber': '1EG4-TE5-MK73'}, {'patientId': 'duplicate', 'medicareNumber': '1eg4te5mk73'}, {'patientId': 'contract', 'birthDate': '1990'}]}";
     node.tryPost(source + "/patients", patient.labToken, statements)

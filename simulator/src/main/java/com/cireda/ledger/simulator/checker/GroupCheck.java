@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks everything that the history shows of one group of members. */
 record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findings findings) {
@@ -38,7 +39,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
           members
               .findState(memberId, read.getTime())
               .ifPresentOrElse(
-                  member -> checkRead(read, member, facts, actions, shownStates),
+                  member -> checkRead(read, member, facts, groupActions, shownStates),
                   findings::countUndecided);
         }
       }
@@ -67,11 +68,17 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
       Read read,
       MemberState member,
       FactTimeline facts,
-      List<SentAction> actions,
+      List<SentAction> groupActions,
       List<ShownState> shownStates) {
     switch (read.getRoute().template()) {
       case Read.FACTS -> new ReadCheck(catalog, findings).checkFacts(read, member, facts);
-      case Read.ACTIONS -> new ReadCheck(catalog, findings).checkActions(read, actions);
+      case Read.ACTIONS ->
+          new ReadCheck(catalog, findings)
+              .checkActions(
+                  read,
+                  groupActions.stream()
+                      .filter(sent -> isInMergeTree(sent.action().memberId(), read))
+                      .toList());
       default -> {
         MemberView view = Json.convert(read.loadAnswer(), MemberView.class);
         ShownState shown =
@@ -80,6 +87,17 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
         shownStates.add(shown);
       }
     }
+  }
+
+  /** Returns whether {@code memberId} is, or is merged into, the member of {@code read}. */
+  private boolean isInMergeTree(@Nullable String memberId, Read read) {
+    return memberId != null
+        && (memberId.equals(read.getRoute().id())
+            || catalog
+                .members()
+                .findState(memberId, read.getTime())
+                .filter(state -> isInMergeTree(state.mergedInto(), read))
+                .isPresent());
   }
 
   private void checkUnknownMember(List<SentAction> actions) {

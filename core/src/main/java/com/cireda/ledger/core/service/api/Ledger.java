@@ -11,6 +11,7 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.SignInService;
 import com.cireda.ledger.core.service.identity.IdentityService;
+import com.cireda.ledger.core.service.identity.MatchService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.core.service.ingestion.DependencyService;
@@ -137,6 +138,10 @@ public final class Ledger {
   public boolean hasHeldWatermark(Source source, long asOf) {
     return source.getStatedWatermark() != source.getWatermark()
         && cluster.getCatalog().getEnvironments().get(asOf).engineVersion() >= 3;
+  }
+
+  public MatchService getMatches(@Nullable String requestId) {
+    return new MatchService(new Transactions(cluster, requestId));
   }
 
   public SyncService getSync() {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.patient.UnlinkedPatient;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Pager;
@@ -39,7 +40,16 @@ public final class UnlinkedPatients {
     String cursor = page.cursor();
     int linkedCount = 0;
     while (linkedCount < MAX_LINKED_COUNT) {
-      List<String> patientIds = scanPatientIds(snapshot, sourceId, cursor);
+      List<String> patientIds =
+          snapshot
+                  .catalog()
+                  .getIndexBuilds()
+                  .isComplete(IndexBuild.Index.UNLINKED_CHARTS, snapshot.asOf())
+              ? snapshot
+                  .catalog()
+                  .getProbableMatches()
+                  .listUnlinkedIds(sourceId, cursor, snapshot.asOf(), SCAN_ROW_COUNT)
+              : scanPatientIds(snapshot, sourceId, cursor);
       if (patientIds.isEmpty()) {
         return new Page<>(snapshot.asOf(), patients, null);
       }

@@ -292,6 +292,9 @@ public final class IngestionService {
       if (!Keys.isMember(group.getHolder())) {
         proposal.claimShared(ClaimKeys.hashUnlinkedChart(group.getHolder()));
       }
+      if (snapshot.catalog().getProbableMatches().isNewUnlinkedChart(group.getHolder())) {
+        proposal.editCatalog().addUnlinkedHolders(group.getHolder());
+      }
     }
     proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
   }

@@ -5,6 +5,8 @@ import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.partition.ListIndex;
+import com.cireda.ledger.core.service.OrderedRows;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
@@ -25,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Answers who read or changed what. */
@@ -44,14 +47,21 @@ public final class AuditTrail {
     Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
     // From engine version 3, records of several members are in the partition of the empty id.
     String sharedId = snapshot.getEnvironment().engineVersion() >= 3 ? "" : memberId;
-    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId))
-        .readPage(
-            page,
-            filter.range(),
-            rows ->
-                Messages.parseAll(AuditRecord.parser(), rows).stream()
-                    .map(audit -> selectRecord(snapshot, audit, filter))
-                    .toList());
+    Pager table = memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId);
+    Function<List<Row>, List<List<AuditRecord>>> expand =
+        rows ->
+            Messages.parseAll(AuditRecord.parser(), rows).stream()
+                .map(audit -> selectRecord(snapshot, audit, filter))
+                .toList();
+    if (snapshot.getEnvironment().engineVersion() < 4
+        || (memberId.isEmpty() && filter.actor().isEmpty())) {
+      return table.readPage(page, filter.range(), expand);
+    }
+    OrderedRows rows =
+        memberId.isEmpty()
+            ? OrderedRows.ofAudit(table, ListIndex.AUDIT_BY_ACTOR, List.of(filter.actor()))
+            : OrderedRows.ofAudit(table, ListIndex.AUDIT_BY_MEMBER, List.of(memberId, ""));
+    return rows.readPage(page, filter.range(), expand);
   }
 
   private static List<AuditRecord> selectRecord(

@@ -14,8 +14,9 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.MemberLists;
+import com.cireda.ledger.core.service.OrderedRows;
 import com.cireda.ledger.core.service.PageRequest;
-import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SectionPager;
 import com.cireda.ledger.core.service.Snapshot;
@@ -55,17 +56,18 @@ public final class ExplanationService {
   public Page<IssuedPackage> listPackages(
       Principal user, String memberId, String clinicianId, TimeRange range, PageRequest page) {
     Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "listPackages", memberId);
-    return Pager.readEventPage(
-        snapshot,
+    return MemberLists.readEventPage(
+        OrderedRows.ofEvents(snapshot, MemberLists.listMemberIds(snapshot, memberId)),
         memberId,
         page,
         range,
-        event ->
+        (eventMemberId, event) ->
             event.hasIssuedPackage()
                     && (clinicianId.isEmpty()
                         || clinicianId.equals(getClinicianId(snapshot, event)))
                 ? List.of(
                     new IssuedPackage(
+                        eventMemberId.equals(memberId) ? "" : eventMemberId,
                         event.getIssuedPackage().getPackageId(),
                         event.getSystemTime(),
                         event.getDeviceId(),
@@ -77,14 +79,22 @@ public final class ExplanationService {
       Principal user, String memberId, String packageId, OptionalLong asOf) {
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
     long issuedAt = PackageIds.parseSystemTime(packageId);
-    MemberEvent event =
-        FlatEvent.parseFirst(snapshot.readRows(snapshot.planEventRead(memberId, issuedAt)));
-    if (event == null
-        || issuedAt > snapshot.asOf()
-        || !PackageIds.isIssued(event, packageId, event.getDeviceId())) {
-      throw new LedgerException(
-          Code.NOT_FOUND, "member '" + memberId + "' has no package '" + packageId + "'");
+    for (String id : MemberLists.listMemberIds(snapshot, memberId)) {
+      MemberEvent event =
+          FlatEvent.parseFirst(snapshot.readRows(snapshot.planEventRead(id, issuedAt)));
+      if (event != null
+          && issuedAt <= snapshot.asOf()
+          && PackageIds.isIssued(event, packageId, event.getDeviceId())) {
+        return assemblePackage(snapshot, id, event);
+      }
     }
+    throw new LedgerException(
+        Code.NOT_FOUND, "member '" + memberId + "' has no package '" + packageId + "'");
+  }
+
+  private static AsOf<StoredPackage> assemblePackage(
+      Snapshot snapshot, String memberId, MemberEvent event) {
+    long issuedAt = event.getSystemTime();
     var versions =
         snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
     var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));

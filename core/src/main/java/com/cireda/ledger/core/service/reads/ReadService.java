@@ -12,10 +12,13 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.MemberLists;
+import com.cireda.ledger.core.service.OrderedRows;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.TimeRange;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.storage.Keys;
@@ -182,21 +185,25 @@ public final class ReadService {
 
   public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {
     Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readActions", memberId);
-    return readActions(snapshot, memberId, page);
+    return readActions(snapshot, MemberLists.listMemberIds(snapshot, memberId), page);
   }
 
-  /** As {@link #listActions}, but {@code memberId} need not be enrolled. */
+  /** As {@link #listActions}, but only for {@code memberId}, which need not be enrolled. */
   public Page<ActionView> listActionsOfAnyId(Principal user, String memberId, PageRequest page) {
     return readActions(
         transactions.beginAuditedRead(user, page.asOf(), "readActions", memberId, ""),
-        memberId,
+        List.of(memberId),
         page);
   }
 
   private static Page<ActionView> readActions(
-      Snapshot snapshot, String memberId, PageRequest page) {
-    return Pager.readEventPage(
-        snapshot, memberId, page, event -> snapshot.listActions(memberId, event));
+      Snapshot snapshot, List<String> memberIds, PageRequest page) {
+    return MemberLists.readEventPage(
+        OrderedRows.ofActions(snapshot, memberIds),
+        memberIds.getFirst(),
+        page,
+        TimeRange.ALL,
+        snapshot::listActions);
   }
 
   private static Page<FactView> selectFacts(

@@ -78,6 +78,7 @@ public final class ExplanationRoutes {
             Queries.getPage(request)),
         (json, issued) -> {
           json.put("packageId", issued.packageId());
+          json.putIfNotEmpty("memberId", issued.mergedMemberId());
           json.putSystemTime("systemTime", issued.systemTime());
           json.put("deviceId", issued.deviceId());
           json.put("clinicianId", issued.clinicianId());

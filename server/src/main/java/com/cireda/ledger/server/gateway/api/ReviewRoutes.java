@@ -1,11 +1,13 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.service.ReviewService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.AccessReview;
 import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.IncompleteScanReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.ReviewView;
@@ -80,6 +82,15 @@ public final class ReviewRoutes {
     switch (item) {
       case ExplainedReview explained -> writeActionReview(json, explained);
       case AccessReview access -> writeAccessReview(json, access);
+      case IncompleteScanReview scan -> {
+        writeSubject(
+            json,
+            scan.reviewId(),
+            scan.member(),
+            ReviewItem.Cause.INCOMPLETE_SCAN,
+            scan.systemTime());
+        writeResolution(json, scan.resolution());
+      }
     }
   }
 
@@ -105,12 +116,19 @@ public final class ReviewRoutes {
     writeResolution(json, item.resolution());
   }
 
+  private static void writeSubject(
+      JsonWriter json, String reviewId, Member member, ReviewItem.Cause cause, long systemTime)
+      throws IOException {
+    json.put("reviewId", reviewId);
+    json.put("memberId", member.getMemberId());
+    json.put("memberName", member.getDemographics().getName());
+    json.put("cause", cause);
+    json.putSystemTime("systemTime", systemTime);
+  }
+
   private static void writeAccessReview(JsonWriter json, AccessReview item) throws IOException {
-    json.put("reviewId", item.reviewId());
-    json.put("memberId", item.member().getMemberId());
-    json.put("memberName", item.member().getDemographics().getName());
-    json.put("cause", ReviewItem.Cause.UNUSUAL_ACCESS);
-    json.putSystemTime("systemTime", item.systemTime());
+    writeSubject(
+        json, item.reviewId(), item.member(), ReviewItem.Cause.UNUSUAL_ACCESS, item.systemTime());
     json.putObject(
         "access",
         _ -> {

@@ -177,7 +177,7 @@ final class Cards {
           case NO_USABLE_RESULT -> "No usable result: ";
           case QUARANTINED -> "Quarantined: ";
           case UNLINKED_PATIENT -> "Probably missing records: ";
-          case UNCONFIRMED_ORDER -> "Old order: ";
+          case UNCONFIRMED_ORDER -> "Order with an unknown end: ";
         }
         + describeFact(item.getFact());
   }

@@ -1,0 +1,62 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.IndexBuild;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A secondary index from an id to the system times of its rows in another table of the same
+ * partition. The tags are part of the storage format.
+ */
+public enum ListIndex {
+  /** The events that have actions. */
+  ACTIONS_BY_MEMBER("a", IndexBuild.Index.ACTIONS),
+  REVIEWS_BY_MEMBER("r", IndexBuild.Index.REVIEWS),
+  /** Under the empty id, the records that may concern any member of a source. */
+  AUDIT_BY_MEMBER("m", IndexBuild.Index.AUDIT),
+  AUDIT_BY_ACTOR("u", IndexBuild.Index.AUDIT);
+
+  private final String tag;
+  private final IndexBuild.Index build;
+
+  ListIndex(String tag, IndexBuild.Index build) {
+    this.tag = tag;
+    this.build = build;
+  }
+
+  /** Returns the build that adds the rows of earlier releases. */
+  public IndexBuild.Index getBuild() {
+    return build;
+  }
+
+  public byte[] encodePrefix(String id) {
+    return Keys.encode(tag + id);
+  }
+
+  public byte[] encodeKey(String id, long systemTime) {
+    return Keys.append(encodePrefix(id), systemTime);
+  }
+
+  public static List<byte[]> encodeKeys(AuditRecord audit) {
+    return Stream.concat(
+            Stream.of(AUDIT_BY_ACTOR.encodeKey(audit.getActor(), audit.getSystemTime())),
+            Streams.concat(
+                    Stream.of(audit.getMemberId()).filter(id -> !id.isEmpty()),
+                    audit.getMemberIdsList().stream(),
+                    audit.getUnattributedSourceId().isEmpty() ? Stream.empty() : Stream.of(""))
+                .map(id -> AUDIT_BY_MEMBER.encodeKey(id, audit.getSystemTime())))
+        .toList();
+  }
+
+  static void putKey(byte[] key, Environment environment, KeyValueWriter writer) {
+    if (environment.engineVersion() >= 4) {
+      writer.put(Table.LIST_INDEXES, key, new byte[0]);
+    }
+  }
+}

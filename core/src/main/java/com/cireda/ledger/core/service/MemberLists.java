@@ -1,0 +1,52 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Reads the lists of a person, whose history is stored under each member id that they have had. */
+public final class MemberLists {
+  private MemberLists() {}
+
+  /** Lists {@code memberId} and, from engine version 4, the members that are merged into it. */
+  public static List<String> listMemberIds(Snapshot snapshot, String memberId) {
+    Member member = snapshot.findMember(memberId);
+    if (member == null || snapshot.getEnvironment().engineVersion() < 4) {
+      return List.of(memberId);
+    }
+    return Streams.stream(
+            snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf()))
+        .map(Member::getMemberId)
+        .toList();
+  }
+
+  /**
+   * Pages through the items that {@code expand} finds in each of {@code events}, given its member
+   * id. Before engine version 4, a page scanned a limited number of the events of {@code memberId}.
+   */
+  public static <T> Page<T> readEventPage(
+      OrderedRows events,
+      String memberId,
+      PageRequest request,
+      TimeRange range,
+      BiFunction<String, MemberEvent, List<T>> expand) {
+    boolean isLegacy = events.snapshot().getEnvironment().engineVersion() < 4;
+    Function<List<Row>, List<List<T>>> expandRows =
+        rows ->
+            rows.stream()
+                .map(row ->
+                    expand.apply(
+                        isLegacy ? memberId : OrderedRows.decodeMemberId(row.key()),
+                        FlatEvent.parseMessage(row.value())))
+                .toList();
+    return isLegacy
+        ? Pager.ofEvents(events.snapshot(), memberId).readPage(request, range, expandRows)
+        : events.readPage(request, range, expandRows);
+  }
+}

@@ -1,0 +1,198 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.model.IndexBuild;
+import com.cireda.ledger.core.partition.ListIndex;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/**
+ * The rows of a list in order of system time, read on demand. A row's key is its system time and,
+ * except in the audit trail, its member id. A page ends only when it is full. An index only skips
+ * rows, so a page is the same before and after its index is built.
+ */
+public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> reader) {
+  private static final ScanLimit BATCH = new ScanLimit(64, 1 << 20);
+
+  public static OrderedRows ofEvents(Snapshot snapshot, List<String> memberIds) {
+    return mergeReaders(
+        snapshot,
+        memberIds,
+        (id, range) ->
+            Iterators.transform(
+                Pager.ofEvents(snapshot, id).iterateRows(range), row -> toEventRow(id, row)));
+  }
+
+  /** Returns at least the events that have actions. */
+  public static OrderedRows ofActions(Snapshot snapshot, List<String> memberIds) {
+    if (!isBuilt(snapshot, ListIndex.ACTIONS_BY_MEMBER.getBuild())) {
+      return ofEvents(snapshot, memberIds);
+    }
+    return mergeReaders(
+        snapshot,
+        memberIds,
+        (id, range) ->
+            Iterators.transform(
+                readIndexed(
+                    openIndex(snapshot, ListIndex.ACTIONS_BY_MEMBER, id).restrictTo(id),
+                    range,
+                    time -> snapshot.planEventRead(id, time)),
+                row -> toEventRow(id, row)));
+  }
+
+  /** Returns at least the audit records that {@code index} has for {@code ids}. */
+  public static OrderedRows ofAudit(Pager table, ListIndex index, List<String> ids) {
+    Snapshot snapshot = table.snapshot();
+    if (!isBuilt(snapshot, index.getBuild())) {
+      return ofTable(table);
+    }
+    record Part(String id, int partition) {}
+    return mergeReaders(
+        snapshot,
+        ids.stream()
+            .flatMap(id -> table.partitions().stream().map(number -> new Part(id, number)))
+            .toList(),
+        (part, range) ->
+            readIndexed(
+                openIndex(snapshot, index, part.id).withPartitions(List.of(part.partition)),
+                range,
+                time -> new Read.Get(part.partition, Table.AUDIT, Keys.encode(time))));
+  }
+
+  /** Returns at least the review rows of {@code memberIds}. */
+  static OrderedRows ofReviews(Snapshot snapshot, List<String> memberIds) {
+    if (!isBuilt(snapshot, ListIndex.REVIEWS_BY_MEMBER.getBuild())) {
+      return ofTable(
+          Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS)
+              .restrictTo(memberIds.toArray(String[]::new)));
+    }
+    return mergeReaders(
+        snapshot,
+        memberIds,
+        (id, range) ->
+            readIndexed(
+                openIndex(snapshot, ListIndex.REVIEWS_BY_MEMBER, id).restrictTo(id),
+                range,
+                time -> StoredReview.planRowRead(snapshot, id, time)));
+  }
+
+  /** Returns at least the review rows with an open item, oldest first only. */
+  static OrderedRows ofOpenReviews(Snapshot snapshot) {
+    Pager table = Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS);
+    ReviewIndex index = snapshot.catalog().getReviewIndex();
+    byte[] unindexedKey = index.getProgress(snapshot.asOf()).getNextKey().toByteArray();
+    if (!isBuilt(snapshot, IndexBuild.Index.REVIEWS) || unindexedKey.length == 0) {
+      return ofTable(table);
+    }
+    long unindexedTime = Keys.decodeNumber(unindexedKey);
+    return new OrderedRows(
+        snapshot,
+        range ->
+            Iterators.concat(
+                readAll(
+                    snapshot,
+                    Iterators.transform(
+                        index
+                            .getOpenRows()
+                            .iterateKeys(range.since(), unindexedTime, snapshot.asOf()),
+                        key ->
+                            StoredReview.planRowRead(
+                                snapshot, decodeMemberId(key), Keys.decodeNumber(key)))),
+                table.iterateRows(
+                    new TimeRange(Math.max(range.since(), unindexedTime), Long.MAX_VALUE, false))));
+  }
+
+  private static OrderedRows ofTable(Pager table) {
+    return new OrderedRows(table.snapshot(), table::iterateRows);
+  }
+
+  public static String decodeMemberId(byte[] key) {
+    return Keys.decodeId(Arrays.copyOfRange(key, Long.BYTES, key.length));
+  }
+
+  /** {@code expand} turns a batch of rows into the items of each. */
+  public <T> Page<T> readPage(
+      PageRequest request, TimeRange range, Function<List<Row>, List<List<T>>> expand) {
+    var page = new PageBuilder<T>(snapshot, request);
+    Iterator<Row> rows =
+        request.cursor().isEmpty() ? reader.apply(range) : resumeAt(page.getStartKey(), range);
+    while (!page.isFull() && rows.hasNext()) {
+      var batch = new ArrayList<Row>();
+      while (!BATCH.isReachedBy(batch) && rows.hasNext()) {
+        batch.add(rows.next());
+      }
+      page.addRows(batch, expand.apply(batch));
+    }
+    return page.build();
+  }
+
+  private Iterator<Row> resumeAt(byte[] key, TimeRange range) {
+    long time = key.length < Long.BYTES ? -1 : Keys.decodeNumber(key);
+    if (time < range.since() || time > range.until()) {
+      throw PageRequest.createCursorError();
+    }
+    return Iterators.filter(
+        reader.apply(
+            range.isNewestFirst()
+                ? new TimeRange(range.since(), time, true)
+                : new TimeRange(time, range.until(), false)),
+        row -> getKeyOrder(range).compare(row.key(), key) >= 0);
+  }
+
+  private static Comparator<byte[]> getKeyOrder(TimeRange range) {
+    Comparator<byte[]> ascending = Arrays::compareUnsigned;
+    return range.isNewestFirst() ? ascending.reversed() : ascending;
+  }
+
+  private static <K> OrderedRows mergeReaders(
+      Snapshot snapshot, List<K> keys, BiFunction<K, TimeRange, Iterator<Row>> reader) {
+    return new OrderedRows(
+        snapshot,
+        range ->
+            Iterators.mergeSorted(
+                keys.stream().map(key -> reader.apply(key, range)).toList(),
+                Comparator.comparing(Row::key, getKeyOrder(range))));
+  }
+
+  private static Row toEventRow(String memberId, Row stored) {
+    return new Row(
+        Keys.append(Keys.encode(ReviewIndex.decodeTime(stored.key())), memberId), stored.value());
+  }
+
+  private static boolean isBuilt(Snapshot snapshot, IndexBuild.Index index) {
+    return snapshot.catalog().getIndexBuilds().isComplete(index, snapshot.asOf());
+  }
+
+  private static Pager openIndex(Snapshot snapshot, ListIndex index, String id) {
+    return Pager.ofAllPartitions(snapshot, Table.LIST_INDEXES, index.encodePrefix(id));
+  }
+
+  private static Iterator<Row> readIndexed(
+      Pager index, TimeRange range, LongFunction<Read> planRead) {
+    return readAll(
+        index.snapshot(),
+        Iterators.transform(
+            index.iterateRows(range), row -> planRead.apply(ReviewIndex.decodeTime(row.key()))));
+  }
+
+  private static Iterator<Row> readAll(Snapshot snapshot, Iterator<? extends Read> reads) {
+    return Iterators.transform(
+        Iterators.concat(
+            Iterators.transform(
+                Iterators.partition(reads, BATCH.rowCount()), snapshot::streamRows)),
+        List::getFirst);
+  }
+}

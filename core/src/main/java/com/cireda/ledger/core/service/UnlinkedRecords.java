@@ -1,0 +1,49 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.ProbableMatches;
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.UnknownRecords;
+import java.util.List;
+
+/**
+ * Presents a member's probable, unlinked patients as unknown records of every rule. They may be
+ * other people, so a record shows none of their facts or demographics.
+ */
+final class UnlinkedRecords {
+  private UnlinkedRecords() {}
+
+  static List<UnknownRecords.Item> listRecords(Snapshot snapshot, Member member) {
+    Demographics person = member.getDemographics();
+    if (!member.getMergedInto().isEmpty()
+        || (person.hasDeceasedAt() && person.getDeceasedAt() <= snapshot.asOf())) {
+      return List.of();
+    }
+    List<ProbableMatches.Match> matches =
+        snapshot.catalog().getProbableMatches().listMatches(member, snapshot.asOf());
+    return matches.isEmpty() ? List.of() : matches.stream().map(UnlinkedRecords::toRecord).toList();
+  }
+
+  private static UnknownRecords.Item toRecord(ProbableMatches.Match match) {
+    String sharedField =
+        switch (match.basis()) {
+          case STRONG_IDENTIFIER -> "Medicare or Social Security number";
+          case NAME -> "name";
+        };
+    return UnknownRecords.Item.newBuilder()
+        .setReason(UnknownRecords.Item.Reason.UNLINKED_PATIENT)
+        .setFact(
+            Fact.newBuilder()
+                .setSourceId(match.identifier().getSourceId())
+                .setPatientId(match.identifier().getPatientId())
+                .setRecordId(match.identifier().getPatientId())
+                .setRevision(1)
+                .setValidFrom(match.chartCreatedAt())
+                .setSystemTime(match.chartCreatedAt())
+                .setDisplay(
+                    "Patient %s has this member's %s and birth date, but their records are not in this chart. A steward must link or distinguish them"
+                        .formatted(match.identifier().getPatientId(), sharedField)))
+        .build();
+  }
+}

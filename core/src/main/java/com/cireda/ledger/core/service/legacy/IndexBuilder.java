@@ -1,0 +1,174 @@
+package com.cireda.ledger.core.service.legacy;
+
+import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.IndexBuild;
+import com.cireda.ledger.core.model.IndexBuild.Index;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.ListIndex;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.OrderedRows;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.UnlinkedPatients;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * Adds the rows that earlier releases stored to the indexes, in bounded entries. The catalog has
+ * each build's cursor, so any node can continue it.
+ */
+public final class IndexBuilder {
+  private static final int MAX_KEYS_PER_ENTRY = 10_000;
+  private static final int MAX_SCANNED_BYTES_PER_ENTRY = 16 << 20;
+
+  private final Transactions transactions;
+
+  public IndexBuilder(Cluster cluster) {
+    transactions = new Transactions(cluster, null);
+  }
+
+  /**
+   * Must return before a node serves, because no answer flags an unlinked patient that it lacks.
+   */
+  public void indexUnlinkedCharts() {
+    while (!isComplete(Index.UNLINKED_CHARTS)) {
+      commitStep(Index.UNLINKED_CHARTS);
+    }
+  }
+
+  /** Commits the next entry of each incomplete list index. Until it is complete, its lists scan. */
+  public void advanceListIndexes() {
+    for (Index index : List.of(Index.REVIEWS, Index.AUDIT, Index.ACTIONS)) {
+      if (!isComplete(index)) {
+        commitStep(index);
+      }
+    }
+  }
+
+  private boolean isComplete(Index index) {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    return snapshot.catalog().getIndexBuilds().isComplete(index, snapshot.asOf());
+  }
+
+  /** Builders on several nodes void each other. */
+  private void commitStep(Index index) {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    IndexBuild.Builder build = snapshot.catalog().getIndexBuilds().getLatest(index).toBuilder();
+    String register = "indexBuild/" + index.getNumber();
+    var proposal =
+        new Proposal().requireUnchanged(register, snapshot.index()).markChanged(register);
+    // An earlier snapshot may lack entries of the earlier release.
+    if (snapshot.getEnvironment().engineVersion() >= 4) {
+      switch (index) {
+        case UNLINKED_CHARTS -> addUnlinkedHolders(snapshot, build, proposal);
+        case REVIEWS ->
+            addKeys(snapshot, Table.REVIEWS, IndexBuilder::encodeReviewKeys, build, proposal);
+        case AUDIT ->
+            addKeys(snapshot, Table.AUDIT, IndexBuilder::encodeAuditKeys, build, proposal);
+        case ACTIONS ->
+            addKeys(snapshot, Table.EVENTS, IndexBuilder::encodeActionKeys, build, proposal);
+        case UNRECOGNIZED -> throw new AssertionError();
+      }
+    }
+    proposal.editCatalog().setIndexBuild(build);
+    transactions.awaitSnapshot(snapshot.cluster().submitProposal(proposal).position());
+  }
+
+  private static void addUnlinkedHolders(
+      Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    // The cursor is the last holder, or empty.
+    String[] cursor = (build.getNextKey().toStringUtf8() + '\0').split("\0", -1);
+    int scannedCount = 0;
+    for (String sourceId :
+        new TreeSet<>(snapshot.getEnvironment().sources().keySet()).tailSet(cursor[0])) {
+      for (List<String> ids =
+              UnlinkedPatients.scanPatientIds(
+                  snapshot, sourceId, sourceId.equals(cursor[0]) ? cursor[1] : "");
+          !ids.isEmpty();
+          ids = UnlinkedPatients.scanPatientIds(snapshot, sourceId, ids.getLast())) {
+        ids.stream()
+            .map(id -> snapshot.getHolder(sourceId, id))
+            .filter(holder -> !Keys.isMember(holder))
+            .forEach(proposal.editCatalog()::addUnlinkedHolders);
+        scannedCount += ids.size();
+        if (scannedCount >= MAX_KEYS_PER_ENTRY) {
+          build.setNextKey(ByteString.copyFromUtf8(Keys.formatHolder(sourceId, ids.getLast())));
+          return;
+        }
+      }
+    }
+    build.setComplete(true);
+  }
+
+  private static void addKeys(
+      Snapshot snapshot,
+      Table table,
+      Function<Row, List<byte[]>> encodeKeys,
+      IndexBuild.Builder build,
+      Proposal proposal) {
+    int partitionCount = snapshot.catalog().getPartitionCount();
+    int keyCount = 0;
+    long scannedBytes = 0;
+    while (build.getPartition() < partitionCount
+        && keyCount < MAX_KEYS_PER_ENTRY
+        && scannedBytes < MAX_SCANNED_BYTES_PER_ENTRY) {
+      int partition = build.getPartition();
+      List<Row> rows =
+          snapshot.readRows(
+              new Read.Scan(
+                  partition,
+                  table,
+                  build.getNextKey().toByteArray(),
+                  Keys.LAST,
+                  ScanLimit.BATCH,
+                  false));
+      for (Row row : rows) {
+        for (byte[] key : encodeKeys.apply(row)) {
+          proposal.editSlice(partition).addListIndexKeys(ByteString.copyFrom(key));
+          keyCount++;
+        }
+      }
+      if (table == Table.REVIEWS) {
+        ReviewIndexer.addIndexedOpenRows(snapshot, rows, proposal);
+      }
+      scannedBytes += Row.countValueBytes(rows);
+      if (ScanLimit.BATCH.isReachedBy(rows)) {
+        build.setNextKey(ByteString.copyFrom(Keys.getSuccessor(rows.getLast().key())));
+      } else {
+        build.setPartition(partition + 1).clearNextKey();
+      }
+    }
+    build.setComplete(build.getPartition() == partitionCount);
+  }
+
+  private static List<byte[]> encodeReviewKeys(Row row) {
+    return List.of(
+        ListIndex.REVIEWS_BY_MEMBER.encodeKey(
+            OrderedRows.decodeMemberId(row.key()), Keys.decodeNumber(row.key())));
+  }
+
+  private static List<byte[]> encodeAuditKeys(Row row) {
+    return ListIndex.encodeKeys(Messages.parse(AuditRecord.parser(), row.value()));
+  }
+
+  private static List<byte[]> encodeActionKeys(Row row) {
+    if (!FlatEvent.parseMessage(row.value()).hasActions()) {
+      return List.of();
+    }
+    String memberId = Keys.decodeId(Arrays.copyOf(row.key(), row.key().length - Long.BYTES));
+    return List.of(
+        ListIndex.ACTIONS_BY_MEMBER.encodeKey(memberId, ReviewIndex.decodeTime(row.key())));
+  }
+}
