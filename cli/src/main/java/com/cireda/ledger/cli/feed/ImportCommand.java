@@ -89,6 +89,10 @@ public final class ImportCommand implements Callable<Integer> {
     int failedFileCount = importer.importFiles(completeThrough != null);
     PrintWriter output = spec.commandLine().getOut();
     output.println("Imported " + importer.getCounts().formatTotals());
+    if (importer.getCounts().isRepeat()) {
+      output.println(
+          "Unchanged: an earlier import of the same files had saved all of these records");
+    }
     importer.getCounts().formatNotes().forEach(output::println);
     exported.notes().forEach(output::println);
     if (!options.enroll() && importer.getCounts().getFactCount() > 0) {

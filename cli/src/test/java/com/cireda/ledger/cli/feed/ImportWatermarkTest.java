@@ -184,4 +184,12 @@ class ImportWatermarkTest {
     feed.importText("complete.json", bundle).requireSuccess();
     assertThat(feed.readWatermark()).isEqualTo(WATERMARK);
   }
+
+  @Test
+  void aRepeatedImportSaysThatItsRecordsAreUnchanged() throws IOException {
+    Path file = feed.writeFile("a.ndjson", RESULT);
+    assertThat(feed.runCommand("import", file).output()).doesNotContain("Unchanged");
+    assertThat(feed.runCommand("import", "--watermark", WATERMARK, file).output())
+        .contains("Unchanged", "complete through " + WATERMARK);
+  }
 }

@@ -299,7 +299,12 @@ class RestoredClientTest {
             """);
     assertThat(
             CommandResult.runCommand(
-                    "import", "--dir", cluster.getDirectory(), "--source=lab", manifest)
+                    "import",
+                    "--dir",
+                    cluster.getDirectory(),
+                    "--source=lab",
+                    "--complete-exports",
+                    manifest)
                 .output())
         .contains("complete through 2026-03-01", "stated 2026-03-03");
   }

@@ -4,6 +4,7 @@ import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -40,6 +41,13 @@ final class DependencyClient {
       Tasks.sendIsolatingRefusals(
           batch, items -> api.post(path, Map.of("dependencies", items)), (_, _) -> {});
     }
+  }
+
+  /** Returns the content of each dependency on {@code targetId}. */
+  List<String> listContents(String targetId) {
+    var contents = new ArrayList<String>();
+    visitOutdated(List.of(new Target(targetId, "any")), (_, content) -> contents.add(content));
+    return contents;
   }
 
   /** Passes on the target id and content of each dependency on another version of a target. */

@@ -42,6 +42,7 @@ public final class Importer {
   private final SourceSession session;
   private final ReadOptions options;
   private final ImportPlan plan;
+  private final String importId;
   private final Path stateDirectory;
   private final Checkpoint checkpoint;
   private final MappingHistory mappings;
@@ -81,7 +82,7 @@ public final class Importer {
     this.messages = messages;
     dependencies = new DependencyClient(session);
     unterminatedFiles = new UnterminatedFiles(dependencies, session.feed());
-    String importId = plan.computeId(session, options);
+    importId = plan.computeId(session, options);
     checkpoint = new Checkpoint(stateDirectory, session, importId);
     mappings = new MappingHistory(stateDirectory, session.sourceId(), plan, options);
     if (restart) {
@@ -171,6 +172,11 @@ public final class Importer {
     unterminatedFiles.updateItems();
     arrivalOrder.flushRows();
     checkpoint.delete();
+    counts.isRepeat =
+        failedFileCount == 0
+            && readCount > 0
+            && !hasQuarantined()
+            && !CompletedImports.addImport(dependencies, importId);
     return failedFileCount;
   }
 

@@ -20,6 +20,9 @@ public final class LoadCounts {
   long identityChangeCount;
   long quarantinedCount;
 
+  /** Whether the same import was completed before. */
+  boolean isRepeat;
+
   /** Why the cluster itself first quarantined a row. */
   @Nullable String firstClusterCause;
 
@@ -61,6 +64,10 @@ public final class LoadCounts {
   /** Returns the highest watermark that a record stated. */
   public Optional<Instant> findWatermark() {
     return Optional.ofNullable(watermark);
+  }
+
+  public boolean isRepeat() {
+    return isRepeat;
   }
 
   public long getFactCount() {

@@ -35,20 +35,13 @@ final class StoredIdentifiers implements PatientIdentifiers {
   /** Call after the last {@link #saveIdentifiers}. */
   @Override
   public List<String> listPatientIds(String token) {
-    return patientIdsByToken.computeIfAbsent(token, this::readPatientIds);
+    return patientIdsByToken.computeIfAbsent(
+        token, _ -> client.listContents(computeTargetId(token)));
   }
 
   void saveIdentifiers() {
     client.saveDependencies(unsaved);
     unsaved.clear();
-  }
-
-  private List<String> readPatientIds(String token) {
-    var patientIds = new ArrayList<String>();
-    client.visitOutdated(
-        List.of(new DependencyClient.Target(computeTargetId(token), "any")),
-        (_, patientId) -> patientIds.add(patientId));
-    return patientIds;
   }
 
   private static String computeTargetId(String token) {
