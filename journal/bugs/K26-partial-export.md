@@ -10,4 +10,4 @@
 
 **Test:** `ImportWatermarkTest.anExportSetsTheWatermarkOnlyIfItLeavesNoGap`.
 
-Expected to fail: `ImportWatermarkTest#anExportWithAFilterInItsRequestBodySetsNoWatermark`.
+**Since 0.4.0:** fixed, and the tests replaced, as [file-completeness](../file-completeness.md) describes.

@@ -9,3 +9,5 @@
 **Fix:** Such frames are spooled to disk, at two syncs each, and committed one at a time. Bytes that are still in the socket at a kill remain lost.
 
 **Test:** `MllpDeliveryTest.unansweredMessagesSurviveARestart`.
+
+**Since 0.4.0:** fixed, and the tests replaced, as [listener-sessions](../listener-sessions.md) describes.

@@ -10,4 +10,4 @@
 
 **Test:** `DelimitedReaderTest.readsAQuotedFieldWithAsManySeparatorsAsARow`, `refusesAQuoteThatIncludesAnInvalidRowWithNoSharedValue` and `loadsAndReportsARowWhoseQuotedLineMayBeAnotherRow`; `QuarantineItemTest.aQuotedLineThatMayBeARowNamesBothPatients`.
 
-Expected to fail: `DelimitedReaderTest#reportsAFragmentOfARowBetweenStrayQuotes`.
+**Since 0.4.0:** fixed, and the tests replaced, as [file-completeness](../file-completeness.md) describes.

@@ -24,3 +24,5 @@ An HL7 file that is cut in a value that is not read loses its later fields and s
 Undoing the record instead of flagging it was rejected, because the ledger cannot take back a cancellation or a merge in the source's name.
 
 **Test:** `UnterminatedFileTest`, and that of L2. The part without a fix is `UnterminatedFileTest.aTruncatedValueIsNeverLoaded`, expected to fail.
+
+**Since 0.4.0:** fixed, and the tests replaced, as [file-completeness](../file-completeness.md) describes.

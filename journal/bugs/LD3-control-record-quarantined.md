@@ -14,4 +14,4 @@ Comparing it with the rows below was considered: ids of one file differ in lengt
 
 **Test:** `DelimitedReaderTest.ignoresAControlRecordAboveAShortHeader`, `TitleLineTest.anyOtherLineIsATitle`.
 
-Expected to fail: `DelimitedReaderTest#ignoresAControlRecordWithANumberInThePatientsColumn`.
+**Since 0.4.0:** fixed, and the tests replaced, as [file-completeness](../file-completeness.md) describes.

@@ -10,4 +10,4 @@
 
 **Test:** `MllpDeliveryTest.aWatermarkFollowsTheBacklogOfAnotherConnection`.
 
-Expected to fail: `MllpDeliveryTest#aWatermarkFollowsTheMessagesOfAListenerWithAnotherSpool`.
+**Since 0.4.0:** fixed, and the tests replaced, as [listener-sessions](../listener-sessions.md) describes.

@@ -9,3 +9,5 @@
 **Fix:** None was tried. The README lists it under LE1.
 
 **Test:** None of its own.
+
+**Since 0.4.0:** fixed, and the tests replaced, as [listener-sessions](../listener-sessions.md) describes.

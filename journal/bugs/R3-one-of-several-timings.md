@@ -11,3 +11,5 @@ between steps counts as taken. A claim item takes the supply that its `informati
 quarantined. A record per step was rejected, because a cancellation would miss stored ids.
 
 **Test:** `RecordHistoriesTest`, the cases on tapers, steps, dosages and claim items.
+
+**Since 0.4.0:** fixed, and the tests replaced, as [fhir-meaning](../fhir-meaning.md) describes.

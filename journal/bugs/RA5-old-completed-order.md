@@ -9,3 +9,5 @@
 **Fix:** The supply and repeats bound it. Without them the order still ends 30 days after its last update.
 
 **Test:** `RecordHistoriesTest`, "a late update does not extend a completed request".
+
+**Since 0.4.0:** fixed, and the tests replaced, as [fhir-meaning](../fhir-meaning.md) describes.

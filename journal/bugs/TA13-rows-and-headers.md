@@ -16,4 +16,4 @@ The loader now asks the ledger instead: any other line is quarantined if its pat
 **Test:** `DelimitedReaderTest.readsAValidRowAboveTheHeader`, `reportsAnInvalidRowAboveTheHeader`, `reportsADamagedRowAboveTheHeader`, `ignoresATitleWithSeparators` and `readsEachRowUnderTheHeaderBeforeIt`.
 `TitleLineTest.aLineThatNamesAMemberIsQuarantined`.
 
-Expected to fail: `TitleLineTest#aShortRowFlagsAPatientWhoIsLinkedLater`.
+**Since 0.4.0:** fixed, and the tests replaced, as [file-completeness](../file-completeness.md) describes.

@@ -9,3 +9,5 @@
 **Fix:** The import waits until the spool is empty. While a sender is faster than the cluster, it keeps waiting. It cannot see the sockets, so it relies on spooling being faster than committing.
 
 **Test:** `MllpDeliveryTest.anImportWaitsForFramesThatAreSpooledDuringItsWait`.
+
+**Since 0.4.0:** fixed, and the tests replaced, as [listener-sessions](../listener-sessions.md) describes.

@@ -8,4 +8,4 @@
 
 **Fix:** None was tried; the bug is open. A connection's first frame could wait for the first frames of earlier connections, but that wait must not deadlock with a watermark's ([LF3](LF3-heartbeat-passes-messages-with-zwm.md), [TG2](TG2-heartbeat-passes-waiting-connections.md)).
 
-Expected to fail: `MllpDeliveryTest#theMessagesOfSuccessiveConnectionsKeepTheirOrder`.
+**Since 0.4.0:** fixed, and the tests replaced, as [listener-sessions](../listener-sessions.md) describes.

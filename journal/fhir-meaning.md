@@ -1,0 +1,15 @@
+# References by identifier, and codes that change a fact's meaning
+
+**References (NEW12).** `Patient?identifier=…` was quarantined while its member read as clear. Such a reference usually names a Patient of an earlier import, so the import's own index is not enough.
+Each identifier's digest is stored as a dependency, which needed no new table. Taking the value as the patient id was rejected: record number 123 and `Patient/123` can be two people. Identifiers are
+only added, so one that moved between patients is ambiguous and flags both, unless the import has the Patient.
+
+**Dispositions (NEW13).** UB-04 20 and 40 to 42 are deaths, and 30 is a stay that continues. Older tables give all of 20 to 29 to deaths, but 21 is now a transfer to law enforcement.
+
+**Empty lists (NEW14).** Listing the codes as unrelated in the rules would not do, since such entries often have no date and were refused before that. The entry is a reversible retraction of its own record.
+"No information" remains unknown.
+
+**Gaps (R3).** The qualifier has the gap's two instants, so rules need not flag the whole course. A record per step was rejected before, because a cancellation would miss stored ids. The FHIR reader has no
+time zone, so a gap between dates is shortened by up to 14 hours at each end.
+
+**Inferred ends (RA5).** Marking every completed order would flag ordinary ones. It is marked only if `lastUpdated` moves its end past what its own dates allow, or past two supplies if it has none.

@@ -1,0 +1,31 @@
+# Listener sessions limit the watermark
+
+**Problem.** A sender that asks for no acknowledgement counts a message as delivered once it is written. A model reviewer killed a listener with 300 such results in its
+socket: 298 were lost, and the next `ZWM` was accepted (K8). Four earlier fixes made a watermark wait for other connections or for the spool, and each missed a case:
+another listener, another machine, the 65th connection, an HTTP heartbeat (LE1, LH3, TG1, LE8).
+
+**Decision.** A listener registers a session before it binds its port. The catalog keeps the watermark at or below each session's `drainedThrough`. The listener reads the
+stated watermark twice a second; when it has risen, it waits until each socket has been empty between two frames, saves its spool, and confirms that value. A dead listener
+therefore holds the watermark by doing nothing. No frame waits for another connection any more, so the deadlock rules are gone.
+
+| Option | Why not |
+|---|---|
+| The listener reports a time of its own clock | It compares two machines' clocks, and writes log entries while nothing happens. |
+| A lease that expires | A paused listener would lose it with unread messages. The 5-minute timeout only opens an item, and releases nothing. |
+| A setting that allows unacknowledged senders, as the review proposed | Without it there is no session, so a kill before the first frame is read is still silent. It also holds the watermark of every working feed of 0.3.0. |
+| Learn from earlier frames that senders acknowledge | One acknowledged heartbeat says nothing about the unread bytes. |
+
+These were reasoned about, not built. The setting is therefore the inverse, `acknowledgedMllp`. The cost: by default, killing a listener needs a steward even if its senders all resend.
+
+**Further losses found on the way.** After a clean stop, a sender's next write on its open connection succeeds and is lost, so a stop now sends FIN and reports a sender that does
+not close. A reset discards the sender's buffer. A frame cut before MSH-15 was taken for one in original mode, and dropped. Each opens an item.
+
+**Order (TG3).** A connection without acknowledgements is a delivery, whose id and offset are in the spool's file names. Acknowledged frames are one delivery per listener, because their sender
+waits; a delivery per connection would dispute a sender that reconnects for each message.
+
+**Mistakes.** The first commit never set the flag for a reset, and the catalog dropped the new settings. Their tests showed both.
+
+**Not covered.** Bytes that are still in the network when every socket is empty; and a connection that is made, written and closed between a stopping listener's last `accept` and its `close`,
+after 200 ms without any.
+
+The tests of the waits now assert that the watermark is not effective before the messages are saved, instead of the order of commits.
