@@ -31,7 +31,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     const { tablet, registerDevice, id } = await openDecided(context, browser);
     await registerDevice(`${id}-b`);
     await clickButton(tablet, "Sync now");
-    await waitForText(tablet, "now belongs to another clinician");
+    await waitForText(tablet, "was assigned to another clinician");
   });
 
   test("a sign-out keeps decisions for a restored cluster", async (context) => {

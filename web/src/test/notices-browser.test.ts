@@ -1,9 +1,17 @@
 // Started by TabletAppNoticeTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
+import type { Schemas } from "../main/shared/schemas";
 import { openCaseload, openDecided } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
-import { clickButton, dumpStorage, openPage, syncUntilVisible, waitForText } from "./pages";
+import {
+  clickButton,
+  dumpStorage,
+  openPage,
+  syncUntilVisible,
+  waitForSync,
+  waitForText,
+} from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -100,6 +108,15 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     assert.equal((await readMark).status(), 200);
     assert.doesNotMatch(await (await openOtherTablet(`${id}-3`)).content(), /was not applied/);
     assert.doesNotMatch(await tablet.content(), /Berger/);
+  });
+
+  test("a tablet without packages confirms a recall", async (context) => {
+    const { tablet, callApi, signIn, splitMember, id } = await openCaseload(context, browser);
+    await splitMember("lab");
+    await waitForSync(tablet, () => signIn(`${id}-b`));
+    await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+    const trace = await callApi<Schemas["Trace"]>(`/v1/identity/changes/${id}/trace`);
+    assert.deepEqual(trace.uncorrectedDevices, []);
   });
 
   test("a split conflict opens its member after the visit", async (context) => {

@@ -1766,7 +1766,7 @@ components:
       properties:
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/NoticeKey"}}
     StorageKey:
-      description: Both values are base64, and outlive tokens, a change of clusterSecret and a restore.
+      description: Both values are base64, and outlive tokens, a change of clusterSecret and a restore. After a change of adminToken, a grant only checks for a restore.
       type: object
       required: [clinicianId, storageKey, relayGrant]
       properties:
@@ -2287,14 +2287,14 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         packageId: {type: string}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, unknownPackage], description: "Why the action was not applied."}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore], description: "Why the action was not applied."}
         sequence: {type: integer, description: "Of the device's last action on the version."}
         memberId: {$ref: "#/components/schemas/Id"}
         memberName: {type: string}
         recommendationId: {type: string}
         recommendationVersion: {type: integer}
         kind: {$ref: "#/components/schemas/ActionKind"}
-        cause: {enum: [split, retraction, conflict, restore]}
+        cause: {enum: [split, retraction, conflict]}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
     DecidedAction:
       type: object
@@ -2321,6 +2321,7 @@ components:
         packages: {type: array, items: {$ref: "#/components/schemas/SignedPackage"}}
         recalls: {type: array, items: {$ref: "#/components/schemas/Recall"}}
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Notice"}}
+        tokenReplaced: {type: boolean, description: "Present if a reassignment has replaced the token. The reply then omits packages, notices and explanations."}
         visitsOmittedFrom:
           $ref: "#/components/schemas/Time"
           description: Present if the caseload exceeds 2,000 visits or 12 MiB of stored recommendations. The packages lack some or all of the visits that start at this time or later.

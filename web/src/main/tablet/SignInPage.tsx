@@ -10,7 +10,7 @@ function explainSession(session: InactiveSession): string | undefined {
       return undefined;
     case "revoked":
       return session.wasReassigned
-        ? "This tablet was signed out and its patients were erased, because it now belongs to another clinician."
+        ? "This tablet needs a new token. It was assigned to another clinician, so its patients were erased."
         : "This tablet needs a new token. Its access has ended, so its patients were erased. Ask an administrator for a sign-in link.";
     case "storageLost":
       return session.unsentCount > 0

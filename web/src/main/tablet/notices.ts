@@ -33,23 +33,20 @@ export function recordNotices(data: ClinicianData, reply: SyncReply): void {
     ),
     ...reply.notices.filter((notice) => !knownKeys.has(formatNoticeKey(notice))),
   ];
-  // The reply to a replaced token omits the notices, and has no packages either.
-  if (reply.notices.length > 0 || reply.bundle?.entries.length) {
-    data.noticesAfter = reply.systemTime;
-  }
+  data.noticesAfter = reply.systemTime;
 }
 
 /** Lists the clinician's read and unread notices, oldest first. */
 export function listDecisionNotices(state: ActiveState): DecisionNotice[] {
   const byKey = new Map<string, DecisionNotice>();
   for (const notice of state.session.data.notices) {
-    const { cause, reason, systemTime } = notice;
+    const { reason, systemTime } = notice;
     byKey.set(formatNoticeKey(notice), {
       ...notice,
       action: notice,
       facts: notice,
       verdict: reason && {
-        outcome: cause === "restore" ? "rejected" : "conflict",
+        outcome: "conflict",
         reason,
         systemTime,
       },

@@ -157,7 +157,7 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
       : [],
   );
   // What must not be shown any more is deleted even if the rest of the reply is unusable.
-  if (reply.clinicianId !== session.clinicianId) {
+  if (reply.tokenReplaced || reply.clinicianId !== session.clinicianId) {
     await updateSession(session, (current) =>
       closeSession(current, {
         status: "revoked",
@@ -166,6 +166,8 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
         uploadToken: token,
       }),
     );
+    // This confirms the deletion. If it fails, the next clinician's syncs do.
+    await sendSync(session, { packages: "none", noticesAfter: reply.systemTime }).catch(() => {});
     return false;
   }
   if (reply.recalls.length > 0) {

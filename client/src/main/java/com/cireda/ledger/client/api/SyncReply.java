@@ -13,7 +13,8 @@ public record SyncReply(
     List<Recall> recalls,
     List<Notice> notices,
     @Nullable String clinicianId,
-    @Nullable Instant visitsOmittedFrom) {
+    @Nullable Instant visitsOmittedFrom,
+    boolean tokenReplaced) {
   public SyncReply {
     results = Json.getOrEmpty(results);
     packages = Json.getOrEmpty(packages);

@@ -71,6 +71,9 @@ public final class Tablet {
   /** Guarded by {@link #syncLock}. True while looking for a reused sequence. */
   private boolean sendsSingly;
 
+  /** Guarded by {@link #syncLock}. As the next cursor, it confirms the recalls of that reply. */
+  private @Nullable Instant lastReplacedReplyTime;
+
   private @Nullable Instant visitsOmittedFrom;
 
   /** Recalled packages that are still stored. A sync without them would confirm their deletion. */
@@ -302,7 +305,7 @@ public final class Tablet {
               actions,
               joinPackages(packages.getHeld().stream(), undeleted.stream()),
               download && lastBatch ? null : "none",
-              notices.getCursor(),
+              Objects.requireNonNullElse(lastReplacedReplyTime, notices.getCursor()),
               outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null),
               joinPackages(outbox.streamCited(), notices.streamCited()),
               /* clinicianNotices= */ true);
@@ -334,6 +337,10 @@ public final class Tablet {
     }
     SyncReply reply = decoded.body();
     boolean isReassigned = applyReassignment(reply);
+    if (reply.tokenReplaced()) {
+      lastReplacedReplyTime = reply.systemTime();
+      applyRevocation();
+    }
     recalls.addAll(reply.recalls());
     deleteRecalled(reply.recalls());
     if (reply.acknowledgedThrough() < sentThrough) {
@@ -455,9 +462,7 @@ public final class Tablet {
           notices
               .withReply(reply.body(), client.getDeviceId())
               .withoutRecalled(reply.body().recalls());
-      // A replaced token's reply also names the new clinician, but has no packages or notices.
-      if ((hasPackages && !newPackages.getPackages().isEmpty())
-          || !reply.body().notices().isEmpty()) {
+      if (!reply.body().tokenReplaced()) {
         newOutbox.revealEntries(reply.body().clinicianId());
         newNotices = newNotices.withCursor(reply.body().systemTime());
       }

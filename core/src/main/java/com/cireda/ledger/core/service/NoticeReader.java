@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.ReadNotice;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
@@ -145,13 +146,13 @@ final class NoticeReader {
     return List.copyOf(lastBySubject.values());
   }
 
-  /** Streams the items and updates of {@code row} that concern an action, with its clinician. */
+  /** Streams the items and updates of {@code row} that give a notice, with its clinician. */
   static Stream<ReviewView> streamActionReviews(Snapshot snapshot, ReviewItems row) {
     return Stream.concat(
             IntStream.range(0, row.getItemsCount())
                 .filter(index ->
-                    row.getItems(index).hasAction()
-                        && row.getItems(index).getCause() != ReviewItem.Cause.SEQUENCE_REUSE)
+                    ActionReviews.isUndermined(row.getItems(index))
+                        || row.getItems(index).getCause() == ReviewItem.Cause.CONFLICT)
                 .mapToObj(index -> ReviewView.of(row, index, null)),
             row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
         .map(view ->

@@ -148,7 +148,8 @@ final class SyncAssembly {
         recalls.readRecalls(),
         notices.isEmpty() ? List.of() : explainer.explainReviews(notices),
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration(),
-        visitsOmittedFrom);
+        visitsOmittedFrom,
+        isUploadOnly);
   }
 
   /** Assembles the packages that fit the reply. {@code versions} has the unread versions. */

@@ -17,6 +17,8 @@ import java.util.OptionalLong;
  * @param notices applied actions of this device that were undermined later
  * @param signingKeyGeneration the generation that signs {@code packages}
  * @param visitsOmittedFrom present if {@code packages} lacks visits that start then or later
+ * @param isUploadOnly whether the caller may only upload, as with a token that a reassignment
+ *     replaced
  */
 public record SyncReply(
     long systemTime,
@@ -31,7 +33,8 @@ public record SyncReply(
     List<Recall> recalls,
     List<ExplainedReview> notices,
     int signingKeyGeneration,
-    OptionalLong visitsOmittedFrom) {
+    OptionalLong visitsOmittedFrom,
+    boolean isUploadOnly) {
   /** Returns the reply to a sync that is saved, but whose verdicts were not ready in time. */
   public static SyncReply ofIncomplete(long systemTime, long acknowledgedThrough) {
     return new SyncReply(
@@ -47,7 +50,8 @@ public record SyncReply(
         List.of(),
         List.of(),
         0,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        false);
   }
 
   /** Returns the id of the version that superseded the one that {@code result} cites. */

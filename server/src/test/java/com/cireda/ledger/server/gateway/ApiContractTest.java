@@ -407,6 +407,21 @@ class ApiContractTest {
         "{'memberId': 'contract', 'reason': 'Urgent call'}");
     assertThat(node.post("/v1/devices/covering/sync", otherToken, "{}").json().get("packages"))
         .hasSize(1);
+    node.post(
+        "/v1/devices/covering/read-notices",
+        otherToken,
+        "{'notices': [{'deviceId': 'covering', 'sequence': 1, 'systemTime': '2027-01-01T00:00:00Z'}]}");
+    String grant =
+        node.post("/v1/devices/covering/storage-key", otherToken, "")
+            .json()
+            .get("relayGrant")
+            .asText();
+    node.post(
+        "/v1/devices/covering/relay",
+        otherToken,
+        "{'originDeviceId': 'covering', 'relayGrant': '"
+            + grant
+            + "', 'actions': [{'sequence': 1, 'clinicianId': 'covering'}]}");
     String linked = node.putUser("linked-user", "auditor");
     String code =
         node.post("/v1/sign-in-codes", ADMIN, "{'kind': 'user', 'id': 'linked-user'}")

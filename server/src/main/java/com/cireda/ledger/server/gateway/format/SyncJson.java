@@ -53,6 +53,9 @@ public final class SyncJson {
     if (reply.visitsOmittedFrom().isPresent()) {
       json.putTime("visitsOmittedFrom", reply.visitsOmittedFrom().getAsLong());
     }
+    if (reply.isUploadOnly()) {
+      json.put("tokenReplaced", true);
+    }
     json.putObjects("notices", reply.notices(), ExplanationJson::writeNotice);
   }
 

@@ -29,6 +29,9 @@ final class CompactReplyWriter {
             .setDecidedCount(reply.results().size());
     setIfNotEmpty(reply.clinicianId(), wire::setClinicianId);
     reply.visitsOmittedFrom().ifPresent(wire::setVisitsOmittedFrom);
+    if (reply.isUploadOnly()) {
+      wire.setTokenReplaced(true);
+    }
     if (!reply.results().isEmpty()) {
       wire.setFirstSequence(reply.results().getFirst().action().getSequence());
     }
@@ -117,7 +120,7 @@ final class CompactReplyWriter {
             .setRecommendationId(undermined.action().getRecommendationId())
             .setRecommendationVersion(undermined.action().getRecommendationVersion())
             .setKindValue(undermined.action().getKindValue())
-            .setCause(Wire.Notice.Cause.valueOf(notice.review().cause().name()))
+            .setCauseValue(notice.review().cause().getNumber())
             .setSystemTime(notice.review().systemTime())
             .setSeverityValue(explanation.cited().getSeverityValue())
             .setSummary(explanation.cited().getSummary())

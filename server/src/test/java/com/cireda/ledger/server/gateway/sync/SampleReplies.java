@@ -116,7 +116,8 @@ final class SampleReplies {
             .toList(),
         List.of(new ExplainedReview(review, explanation)),
         0,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        false);
   }
 
   private static ActionView createResult(long sequence, long systemTime, Verdict.Reason reason) {
