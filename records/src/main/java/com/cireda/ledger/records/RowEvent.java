@@ -13,15 +13,10 @@ import java.util.concurrent.TimeUnit;
 /** One sending of a {@link SentRow}: what a reducer folds. */
 record RowEvent(Fact fact, Sending sending, OrderingKey key) {
   static RowEvent of(SentRow row, Sending sending, ZoneId presentZone) {
-    Fact fact = row.getFact();
-    if (fact.getFiling().getInherits() == Inheritance.START) {
-      fact =
-          fact.toBuilder()
-              .setValidFrom(sending.getValidFrom())
-              .setValidFromDate(sending.getValidFromDate())
-              .build();
-    }
-    return new RowEvent(fact, sending, OrderingKey.of(sending, presentZone));
+    return new RowEvent(
+        SentRows.restoreStart(row.getFact(), sending),
+        sending,
+        OrderingKey.of(sending, presentZone));
   }
 
   RecordEvent getDetails() {

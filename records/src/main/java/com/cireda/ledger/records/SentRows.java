@@ -79,6 +79,16 @@ public final class SentRows {
     return SentRow.newBuilder().setFact(content).addSendings(sending).build();
   }
 
+  /** Returns {@code content} with the start that {@link #createRow} moved to {@code sending}. */
+  public static Fact restoreStart(Fact content, Sending sending) {
+    return content.getFiling().getInherits() == Inheritance.START
+        ? content.toBuilder()
+            .setValidFrom(sending.getValidFrom())
+            .setValidFromDate(sending.getValidFromDate())
+            .build()
+        : content;
+  }
+
   public boolean isEmpty() {
     return sendingCount == 0;
   }

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.SentRow;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.records.RecordEntries;
@@ -105,6 +106,17 @@ public final class RecordSeeds {
         logId.isList() && isUpgraded && !patientId.isEmpty()
             ? entries.readPrefix(new RecordKey(sourceId, patientId, logId.baseId()))
             : entries.readRevisions(recordIds);
+    if (revisions.isEmpty()
+        && isUpgraded
+        && snapshot.getSource(sourceId).getKind() == Source.Kind.CLAIMS) {
+      // Its directory lacks the records of earlier releases.
+      revisions =
+          entries.readRecords(
+              newRows.stream()
+                  .map(row -> new RecordKey(sourceId, row.getPatientId(), logId.baseId()))
+                  .distinct()
+                  .toList());
+    }
     entries.loadEntries(
         revisions.stream()
             .map(Fact::getRecordId)

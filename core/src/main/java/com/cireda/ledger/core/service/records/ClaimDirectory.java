@@ -5,6 +5,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.EncodedEvents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,8 +14,26 @@ import java.util.stream.Stream;
 public final class ClaimDirectory {
   private ClaimDirectory() {}
 
+  /** Events, such as a payer's notices of admissions, are filed like those of any other source. */
+  public static List<Fact> trackClaims(Snapshot snapshot, List<Fact> sent, Proposal proposal) {
+    List<Fact> rows = EncodedEvents.addEvents(sent);
+    List<Fact> events = rows.stream().filter(row -> row.getFiling().hasEvent()).toList();
+    if (events.isEmpty()) {
+      return fileClaims(snapshot, rows, proposal);
+    }
+    var facts = new ArrayList<>(RecordDirectory.trackRecords(snapshot, events, proposal));
+    if (events.size() < rows.size()) {
+      facts.addAll(
+          fileClaims(
+              snapshot,
+              rows.stream().filter(row -> !row.getFiling().hasEvent()).toList(),
+              proposal));
+    }
+    return facts;
+  }
+
   /** A claim's key includes its patient, so only its ties and moves need the directory. */
-  public static List<Fact> trackClaims(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+  private static List<Fact> fileClaims(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
     ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
     var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
     var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());

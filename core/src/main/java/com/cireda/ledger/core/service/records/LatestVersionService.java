@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.SentRow;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -8,6 +9,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.records.SentRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
-/** Tells a source what orders the stored version that a late one would replace. */
+/** Tells what orders the stored versions of a record or a patient. */
 public final class LatestVersionService {
   /**
    * The stored versions of a record.
@@ -37,7 +39,8 @@ public final class LatestVersionService {
   }
 
   public AsOf<Optional<LatestRevision>> findLatestRevision(Principal principal, RecordKey record) {
-    Snapshot snapshot = beginRead(principal, record.sourceId(), record.patientId());
+    Snapshot snapshot =
+        beginRead(principal, "readLatestVersion", record.sourceId(), record.patientId());
     var entries = new RecordEntries(snapshot, record.sourceId(), new Proposal());
     entries.loadEntries(List.of(record.recordId()));
     List<String> prefixes = PART_SEPARATORS.stream().map(record.recordId()::concat).toList();
@@ -64,9 +67,35 @@ public final class LatestVersionService {
             .map(revision -> new LatestRevision(revision, isRetracted)));
   }
 
+  /**
+   * Lists the patient's rows in the log of {@code record}, each with one sending, by recorded time.
+   */
+  public AsOf<List<SentRow>> listSentRows(Principal principal, RecordKey record) {
+    Snapshot snapshot = beginRead(principal, "readSentRows", record.sourceId(), record.patientId());
+    var entries = new RecordEntries(snapshot, record.sourceId(), new Proposal());
+    entries.loadEntries(List.of(record.recordId()));
+    String entryId = entries.getEntry(record.recordId()).getRowLogId();
+    entries.loadEntries(List.of(entryId));
+    return new AsOf<>(
+        snapshot.asOf(),
+        entries.getEntry(entryId).getRowLog().getRowsList().stream()
+            .filter(row ->
+                row.getFact().getPatientId().equals(record.patientId())
+                    && !row.getFact().getFiling().getEvent().getSynthetic())
+            .flatMap(row ->
+                row.getSendingsList().stream()
+                    .map(sending ->
+                        SentRow.newBuilder()
+                            .setFact(SentRows.restoreStart(row.getFact(), sending))
+                            .addSendings(sending)
+                            .build()))
+            .sorted(Comparator.comparingLong(row -> row.getSendings(0).getRecordedSecond()))
+            .toList());
+  }
+
   public AsOf<Optional<LatestUpdate>> findLatestUpdate(
       Principal principal, String sourceId, String patientId) {
-    Snapshot snapshot = beginRead(principal, sourceId, patientId);
+    Snapshot snapshot = beginRead(principal, "readLatestVersion", sourceId, patientId);
     SourcePatient known =
         snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId);
     // The times 0 and 1 stand for no update and an undated one.
@@ -78,11 +107,12 @@ public final class LatestVersionService {
             : Optional.of(new LatestUpdate(hasTime, known.getOrder().getVersion() != 0)));
   }
 
-  private Snapshot beginRead(Principal principal, String sourceId, String patientId) {
+  private Snapshot beginRead(
+      Principal principal, String operation, String sourceId, String patientId) {
     Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
     snapshot.getSource(sourceId);
     transactions.auditMembers(
-        principal, "readLatestVersion", Stream.of(snapshot.getHolder(sourceId, patientId)));
+        principal, operation, Stream.of(snapshot.getHolder(sourceId, patientId)));
     return snapshot;
   }
 }

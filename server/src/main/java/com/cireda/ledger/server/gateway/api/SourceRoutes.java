@@ -2,7 +2,10 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.catalog.Quarantine;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Sending;
+import com.cireda.ledger.core.model.SentRow;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.api.Ledger;
@@ -25,6 +28,7 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Ingestion, and the state of each source. */
 public final class SourceRoutes {
@@ -46,6 +50,7 @@ public final class SourceRoutes {
             source + "/patients/{patientId}/latest-update",
             Access.of(Role.SOURCE),
             this::getLatestUpdate),
+        Route.get(source + "/patients/{patientId}/sent-rows", Access.ANY_USER, this::listSentRows),
         Route.get("/v1/sources", Access.ANY_USER, this::listSources),
         Route.get(
             source,
@@ -98,14 +103,33 @@ public final class SourceRoutes {
         });
   }
 
-  private Reply getLatestRevision(Request request) {
-    var record =
-        new RecordKey(
-            request.getPathIdentifier("sourceId"),
-            request.getPathIdentifier("patientId"),
-            request.getQuery("recordId", Texts::checkNote));
+  private static RecordKey getRecordKey(Request request) {
+    return new RecordKey(
+        request.getPathIdentifier("sourceId"),
+        request.getPathIdentifier("patientId"),
+        request.getQuery("recordId", Texts::checkNote));
+  }
+
+  private Reply listSentRows(Request request) {
     return Replies.ofRead(
-        ledger.getLatestVersions().findLatestRevision(request.getCaller(), record),
+        ledger.getLatestVersions().listSentRows(request.getCaller(), getRecordKey(request)),
+        (json, rows) -> json.putObjects("rows", rows, SourceRoutes::writeSentRow));
+  }
+
+  private static void writeSentRow(JsonWriter json, SentRow row) throws IOException {
+    Sending sending = row.getSendings(0);
+    Filing filing = row.getFact().getFiling();
+    FactJson.writeFact(
+        json, row.getFact().toBuilder().setSystemTime(sending.getSystemTime()).build());
+    json.put("action", filing.getEvent().getAction());
+    json.putIfNotEmpty("sender", filing.getEvent().getSender());
+    json.putIfNotEmpty("sentPatientId", filing.getSentPatientId());
+    json.putTime("recordedAt", TimeUnit.SECONDS.toMicros(sending.getRecordedSecond()));
+  }
+
+  private Reply getLatestRevision(Request request) {
+    return Replies.ofRead(
+        ledger.getLatestVersions().findLatestRevision(request.getCaller(), getRecordKey(request)),
         (json, latest) -> {
           if (latest.isPresent()) {
             json.putObject(
