@@ -95,9 +95,17 @@ final class EventOrder {
         && first.getDetails().getReadingKey().isEmpty()
         && !second.getDetails().getSynthetic()
         && first.key().second() == second.key().second()) {
-      return first.getAction() != RecordEvent.Action.SEED || isOpen(first) == isOpen(second);
+      return first.getAction() != RecordEvent.Action.SEED || mayHaveSameInput(first, second);
     }
     return first.key().precedes(second.key());
+  }
+
+  /** Earlier releases read no end from an order's duration or completion. */
+  private static boolean mayHaveSameInput(RowEvent seed, RowEvent row) {
+    return isOpen(seed) == isOpen(row)
+        || (isOpen(seed)
+            && row.hasContent()
+            && row.getDetails().getKind() == RecordEvent.Kind.ORDER);
   }
 
   private static boolean isOpen(RowEvent event) {

@@ -71,6 +71,8 @@ abstract class Reducer {
       return;
     }
     List<RecordState> before = records;
+    // The events that preceded a seed are unknown, so none is known to lack its record.
+    boolean hasSeed = group.stream().anyMatch(event -> event.getAction() == RecordEvent.Action.SEED);
     var outcomesByOrphanCount = new TreeMap<Integer, List<Map<String, RecordState>>>();
     for (List<RowEvent> order : orders) {
       records =
@@ -80,7 +82,7 @@ abstract class Reducer {
       orphanCount = 0;
       order.forEach(this::foldEvent);
       outcomesByOrphanCount
-          .computeIfAbsent(orphanCount, _ -> new ArrayList<>())
+          .computeIfAbsent(hasSeed ? 0 : orphanCount, _ -> new ArrayList<>())
           .add(RecordState.indexRecords(records));
     }
     // A change cannot precede the event that introduces its record.

@@ -77,6 +77,13 @@ final class EventRows {
               case SNAPSHOT, MENTION, CLEAR -> RecordInstance.Role.PROVISIONAL;
               default -> RecordInstance.Role.UPDATE;
             });
+    if (action == RecordEvent.Action.SEED) {
+      filing.clearOrder().getEventBuilder().setSynthetic(true);
+      filing
+          .getInstanceBuilder()
+          .setBaseId(row.getRecordId())
+          .setRole(RecordInstance.Role.valueOf(fields.getOrDefault("role", "PROVISIONAL")));
+    }
     return SentRows.createRow(
         row.build(),
         ZONE,

@@ -105,6 +105,20 @@ class ReductionTest {
     assertReduction(RecordEvent.Kind.LIST, history, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 SEED met start=1 role=ORIGINAL; 1 START met start=1 end=6 | a met 1..6
+          1 START met start=1; 2 SEED met start=1; 2 CHANGE met start=1 end=32 | a met 1..32
+          1 START met start=1; 2 CHANGE lis start=1; 3 SEED war start=1 | a war 1
+          2 SEED met start=1 end=2; 2 CHANGE met start=1 | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
+          """)
+  void onlyItsOwnRowOrALaterOneReplacesASeed(String history, String expected) {
+    assertReduction(RecordEvent.Kind.ORDER, history, expected);
+  }
+
   private static void assertReduction(RecordEvent.Kind kind, String history, String expected) {
     List<SentRow> rows =
         Stream.of(history.split(";", -1))

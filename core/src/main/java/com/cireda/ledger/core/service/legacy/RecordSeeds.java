@@ -242,6 +242,10 @@ public final class RecordSeeds {
       filing.setInherits(Inheritance.START);
     }
     RecordInstance.Builder instance = filing.getInstanceBuilder();
+    if (logId.kind() == RecordEvent.Kind.ORDER
+        && (stored.getRevision() < EncodedEvents.TIER || stored.getReissueRevision() != 0)) {
+      instance.setRole(RecordInstance.Role.ORIGINAL);
+    }
     if (stored.getType() == Fact.Type.ALLERGY
         && stored.getSystem().startsWith(LOCAL_SYSTEM_PREFIX)) {
       instance.setLabel(stored.getDisplay());
