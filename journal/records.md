@@ -39,6 +39,8 @@ a late one had to be compared with were gone.
 - A seed without an identifier adopted that of a later addition, and the deletion of that duplicate lost the allergy. The upgrade test found it.
 - Only a row's first sending was kept. With one EVN-2, an addition, a deletion and the addition again lost the allergy. Its last sending now makes the pair unordered.
 - The repeat of an order that 0.2.0 had misread counted as a resend, or as a tie, so it no longer corrected its seed. A model tester found it.
+- A steward's withdrawal was the only candidate for the last row of its second, so one order of the tie before it was tried, and the kept reading was lost.
+  A row that is known to be last is now folded after the tie.
 - Sources of kind `claims` ignored events at first, although their rows no longer had the revisions that had ordered them.
 
 ## Tests that changed

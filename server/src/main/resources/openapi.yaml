@@ -353,6 +353,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/LatestRevision"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/patients/{patientId}/sent-rows:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+      - $ref: "#/components/parameters/patientId"
+    get:
+      operationId: listSentRows
+      summary: The rows from which a visit, an order or a list item is derived
+      security: [token: [admin, auditor, steward]]
+      description: This patient's rows of the record's number or list, by recorded time, without old repeats. Empty for any other record.
+      parameters:
+        - {name: recordId, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SentRows"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/patients/{patientId}/latest-update:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1617,6 +1633,23 @@ components:
           type: object
           required: [revision, retracted]
           properties: {revision: {type: integer}, retracted: {type: boolean}}
+    SentRows:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [rows]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            allOf: [{$ref: "#/components/schemas/Observation"}]
+            required: [sourceId, systemTime, action, recordedAt]
+            properties:
+              sourceId: {$ref: "#/components/schemas/Id"}
+              systemTime: {$ref: "#/components/schemas/Time", description: Shortly before the entry that first saved the row.}
+              action: {type: string}
+              sender: {type: string}
+              recordedAt: {$ref: "#/components/schemas/Time"}
     LatestUpdate:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}]
@@ -2002,6 +2035,28 @@ components:
             prefix: {type: string, description: "Of the record ids whose revisions are compared with the row's, if not groupPrefix."}
             localRecordTime: {$ref: "#/components/schemas/TimeOrDate", description: "The time in the instance, or else in recordId, if it is in the source's zone."}
             localSentAt: {type: boolean, description: Whether the order's sentAt is in the source's zone.}
+        event:
+          description: >-
+            What happened to a visit, an order or a list at the time of `clock`, which it requires. The ledger keeps such rows, derives
+            their records in the order of their times, and stores each difference as a later revision. Not returned by reads.
+          type: object
+          required: [kind, action]
+          properties:
+            kind: {enum: [visit, order, list]}
+            action:
+              description: >-
+                Cancel, clear (a whole list, except items with one of the row's qualifiers) and end (an order, at validTo) require status
+                retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
+              enum: [start, change, end, reopen, cancel, snapshot, mention, clear]
+            listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}
+            sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}
+            inheritsQualifiers: {type: boolean, description: Whether a visit keeps the qualifiers of its earlier end.}
+        delivery:
+          description: The position of the row's message in one file or connection, which orders events with equal times. Not returned by reads.
+          type: object
+          required: [id, offset]
+          properties: {id: {type: string, maxLength: 256}, offset: {type: integer, minimum: 0}}
+        sentPatientId: {type: string, description: "The patient number in the source's message, if it is not patientId."}
         inherits:
           description: >-
             What a change takes from the version before it. With start, that version's validFrom if it is earlier. With content, which

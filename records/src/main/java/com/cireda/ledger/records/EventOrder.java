@@ -20,7 +20,7 @@ final class EventOrder {
 
   private EventOrder() {}
 
-  /** Returns groups whose times put each of their events before every event of a later group. */
+  /** Returns groups whose keys put each of their events before every event of a later group. */
   static List<List<RowEvent>> groupEvents(List<RowEvent> events) {
     List<RowEvent> sorted = events.stream().sorted(CANONICAL_ORDER).toList();
     LongSummaryStatistics shifts =
@@ -48,7 +48,45 @@ final class EventOrder {
     startIndexes.add(sorted.size());
     return IntStream.range(1, startIndexes.size())
         .mapToObj(index -> sorted.subList(startIndexes.get(index - 1), startIndexes.get(index)))
+        .flatMap(group -> splitGroup(group).stream())
         .toList();
+  }
+
+  /** Splits off each event that is known to be last, so that it hides no tie among the others. */
+  private static List<List<RowEvent>> splitGroup(List<RowEvent> group) {
+    List<BitSet> predecessors = findPredecessors(group);
+    var remaining = new BitSet();
+    remaining.set(0, group.size());
+    var parts = new ArrayList<List<RowEvent>>();
+    while (!remaining.isEmpty()) {
+      BitSet last = findLast(remaining, predecessors);
+      BitSet part = last.cardinality() == 1 ? last : remaining;
+      parts.add(part.stream().mapToObj(group::get).toList());
+      remaining.andNot(part);
+    }
+    return parts.reversed();
+  }
+
+  private static List<BitSet> findPredecessors(List<RowEvent> group) {
+    var predecessors = new ArrayList<BitSet>();
+    for (RowEvent event : group) {
+      var indexes = new BitSet();
+      for (int index = 0; index < group.size(); index++) {
+        indexes.set(index, precedes(group.get(index), event));
+      }
+      predecessors.add(indexes);
+    }
+    return predecessors;
+  }
+
+  /**
+   * Returns the {@code indexes} without a successor, or all if contradicting deliveries form a
+   * cycle.
+   */
+  private static BitSet findLast(BitSet indexes, List<BitSet> predecessors) {
+    var last = (BitSet) indexes.clone();
+    indexes.stream().forEach(index -> last.andNot(predecessors.get(index)));
+    return last.isEmpty() ? (BitSet) indexes.clone() : last;
   }
 
   /**
@@ -59,20 +97,10 @@ final class EventOrder {
     if (group.size() == 1) {
       return List.of(group);
     }
-    var predecessors = new ArrayList<BitSet>();
-    var withSuccessor = new BitSet();
-    for (RowEvent event : group) {
-      var indexes = new BitSet();
-      IntStream.range(0, group.size())
-          .filter(index -> precedes(group.get(index), event))
-          .forEach(indexes::set);
-      predecessors.add(indexes);
-      withSuccessor.or(indexes);
-    }
-    // Deliveries that contradict each other can form a cycle.
-    boolean isCyclic = withSuccessor.cardinality() == group.size();
-    return IntStream.range(0, group.size())
-        .filter(last -> isCyclic || !withSuccessor.get(last))
+    List<BitSet> predecessors = findPredecessors(group);
+    var all = new BitSet();
+    all.set(0, group.size());
+    return findLast(all, predecessors).stream()
         .limit(maxCount)
         .mapToObj(last ->
             IntStream.range(0, group.size())

@@ -72,7 +72,8 @@ abstract class Reducer {
     }
     List<RecordState> before = records;
     // The events that preceded a seed are unknown, so none is known to lack its record.
-    boolean hasSeed = group.stream().anyMatch(event -> event.getAction() == RecordEvent.Action.SEED);
+    boolean hasSeed =
+        group.stream().anyMatch(event -> event.getAction() == RecordEvent.Action.SEED);
     var outcomesByOrphanCount = new TreeMap<Integer, List<Map<String, RecordState>>>();
     for (List<RowEvent> order : orders) {
       records =

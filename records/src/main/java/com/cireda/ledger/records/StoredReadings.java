@@ -28,6 +28,16 @@ public final class StoredReadings {
     return Collections.unmodifiableMap(byRecordId);
   }
 
+  /** Returns the effective readings of the record that the reading {@code key} is a version of. */
+  public List<Fact> listAlternatives(String key) {
+    String recordKey = key.substring(0, key.lastIndexOf('\0') + 1);
+    return byRecordId.values().stream()
+        .filter(reading -> !key.isEmpty() && reading.getKey().startsWith(recordKey))
+        .map(RowLog.StoredReading::getFact)
+        .filter(FactContents::isActive)
+        .toList();
+  }
+
   public void putRevision(String key, Fact fact) {
     byRecordId.put(
         fact.getRecordId(), RowLog.StoredReading.newBuilder().setKey(key).setFact(fact).build());

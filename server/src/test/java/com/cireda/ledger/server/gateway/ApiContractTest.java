@@ -345,6 +345,14 @@ class ApiContractTest {
             node.get(source + "/patients/updated/latest-update", patient.labToken)
                 .getText("/update/hasVersion"))
         .isEqualTo("true");
+    node.post(
+        source + "/observations",
+        patient.labToken,
+        "{'observations': [{'patientId': 'updated', 'recordId': 'visit', 'revision': 0, 'status': 'retracted', 'event': {'kind': 'visit', 'action': 'cancel'}, 'clock': {'second': 1}}]}");
+    assertThat(
+            node.get(source + "/patients/updated/sent-rows?recordId=visit", ADMIN)
+                .getText("/rows/0/action"))
+        .isEqualTo("cancel");
   }
 
   private void checkRules() {

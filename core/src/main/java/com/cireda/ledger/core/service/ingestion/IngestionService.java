@@ -24,6 +24,7 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.service.records.ClaimDirectory;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
+import com.cireda.ledger.core.service.records.LateMerges;
 import com.cireda.ledger.core.service.records.MergedClaims;
 import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.records.RowLogs;
@@ -46,6 +47,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,7 @@ public final class IngestionService {
   /** After this many entries voided by link changes, the catalog routes the rows instead. */
   private static final int MAX_ROUTING_ATTEMPTS = 2;
 
-  private static final int MERGED_CLAIMS_PER_ENTRY = 1000;
+  private static final int MERGED_RECORDS_PER_ENTRY = 1000;
   private static final int MAX_AUDITED_ID_COUNT = 100;
   private static final int MAX_RECEIPT_ITEM_COUNT = 100;
 
@@ -140,43 +142,62 @@ public final class IngestionService {
   }
 
   /**
-   * Withdraws the claims that have a later version under an id that their source has merged with
-   * {@code patientId}. It follows each identity event, also a repeated one, so a resend resumes it.
+   * Compares the events and claims of the ids that their source has merged with {@code patientId}.
+   * It follows each identity event, also a repeated one, so a resend resumes it.
    */
   public void withdrawMergedClaims(Principal principal, String sourceId, String patientId) {
-    if (transactions.getLocalSnapshot().getSource(sourceId).getKind() != Source.Kind.CLAIMS) {
-      return;
-    }
     try {
       Snapshot merged = transactions.beginRead(principal, OptionalLong.empty());
+      for (List<String> recordIds :
+          Lists.partition(
+              LateMerges.listRecordIds(merged, sourceId, patientId), MERGED_RECORDS_PER_ENTRY)) {
+        commitDerivedFacts(
+            principal,
+            sourceId,
+            (snapshot, proposal) ->
+                LateMerges.followMerges(snapshot, sourceId, recordIds, proposal));
+      }
+      if (merged.getSource(sourceId).getKind() != Source.Kind.CLAIMS) {
+        return;
+      }
       for (List<RecordKey> records :
           Lists.partition(
               MergedClaims.listSharedRecords(merged, sourceId, patientId),
-              MERGED_CLAIMS_PER_ENTRY)) {
+              MERGED_RECORDS_PER_ENTRY)) {
         var trial = new Proposal();
         if (!MergedClaims.listWithdrawals(merged, records, trial).isEmpty()
             || trial.buildCatalogChange() != null) {
           EarlierClaims.completeIndex(transactions, sourceId);
-          var _ =
-              transactions.commitPlan(
-                  principal,
-                  snapshot -> {
-                    var proposal = new Proposal();
-                    List<Fact> derived = MergedClaims.listWithdrawals(snapshot, records, proposal);
-                    DecidedDisputes.closeItems(snapshot, sourceId, derived, proposal);
-                    List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, derived, proposal);
-                    addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);
-                    return proposal;
-                  });
+          commitDerivedFacts(
+              principal,
+              sourceId,
+              (snapshot, proposal) -> MergedClaims.listWithdrawals(snapshot, records, proposal));
         }
       }
     } catch (LedgerException e) {
       // Any other code says that nothing was applied.
       throw new LedgerException(
           Code.OUTCOME_UNKNOWN,
-          "the event was applied, but its patients' claims were not yet compared: "
+          "the event was applied, but its patients' records were not yet compared: "
               + e.getMessage());
     }
+  }
+
+  private void commitDerivedFacts(
+      Principal principal,
+      String sourceId,
+      BiFunction<Snapshot, Proposal, List<Fact>> deriveFacts) {
+    var _ =
+        transactions.commitPlan(
+            principal,
+            snapshot -> {
+              var proposal = new Proposal();
+              List<Fact> derived = deriveFacts.apply(snapshot, proposal);
+              DecidedDisputes.closeItems(snapshot, sourceId, derived, proposal);
+              List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, derived, proposal);
+              addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);
+              return proposal;
+            });
   }
 
   public Page<ArchivedMessage> listArchived(

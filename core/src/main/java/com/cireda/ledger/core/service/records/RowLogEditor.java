@@ -101,19 +101,24 @@ final class RowLogEditor {
   void addForeignRevision(Fact revision) {
     RowLog.StoredReading replaced =
         Objects.requireNonNull(readings.asMap().get(revision.getRecordId()));
-    boolean isActive = FactContents.isActive(revision);
-    if (isActive || FactContents.isActive(replaced.getFact())) {
-      Fact.Builder row =
-          RecordSeeds.createSyntheticRow(
-              logId,
-              isActive ? revision : replaced.getFact(),
-              isActive ? RecordEvent.Action.SEED : RecordEvent.Action.REJECT);
-      row.getFilingBuilder()
-          .getEventBuilder()
-          .setReadingKey(replaced.getKey().isEmpty() ? "\0" : replaced.getKey());
-      rows.appendRow(row.build(), zones.getPresentZone());
-    }
     readings.putRevision(replaced.getKey(), revision);
+    List<Fact> remaining =
+        FactContents.isActive(revision)
+            ? List.of(revision)
+            : readings.listAlternatives(replaced.getKey());
+    if (remaining.size() == 1) {
+      appendRow(remaining.getFirst(), RecordEvent.Action.SEED, replaced.getKey());
+    } else if (FactContents.isActive(replaced.getFact())) {
+      appendRow(replaced.getFact(), RecordEvent.Action.REJECT, replaced.getKey());
+    }
+  }
+
+  private void appendRow(Fact content, RecordEvent.Action action, String readingKey) {
+    Fact.Builder row = RecordSeeds.createSyntheticRow(logId, content, action);
+    row.getFilingBuilder()
+        .getEventBuilder()
+        .setReadingKey(readingKey.isEmpty() ? "\0" : readingKey);
+    rows.appendRow(row.build(), zones.getPresentZone());
   }
 
   /** Returns the revisions that make {@code effective} the log's readings. */
