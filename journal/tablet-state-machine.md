@@ -44,6 +44,9 @@ An empty relay only reads the cursor. A recorded sync could confirm a recall for
 
 Before NEW15 was fixed, a resent action on a lost package was filed under the device's next clinician. With notices by clinician, that also showed the next clinician the earlier one's patient. Both sequence tests failed on it. Such an action now has no clinician and gives no notice.
 
+Seed 3 found a stranger's result in a notice after a restore had lost the merge behind it: the restored ledger knew of no identity change, so no recall came.
+Inferring the loss from an `unknownPackage` verdict, which was already in place, misses a tablet that has only the notice. The cluster now recalls such a cited package as `packageLost`.
+
 ## Lost storage
 
 The `close` event was taken as proof of a loss. It also fires without one, and after clearing all site data the patients stayed on screen. A loss is now a missing record, checked every 2 s. Rewriting the lost decisions from memory was rejected: whoever clears the data wants it gone.

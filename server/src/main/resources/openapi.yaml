@@ -2243,7 +2243,7 @@ components:
           type: array
           maxItems: 10000
           items: {$ref: "#/components/schemas/HeldPackage"}
-          description: Earlier packages of the clinician of which the device keeps facts or summaries. They are recalled like held ones.
+          description: Earlier packages of the clinician of which the device keeps facts or summaries. They are recalled like held ones, and as packageLost if a restore lost them, and so perhaps a merge that they reflect.
         clinicianNotices:
           type: boolean
           description: >-
@@ -2385,7 +2385,7 @@ components:
       allOf: [{$ref: "#/components/schemas/HeldPackage"}]
       required: [reason]
       properties:
-        reason: {enum: [identityChanged, deviceReassigned]}
+        reason: {enum: [identityChanged, deviceReassigned, packageLost]}
     SignedPackage:
       description: A flattened JWS with an unencoded payload (RFC 7797).
       type: object

@@ -79,6 +79,6 @@ export function markNoticeRead(state: ActiveState, notice: DecisionNotice): void
   }
   data.unsentReads.push({ deviceId, sequence, systemTime });
   if (memberId && reportsIdentityChange({ cause, reason: verdict?.reason })) {
-    eraseMember(state, { memberId, packageId });
+    eraseMember(state, { memberId, packageId, reason: "identityChanged" });
   }
 }

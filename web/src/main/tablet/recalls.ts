@@ -24,28 +24,24 @@ export function listCited(state: ActiveState): Schemas["HeldPackage"][] {
 
 export function applyRecalls(state: ActiveState, recalls: Schemas["Recall"][]): void {
   const { download, data } = state.session;
-  for (const { memberId, packageId, reason } of recalls) {
-    const index = download?.packages.findIndex((stored) => stored.packageId === packageId) ?? -1;
-    const [held] = (index >= 0 && download?.packages.splice(index, 1)) || [];
-    if (reason === "identityChanged") {
-      data.recalls.push(...(held ? [{ memberId, packageId, memberName: held.memberName }] : []));
-      eraseMember(state, { memberId, packageId });
+  for (const recall of recalls) {
+    const { packageId, reason } = recall;
+    const held = download?.packages.find((stored) => isDeletedBy(recall, stored));
+    if (download && held) {
+      download.packages = download.packages.filter((stored) => stored !== held);
+      data.recalls.push(
+        ...(reason === "identityChanged" ? [{ packageId, memberName: held.memberName }] : []),
+      );
     }
+    eraseMember(state, recall);
   }
 }
 
-/** A restore that lost a package may also have lost a merge, for which no recall comes. */
-export function eraseFactsOfLostPackages(state: ActiveState): void {
-  const lostIds = new Set(
-    listOwnEntries(state).flatMap(({ action, result }) =>
-      result?.reason === "unknownPackage" ? action.packageId : [],
-    ),
-  );
-  state.session.data.notices.filter(({ packageId }) => lostIds.has(packageId)).forEach(eraseFacts);
-}
-
-function eraseFacts(notice: StoredNotice): void {
-  Object.assign(notice, { changes: [], changesOmitted: countChanges(notice) });
+export function isDeletedBy(
+  recall: Schemas["Recall"],
+  { packageId }: Schemas["HeldPackage"],
+): boolean {
+  return recall.packageId === packageId && recall.reason !== "packageLost";
 }
 
 export function countChanges({ changes = [], changesOmitted = 0 }: Schemas["FactChanges"]): number {
@@ -60,11 +56,12 @@ export function reportsIdentityChange({
 }
 
 /**
- * Erases every fact and summary that came from `recalled` or an earlier package of its member,
- * because it may be another person's. Only the notice of the identity change keeps the advice that
- * the clinician decided on, until it is read: they must know what to recheck.
+ * Erases every fact that came from `recalled` or an earlier package of its member, because it may
+ * be another person's. A change of identity also erases the summaries. Only its own notice keeps the
+ * advice that the clinician decided on, until it is read: they must know what to recheck.
  */
-export function eraseMember(state: ActiveState, recalled: Schemas["HeldPackage"]): void {
+export function eraseMember(state: ActiveState, recalled: Schemas["Recall"]): void {
+  const erasesSummaries = recalled.reason === "identityChanged";
   // A package id starts with its system time at a fixed width.
   const isAffected = ({ memberId, packageId = "" }: Partial<Schemas["HeldPackage"]>) =>
     memberId === recalled.memberId && packageId <= recalled.packageId;
@@ -72,18 +69,18 @@ export function eraseMember(state: ActiveState, recalled: Schemas["HeldPackage"]
   for (const entry of listOwnEntries(state).filter(({ action }) => isAffected(action))) {
     if (entry.result) {
       entry.result = removeExplanation(entry.result);
-      if (entry.isRead || !reportsIdentityChange(entry.result)) {
+      if (erasesSummaries && (entry.isRead || !reportsIdentityChange(entry.result))) {
         entry.summary = ERASED_SUMMARY;
       }
     }
   }
   for (const notice of notices.filter(isAffected)) {
-    eraseFacts(notice);
-    if (notice.isRead || !reportsIdentityChange(notice)) {
+    Object.assign(notice, { changes: [], changesOmitted: countChanges(notice) });
+    if (erasesSummaries && (notice.isRead || !reportsIdentityChange(notice))) {
       notice.summary = ERASED_SUMMARY;
     }
   }
-  for (const draft of drafts.filter(isAffected)) {
+  for (const draft of erasesSummaries ? drafts.filter(isAffected) : []) {
     Object.assign(draft, { summary: ERASED_SUMMARY, version: 0 });
   }
 }

@@ -50,7 +50,7 @@ export interface Draft {
 /** What belongs to one clinician, apart from their entries in the outboxes. */
 export interface ClinicianData {
   /** Recalls that the clinician has not yet confirmed reading. */
-  recalls: { memberId?: string; packageId: string; memberName: string }[];
+  recalls: { packageId: string; memberName: string }[];
   notices: StoredNotice[];
   noticesAfter?: string;
   /** Read notices of which the cluster has not been told. */

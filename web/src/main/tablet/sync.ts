@@ -3,7 +3,7 @@ import { verifyDownload } from "./downloads";
 import { recordNotices } from "./notices";
 import { findLastVerdict, listPending, recordResults, removeExpired } from "./outbox";
 import { fetchStorageKey, postJson, sendSync } from "./protocol";
-import { applyRecalls, eraseFactsOfLostPackages, listCited, listHeld } from "./recalls";
+import { applyRecalls, isDeletedBy, listCited, listHeld } from "./recalls";
 import {
   type ActiveSession,
   type ActiveState,
@@ -182,7 +182,6 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
     recordResults(getOutbox(current, deviceId), reply);
     recordNotices(current.session.data, reply);
     applyRecalls(current, reply.recalls);
-    eraseFactsOfLostPackages(current);
     current.session.download = download || current.session.download;
     for (const outbox of current.outboxes) {
       removeExpired(outbox, reply.systemTime);
@@ -192,8 +191,5 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
     );
   });
   // A recall is confirmed by a further sync that no longer holds the package.
-  return (
-    isLast &&
-    !reply.recalls.some((recall) => held.some(({ packageId }) => packageId === recall.packageId))
-  );
+  return isLast && !reply.recalls.some((recall) => held.some((item) => isDeletedBy(recall, item)));
 }

@@ -341,8 +341,11 @@ public final class Tablet {
       lastReplacedReplyTime = reply.systemTime();
       applyRevocation();
     }
-    recalls.addAll(reply.recalls());
-    deleteRecalled(reply.recalls());
+    // A lost package stays valid; applyReply erases only the facts that were kept from it.
+    List<SyncReply.Recall> deletions =
+        reply.recalls().stream().filter(recall -> !recall.reason().equals("packageLost")).toList();
+    recalls.addAll(deletions);
+    deleteRecalled(deletions);
     if (reply.acknowledgedThrough() < sentThrough) {
       return rewindOutbox(reply.acknowledgedThrough());
     }

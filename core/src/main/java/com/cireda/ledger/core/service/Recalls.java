@@ -26,6 +26,7 @@ final class Recalls {
   private final String clinicianId;
   private final List<Recall> reassigned = new ArrayList<>();
   private final Set<HeldPackage> candidates = new LinkedHashSet<>();
+  private final Set<HeldPackage> lost = new LinkedHashSet<>();
   private final Set<HeldPackage> cited = new HashSet<>();
 
   /** {@code events} are those of the sync, by member. */
@@ -59,6 +60,8 @@ final class Recalls {
         snapshot, item.memberId(), PackageIds.parseSystemTime(item.packageId()))) {
       candidates.add(item);
       cited.add(item);
+    } else if (isLost(snapshot, item.packageId())) {
+      lost.add(item);
     }
   }
 
@@ -88,6 +91,7 @@ final class Recalls {
                 .map(id -> snapshot.planEventRead(id.memberId(), id.systemTime()))
                 .toList());
     var recalls = new ArrayList<>(reassigned);
+    lost.forEach(item -> recalls.add(new Recall(item, Recall.Reason.PACKAGE_LOST)));
     for (EventId id : candidatesByEvent.keySet()) {
       MemberEvent event = FlatEvent.parseFirst(answers.next());
       for (HeldPackage item : candidatesByEvent.get(id)) {

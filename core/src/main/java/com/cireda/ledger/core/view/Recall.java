@@ -5,6 +5,8 @@ public record Recall(HeldPackage held, Reason reason) {
   /** What has changed since the package was issued. */
   public enum Reason {
     IDENTITY_CHANGED,
-    DEVICE_REASSIGNED
+    DEVICE_REASSIGNED,
+    /** Only for a cited package. The restore may also have lost a merge that its facts reflect. */
+    PACKAGE_LOST
   }
 }
