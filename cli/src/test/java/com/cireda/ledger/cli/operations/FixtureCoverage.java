@@ -32,6 +32,7 @@ import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.Refusal;
+import com.cireda.ledger.core.model.RefusalCount;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
@@ -239,6 +240,8 @@ final class FixtureCoverage {
       case UNLINKED_CHARTS, DISTINCT_PATIENTS, OPEN_REVIEW_ROWS, CLOSED_REVIEW_ROWS, LIST_INDEXES ->
           List.of();
       case MATCH_CANDIDATES -> parseMessage(Identifier.parser(), value);
+      case EARLIER_CHARTS -> List.of();
+      case REFUSAL_COUNTS -> parseMessage(RefusalCount.parser(), value);
       case INDEX_BUILDS -> parseMessage(IndexBuild.parser(), value);
       case DISPUTES -> parseMessage(QuarantineIds.parser(), value);
       case CLINICIAN_NOTICE_TIMES, READ_NOTICES, STORAGE_SECRET -> List.of();

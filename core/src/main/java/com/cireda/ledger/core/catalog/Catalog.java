@@ -89,6 +89,7 @@ public final class Catalog {
       probableMatches.applyChange(
           change, Lists.transform(routed, HolderFacts::getHolder), systemTime, writer);
       indexBuilds.applyChange(change, systemTime, writer);
+      change.getRefusalCountsList().forEach(count -> RefusalCounts.put(count, writer));
     }
     for (HolderFacts facts : routed) {
       slices
@@ -145,6 +146,10 @@ public final class Catalog {
 
   public ProbableMatches getProbableMatches() {
     return probableMatches;
+  }
+
+  public RefusalCounts getRefusalCounts() {
+    return new RefusalCounts(reader);
   }
 
   public IndexBuilds getIndexBuilds() {

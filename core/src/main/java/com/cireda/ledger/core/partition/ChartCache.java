@@ -20,6 +20,10 @@ public final class ChartCache {
   /** Its monitor guards the chart, so a second thread waits for a load instead of repeating it. */
   static final class Entry {
     @Nullable RelevantChart chart;
+
+    /** The {@code started_at} of the generation that {@code chart} was loaded from. */
+    long generation;
+
     private volatile int weight;
   }
 

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.RefusalCounts;
 import com.cireda.ledger.core.catalog.RoutedFacts;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -25,6 +26,7 @@ import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,7 @@ final class ChartStore {
   private final KeyValueReader reader;
   private final ChartWriter chartWriter;
   private final ChartCache cache;
+
   private final Object cacheOwner = new Object();
   private final BiConsumer<HolderFacts, ApplyContext> appendListener;
 
@@ -139,7 +142,9 @@ final class ChartStore {
       return ChartMemory.EVALUATIONS.runTask(
           handle.estimateHeapBytes(),
           () -> {
-            RelevantChart cached = entry.chart;
+            RelevantChart cached =
+                entry.generation == handle.index().getStartedAt() ? entry.chart : null;
+            entry.generation = handle.index().getStartedAt();
             // A failed read must not leave a partly updated chart behind.
             entry.chart = null;
             RelevantChart chart = updateChart(cached, handle, environment);
@@ -211,26 +216,46 @@ final class ChartStore {
   private List<Fact> appendFacts(HolderFacts group, boolean isMoved, ApplyContext context) {
     String holder = group.getHolder();
     byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
-    List<Fact> refused = List.of();
+    var appended = ChartWriter.Appended.WHOLE;
     if (context.environment().engineVersion() == 1) {
       context.writer().append(Table.LEGACY_CHARTS, Keys.encode(holder), suffix);
     } else if (isMoved) {
-      refused = chartWriter.appendMoved(holder, context.systemTime(), suffix, context.writer());
+      appended =
+          new ChartWriter.Appended(
+              chartWriter.appendMoved(holder, context.systemTime(), suffix, context.writer()),
+              false);
     } else {
-      refused =
+      appended =
           chartWriter.appendArrivals(
               holder,
               context.systemTime(),
               suffix,
               context.environment().engineVersion(),
+              () -> scanCitedRecordIds(holder).iterator(),
               context.writer());
     }
-    // Every rule reads the marker that replaces refused facts.
+
+    // Every rule reads the marker that replaces refused facts, and any may have read archived ones.
     appendListener.accept(
-        refused.isEmpty()
+        appended.equals(ChartWriter.Appended.WHOLE)
             ? group
             : group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(),
         context);
-    return refused;
+    return appended.refused();
+  }
+
+  /**
+   * Counts the rows that the slice's appends refused. Apply cannot read its own writes, so call it
+   * once.
+   */
+  void writeRefusalCounts(ApplyContext context) {
+    Multiset<String> sourceIds = chartWriter.drainRefusedSourceIds();
+    if (context.environment().engineVersion() >= 4) {
+      sourceIds.forEachEntry((sourceId, rowCount) ->
+          RefusalCounts.put(
+              RefusalCounts.addRows(
+                  new RefusalCounts(reader).get(sourceId), rowCount, context.systemTime()),
+              context.writer()));
+    }
   }
 }

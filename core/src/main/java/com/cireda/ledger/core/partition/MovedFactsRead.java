@@ -27,7 +27,7 @@ public record MovedFactsRead(
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
     Predicate<Fact> isMoved = fact -> Timeline.isFrom(fact, identifiers);
-    ChartHandle chart = ChartHandle.open(reader, source.getHolder());
+    ChartHandle chart = ChartHandle.open(reader, source.getHolder(), systemTime - 1);
     return ChartMemory.EXPORTS.runTask(
         chart.estimateHeapBytes(),
         () -> {
@@ -43,6 +43,6 @@ public record MovedFactsRead(
 
   /** Returns a read whose answer is only the heap estimate of the giving chart. */
   public ChartRead planEstimateRead() {
-    return new ChartRead(partition, source.getHolder(), -1);
+    return new ChartRead(partition, source.getHolder(), -1, systemTime - 1);
   }
 }

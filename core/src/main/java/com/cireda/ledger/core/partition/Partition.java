@@ -71,6 +71,7 @@ public final class Partition {
     MessageArchive.addMessages(slice.getArchivedList(), reader, context);
     DependencyRows.applySlice(slice, writer);
     memberUpdates.applyUpdates(slice, imported, context);
+    charts.writeRefusalCounts(context);
     List<byte[]> syncRows =
         slice.getMemberSyncsCount() > 0 || slice.hasDeviceSync()
             ? new SyncApplication(

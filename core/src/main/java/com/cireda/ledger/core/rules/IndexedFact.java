@@ -3,6 +3,7 @@ package com.cireda.ledger.core.rules;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.core.terminology.Code;
+import com.cireda.ledger.core.timeline.ArchivePointer;
 import java.util.function.Predicate;
 
 /**
@@ -87,7 +88,7 @@ record IndexedFact(
 
   /** Returns whether this stands for a record that could not be read. */
   boolean isMarker() {
-    return !fact.getQuarantineId().isEmpty();
+    return !fact.getQuarantineId().isEmpty() && !ArchivePointer.isPointer(fact);
   }
 
   boolean hasUnknownCode() {

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.rules;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords;
+import com.cireda.ledger.core.timeline.ArchivePointer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -74,11 +75,17 @@ public final class UnknownRecordTable {
         shown.setType(fact.getPossibleTypes(0));
       }
     }
+    if (ArchivePointer.isPointer(fact)) {
+      shown
+          .setRecordId(fact.getQuarantineId())
+          .clearQuarantineId()
+          .setValueText("(archived readings)");
+    }
     return shown
         .clearOtherCodings()
         .clearQualifiers()
         .setDisplay(truncateText(fact.getDisplay()))
-        .setValueText(truncateText(fact.getValueText()))
+        .setValueText(truncateText(shown.getValueText()))
         .setUnit(truncateText(fact.getUnit()));
   }
 }

@@ -20,6 +20,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ArchivedReadings;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.RecordTooLargeException;
@@ -142,7 +143,7 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
   }
 
   public ChartRead planChartRead(String holder, long maxHeapBytes) {
-    return new ChartRead(catalog.getPartition(holder), holder, maxHeapBytes);
+    return new ChartRead(catalog.getPartition(holder), holder, maxHeapBytes, asOf);
   }
 
   public Read planEventRead(String memberId, long systemTime) {
@@ -162,10 +163,22 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
         catalog.getPartition(id), table, from, to, ScanLimit.ofPage(limit), reverse);
   }
 
-  /** A large chart waits for memory, which it holds until {@code decoder} returns. */
+  /**
+   * Omits archived readings. A large chart waits for memory, which it holds until {@code decoder}
+   * returns.
+   */
   public <T> T readChart(String holder, Function<StoredChart, T> decoder) {
     return decodeChart(
         holder, readRows(planChartRead(holder, ChartMemory.SMALL_CHART_HEAP_BYTES)), decoder);
+  }
+
+  /** As {@link #readChart}, but streams the archived readings too. */
+  public <T> T readWholeChart(String holder, Function<StoredChart, T> decoder) {
+    return readChart(holder, decoder.compose(this::addArchivedReadings));
+  }
+
+  public StoredChart addArchivedReadings(StoredChart chart) {
+    return new ArchivedReadings(catalog::getPartition, this::readRows).expandChart(chart);
   }
 
   /** As {@link #readChart}, given the {@code answer} to a planned read. */

@@ -30,6 +30,10 @@ public enum Table {
   AUDIT(12),
   /** The keys that {@code ListIndex} encodes, with no value. */
   LIST_INDEXES(106),
+  /** Holder and the system time of a rollover to the {@code ChartTail} that it had until then. */
+  EARLIER_CHARTS(107),
+  /** Partitions and catalog: source to its {@code RefusalCount}. */
+  REFUSAL_COUNTS(108),
   /** Settings of a state machine. */
   SETTINGS(13),
   /** Member and system time to {@code InheritedActions}. */

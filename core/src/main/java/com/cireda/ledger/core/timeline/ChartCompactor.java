@@ -23,14 +23,11 @@ import org.jspecify.annotations.Nullable;
  * blocks do not affect its fate, so compaction changes no as-of answer.
  */
 final class ChartCompactor {
-  static final int MAX_SEGMENT_BYTES = 128 << 10;
 
-  private final ChartIndex sealed;
+  private ChartIndex sealed;
   private final FactSet facts;
   private final Map<Identifier, ChartIndex.Usage.Builder> usages = new LinkedHashMap<>();
-  private final List<ChartOutline.Builder> segments = new ArrayList<>();
-  private ChartOutline.Block.Builder openBlock = ChartOutline.Block.newBuilder();
-  private int openSegmentBytes;
+  private final SegmentBuilder segments = new SegmentBuilder();
   private int byteCount;
   private @Nullable ChartReserve reserve;
 
@@ -128,11 +125,17 @@ final class ChartCompactor {
   }
 
   List<ChartOutline.Builder> getSegments() {
-    return segments;
+    return segments.getSegments();
   }
 
   List<byte[]> encodeSegments() {
-    return segments.stream().map(segment -> segment.build().toByteArray()).toList();
+    return getSegments().stream().map(segment -> segment.build().toByteArray()).toList();
+  }
+
+  /** Postpones the next {@link ChartRollover} until the chart has grown from its current size. */
+  void markExamined() {
+    sealed =
+        sealed.toBuilder().setExaminedFactCount(facts.size()).setExaminedBytes(byteCount).build();
   }
 
   ChartIndex getSealedIndex() {
@@ -150,7 +153,7 @@ final class ChartCompactor {
   /** Returns the index that the chart has if {@link #getSegments} are sealed. */
   ChartIndex buildIndex() {
     var index = sealed.toBuilder().setFactCount(facts.size()).setByteCount(byteCount).clearUsages();
-    for (ChartOutline.Builder segment : segments) {
+    for (ChartOutline.Builder segment : getSegments()) {
       index.addSegmentFactCounts(
           segment.getBlocksBuilderList().stream()
               .mapToInt(ChartOutline.Block.Builder::getFactsCount)
@@ -190,20 +193,8 @@ final class ChartCompactor {
     return hasSpace;
   }
 
-  /**
-   * Returns the block that takes {@code addedBytes} more. A large block continues in the next
-   * segment.
-   */
   private ChartOutline.Block.Builder reserveBytes(long systemTime, int addedBytes) {
-    if (segments.isEmpty() || openSegmentBytes >= MAX_SEGMENT_BYTES) {
-      segments.add(ChartOutline.newBuilder());
-      openSegmentBytes = 0;
-    }
-    if (openSegmentBytes == 0 || openBlock.getSystemTime() != systemTime) {
-      openBlock = segments.getLast().addBlocksBuilder().setSystemTime(systemTime);
-    }
-    openSegmentBytes += addedBytes;
     byteCount += addedBytes;
-    return openBlock;
+    return segments.reserveBytes(systemTime, addedBytes);
   }
 }

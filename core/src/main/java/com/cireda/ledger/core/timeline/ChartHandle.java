@@ -43,16 +43,39 @@ public record ChartHandle(
   private static final int TYPICAL_FACT_BYTES = 100;
 
   public static ChartHandle open(KeyValueReader reader, String holder) {
+    return open(reader, holder, Long.MAX_VALUE);
+  }
+
+  /** Opens the generation that was current at {@code asOf}. It may have later blocks too. */
+  public static ChartHandle open(KeyValueReader reader, String holder, long asOf) {
     byte[] key = Keys.encode(holder);
     byte[] tail = readTail(reader, key);
     ChartTail parsed = parseTail(tail);
+    if (parsed.getIndex().getStartedAt() > asOf) {
+      byte[] earlier =
+          reader
+              .scan(
+                  Table.EARLIER_CHARTS,
+                  Keys.append(key, asOf + 1),
+                  Keys.getPrefixEnd(key),
+                  1,
+                  false)
+              .getFirst()
+              .value();
+      return ofTail(reader, holder, earlier, parseTail(earlier));
+    }
+    return ofTail(reader, holder, tail, parsed);
+  }
+
+  private static ChartHandle ofTail(
+      KeyValueReader reader, String holder, byte[] tail, ChartTail parsed) {
     ChartIndex index = parsed.getIndex();
     if (parsed.hasIndex()) {
       return new ChartHandle(reader, holder, index, 0, List.of(tail));
     }
     return reader.decodeValue(
         Table.LEGACY_CHARTS,
-        key,
+        Keys.encode(holder),
         legacy ->
             !legacy.hasRemaining() || legacy.remaining() > MAX_COPIED_LEGACY_BYTES
                 ? new ChartHandle(reader, holder, index, legacy.remaining(), List.of(tail))
@@ -72,9 +95,10 @@ public record ChartHandle(
       KeyValueReader reader, String holder, long systemTime) {
     byte[] segment = readTail(reader, Keys.encode(holder));
     var newestFirst = new ArrayList<ChartBlock>();
-    for (int number = parseTail(segment).getIndex().getSegmentFactCountsCount();
+    ChartIndex index = parseTail(segment).getIndex();
+    for (int number = index.getSegmentFactCountsCount();
         ;
-        segment = readSegment(reader, holder, --number)) {
+        segment = readSegment(reader, holder, index.getFirstSegment() + --number)) {
       for (ByteString encoded :
           Messages.parseAliased(EncodedChart.parser(), segment).getBlocksList().reversed()) {
         if (Messages.parse(BLOCK_TIME_PARSER, encoded).getSystemTime() <= systemTime) {
@@ -116,7 +140,7 @@ public record ChartHandle(
     }
     var segments = new ArrayList<byte[]>();
     for (int number = 0; number < index.getSegmentFactCountsCount(); number++) {
-      segments.add(readSegment(reader, holder, number));
+      segments.add(readSegment(reader, holder, index.getFirstSegment() + number));
     }
     segments.addAll(unsealedSegments);
     return decoder.apply(countStreamedPages(index), segments);
@@ -127,12 +151,16 @@ public record ChartHandle(
   }
 
   /** Returns the size of the legacy chart, or zero if the segments hold its facts. */
-  private int getLegacyBytes() {
+  int getLegacyBytes() {
     return uncompactedBytes + index.getStreamedLegacyBytes();
   }
 
-  /** Returns the system time of the last block, or zero. */
+  /** Returns the system time of the last block or rollover, or zero. */
   public long findLastChangeTime() {
+    return Math.max(index.getStartedAt(), findLastBlockTime());
+  }
+
+  private long findLastBlockTime() {
     for (byte[] segment : unsealedSegments.reversed()) {
       List<ChartOutline.Block> blocks = StoredChart.listBlocks(segment);
       if (!blocks.isEmpty()) {
@@ -146,7 +174,8 @@ public record ChartHandle(
     }
     return sealedCount == 0
         ? 0
-        : StoredChart.listBlocks(readSegment(reader, holder, sealedCount - 1))
+        : StoredChart.listBlocks(
+                readSegment(reader, holder, index.getFirstSegment() + sealedCount - 1))
             .getLast()
             .getSystemTime();
   }

@@ -21,6 +21,9 @@ public final class ChartLimits {
 
   public static final int MAX_IDENTIFIER_BYTES = 32 << 20;
 
+  /** Archived readings count toward no other limit. Listing a chart streams them all. */
+  static final long MAX_ARCHIVED_BYTES = 1L << 30;
+
   private static final String QUARANTINE_ID = "cireda-chart-limit";
   private static final String MARKER_RECORD_ID = '\u0001' + QUARANTINE_ID;
 

@@ -13,13 +13,14 @@ import java.util.function.Function;
  * Reads a chart from one replica, a row per segment. If its heap estimate exceeds {@code
  * maxHeapBytes}, the answer holds only that estimate. Of a streamed part it holds the page count.
  */
-public record ChartRead(int partition, String holder, long maxHeapBytes) implements Read {
+public record ChartRead(int partition, String holder, long maxHeapBytes, long asOf)
+    implements Read {
   private static final byte[] ESTIMATE_KEY = Keys.encode("heapBytes");
   private static final byte[] PAGE_COUNT_KEY = Keys.encode("pageCount");
 
   @Override
   public List<Row> execute(KeyValueReader reader) {
-    ChartHandle chart = ChartHandle.open(reader, holder);
+    ChartHandle chart = ChartHandle.open(reader, holder, asOf);
     long heapBytes = chart.estimateHeapBytes();
     if (heapBytes > maxHeapBytes) {
       return List.of(new Row(ESTIMATE_KEY, Keys.encode(heapBytes)));

@@ -10,6 +10,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -18,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Appends blocks to one partition's charts. Most appends read nothing; a sample of them compacts a
@@ -32,6 +36,7 @@ public final class ChartWriter {
   private static final int MIN_SEALED_BYTES = COMPACTED_TAIL_BYTES / 2;
 
   private final KeyValueReader reader;
+  private final Multiset<String> refusedSourceIds = TreeMultiset.create();
   private final Set<String> nearlyFullHolders = ConcurrentHashMap.newKeySet();
 
   public ChartWriter(KeyValueReader reader) {
@@ -43,23 +48,79 @@ public final class ChartWriter {
   }
 
   /**
-   * Appends {@code suffix}, a serialized {@code Chart} of one block that a source sent. Returns the
-   * facts that were quarantined instead.
+   * The result of an append.
+   *
+   * @param refused the facts that were quarantined instead
+   * @param hasRolledOver whether earlier facts were archived
    */
-  public List<Fact> appendArrivals(
-      String holder, long systemTime, byte[] suffix, int engineVersion, KeyValueWriter writer) {
+  public record Appended(List<Fact> refused, boolean hasRolledOver) {
+    public static final Appended WHOLE = new Appended(List.of(), false);
+  }
+
+  /**
+   * Appends {@code suffix}, a serialized {@code Chart} of one block that a source sent.
+   *
+   * @param citedRecordIds must not be archived; read only by a rollover
+   */
+  public Appended appendArrivals(
+      String holder,
+      long systemTime,
+      byte[] suffix,
+      int engineVersion,
+      Iterable<String> citedRecordIds,
+      KeyValueWriter writer) {
     if (Keys.isSampled(holder.hashCode(), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
         || nearlyFullHolders.contains(holder)) {
-      List<Fact> refused = appendChecked(holder, suffix, true, writer);
+      Appended appended =
+          engineVersion >= 4
+                  && ChartRollover.isDue(
+                      ChartHandle.parseTail(ChartHandle.readTail(reader, Keys.encode(holder)))
+                          .getIndex(),
+                      StoredChart.listBlocks(suffix).getFirst())
+              ? rollOverChart(holder, systemTime, suffix, citedRecordIds, writer)
+              : new Appended(appendChecked(holder, suffix, true, writer), false);
+      List<Fact> refused = appended.refused();
       quarantineFacts(
           holder,
           systemTime,
           engineVersion >= 3 ? removeRedeliveries(holder, refused, writer) : refused,
           writer);
-      return refused;
+      return appended;
     }
     writer.append(Table.CHARTS, Keys.encode(holder), suffix);
-    return List.of();
+    return Appended.WHOLE;
+  }
+
+  private Appended rollOverChart(
+      String holder,
+      long systemTime,
+      byte[] suffix,
+      Iterable<String> citedRecordIds,
+      KeyValueWriter writer) {
+    byte[] key = Keys.encode(holder);
+    byte[] tail = ChartHandle.readTail(reader, key);
+    return ChartMemory.EVALUATIONS.runTask(
+        ChartMemory.BUDGET_BYTES,
+        () -> {
+          var rollover =
+              new ChartRollover(
+                  ChartHandle.open(reader, holder),
+                  StoredChart.listBlocks(suffix).getFirst(),
+                  writer);
+          boolean hasRolledOver = rollover.archiveReadings(citedRecordIds);
+          var refused = new ArrayList<Fact>();
+          ChartCompactor compactor =
+              hasRolledOver
+                  ? rollover.compactRemainder(systemTime, refused::add)
+                  : compactTail(holder, tail, suffix, true, refused::add);
+          if (hasRolledOver) {
+            writer.put(Table.EARLIER_CHARTS, Keys.append(key, systemTime), tail);
+            writer.put(Table.CHART_FINGERPRINTS, key, new byte[0]);
+          }
+          compactor.markExamined();
+          writeSegments(holder, compactor, writer);
+          return new Appended(refused, hasRolledOver);
+        });
   }
 
   /** As {@link #appendArrivals}, for a block that a change of links moves here. */
@@ -82,16 +143,22 @@ public final class ChartWriter {
       writer.append(Table.CHARTS, key, suffix);
       return List.of();
     }
+    var refused = new ArrayList<Fact>();
+    writeSegments(holder, compactTail(holder, tail, suffix, isArrival, refused::add), writer);
+    return refused;
+  }
+
+  private ChartCompactor compactTail(
+      String holder, byte[] tail, byte[] suffix, boolean isArrival, Consumer<Fact> onRefused) {
     ChartTail parsed = ChartHandle.parseTail(tail);
     ChartCompactor compactor =
         parsed.hasIndex()
             ? new ChartCompactor(reader, holder, parsed.getIndex())
-            : reader.decodeValue(Table.LEGACY_CHARTS, key, ChartCompactor::ofLegacyChart);
-    var refused = new ArrayList<Fact>();
-    compactor.addStoredBlocks(tail, refused::add);
-    compactor.addBlock(StoredChart.listBlocks(suffix).getFirst(), isArrival, refused::add);
-    writeSegments(holder, compactor, writer);
-    return refused;
+            : reader.decodeValue(
+                Table.LEGACY_CHARTS, Keys.encode(holder), ChartCompactor::ofLegacyChart);
+    compactor.addStoredBlocks(tail, onRefused);
+    compactor.addBlock(StoredChart.listBlocks(suffix).getFirst(), isArrival, onRefused);
+    return compactor;
   }
 
   private List<Fact> removeRedeliveries(String holder, List<Fact> refused, KeyValueWriter writer) {
@@ -111,10 +178,20 @@ public final class ChartWriter {
     return added;
   }
 
-  private static void quarantineFacts(
+  /** Returns the source of each observation that was quarantined since the last call. */
+  public Multiset<String> drainRefusedSourceIds() {
+    Multiset<String> drained = ImmutableMultiset.copyOf(refusedSourceIds);
+    refusedSourceIds.clear();
+    return drained;
+  }
+
+  private void quarantineFacts(
       String holder, long systemTime, List<Fact> refused, KeyValueWriter writer) {
     for (int number = 0; number < refused.size(); number++) {
       Fact fact = refused.get(number);
+      if (Timeline.isObservation(fact)) {
+        refusedSourceIds.add(fact.getSourceId());
+      }
       byte[] prefix = RefusedFacts.encodeKeyPrefix(fact.getSourceId(), systemTime, holder);
       writer.put(Table.QUARANTINED_FACTS, Keys.append(prefix, number), fact.toByteArray());
     }
@@ -135,7 +212,7 @@ public final class ChartWriter {
       writer.put(Table.CHARTS, key, tail.toByteArray());
       return;
     }
-    int number = compactor.getSealedIndex().getSegmentFactCountsCount();
+    int number = index.getFirstSegment() + compactor.getSealedIndex().getSegmentFactCountsCount();
     for (ChartOutline.Builder segment : compactor.getSegments()) {
       writer.put(
           Table.CHART_SEGMENTS, Keys.encode(holder, number++), segment.build().toByteArray());

@@ -49,7 +49,8 @@ final class FactSet {
   }
 
   FactSet(KeyValueReader reader, String holder, ChartIndex index) {
-    segmentReader = number -> ChartHandle.readSegment(reader, holder, number);
+    segmentReader =
+        number -> ChartHandle.readSegment(reader, holder, index.getFirstSegment() + number);
     sealedCount = index.getFactCount();
     for (int number = 0, firstIndex = 0; number < index.getSegmentFactCountsCount(); number++) {
       segmentNumbersByFirstIndex.put(firstIndex, number);

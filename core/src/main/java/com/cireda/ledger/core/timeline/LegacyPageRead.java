@@ -144,19 +144,15 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
       } else {
         var _ = input.skipField(tag);
       }
-      if (factBytes >= ChartCompactor.MAX_SEGMENT_BYTES || (factBytes > 0 && input.isAtEnd())) {
-        segments.add(encodeSegment(facts));
+      if (factBytes >= SegmentBuilder.MAX_SEGMENT_BYTES || (factBytes > 0 && input.isAtEnd())) {
+        segments.add(StoredChart.encodeSegment(facts));
         facts.clearFacts();
         factBytes = 0;
       }
     }
     if (unlinked.getUnlinkedCount() > 0) {
       // Identifiers are unlinked before the facts of their block are added.
-      segments.add(firstIndex, encodeSegment(unlinked));
+      segments.add(firstIndex, StoredChart.encodeSegment(unlinked));
     }
-  }
-
-  private static byte[] encodeSegment(ChartOutline.Block.Builder block) {
-    return ChartOutline.newBuilder().addBlocks(block).build().toByteArray();
   }
 }

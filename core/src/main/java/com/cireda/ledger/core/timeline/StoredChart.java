@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The whole history of one holder, as serialized {@code Chart} messages in system time order.
  *
- * @param streamedSegments what release 0.1.0 stored, if that exceeds {@link ChartLimits}. They
- *     precede {@code segments}, and each iteration reads them again, one page at a time.
+ * @param streamedSegments what release 0.1.0 stored, if that exceeds {@link ChartLimits}, or a
+ *     chart with its {@link ArchivedReadings}. They precede {@code segments}, and each iteration
+ *     reads them again, one page at a time.
  */
 public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte[]> segments) {
   private static final int ID_FILTER_BIT_COUNT = 1 << 26;
@@ -135,6 +136,10 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
 
   static List<ChartOutline.Block> listBlocks(byte[] segment) {
     return Messages.parseAliased(ChartOutline.parser(), segment).getBlocksList();
+  }
+
+  static byte[] encodeSegment(ChartOutline.Block.Builder block) {
+    return ChartOutline.newBuilder().addBlocks(block).build().toByteArray();
   }
 
   static List<Row> encodeRows(Iterable<byte[]> segments) {

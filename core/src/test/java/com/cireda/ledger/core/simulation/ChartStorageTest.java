@@ -150,7 +150,7 @@ class ChartStorageTest {
   }
 
   private void assertReadsAsSent(long asOf) {
-    var read = new ChartRead(0, HOLDER, Long.MAX_VALUE);
+    var read = new ChartRead(0, HOLDER, Long.MAX_VALUE, Long.MAX_VALUE);
     StoredChart chart = read.decodeChart(read.execute(store), page -> page.execute(store));
     List<List<Fact>> expected =
         listRevisions(new StoredChart(List.of(sent.build().toByteArray())), asOf);
@@ -177,7 +177,9 @@ class ChartStorageTest {
     byte[] suffix = recordBlock(block);
     List<Fact> refused =
         new ChartWriter(store)
-            .appendArrivals(HOLDER, systemTime, suffix, Environment.ENGINE_VERSION, store);
+            .appendArrivals(
+                HOLDER, systemTime, suffix, Environment.ENGINE_VERSION, List.of(), store)
+            .refused();
     store.commit();
     return refused;
   }

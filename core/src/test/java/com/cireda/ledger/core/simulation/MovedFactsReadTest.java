@@ -99,6 +99,7 @@ class MovedFactsReadTest {
               systemTime,
               Chart.newBuilder().addBlocks(block).build().toByteArray(),
               engineVersion,
+              List.of(),
               store);
       store.commit();
     }

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
@@ -186,6 +187,10 @@ final class NodeServices implements NodeRuntime {
     var indexer = new ReviewIndexer(cluster);
     tasks.schedulePeriodicTask(
         "reviews", Duration.ofSeconds(1), () -> runOnOneMember(indexer::indexNewItems));
+    tasks.schedulePeriodicTask(
+        "refusals",
+        Duration.ofSeconds(2),
+        () -> runOnOneMember(() -> RefusalReporter.publishCounts(cluster)));
     var indexBuilder = new IndexBuilder(cluster);
     tasks.schedulePeriodicTask(
         "list-indexes",

@@ -49,7 +49,10 @@ public final class ReadCodec {
               .setReverse(scan.reverse());
       case Read.Truncated truncated ->
           encodeRead(truncated.read()).setMaxValueBytes(truncated.maxValueBytes());
-      case ChartRead chart -> item.setChartHolder(chart.holder()).setMaxBytes(chart.maxHeapBytes());
+      case ChartRead chart ->
+          item.setChartHolder(chart.holder())
+              .setMaxBytes(chart.maxHeapBytes())
+              .setAsOf(chart.asOf());
       case LegacyPageRead page ->
           item.setChartHolder(page.holder()).setLegacyPageNumber(page.pageNumber());
       case MovedFactsRead moved ->
@@ -91,7 +94,8 @@ public final class ReadCodec {
           item.getMovedFacts().getEngineVersion());
     }
     if (item.hasChartHolder()) {
-      return new ChartRead(item.getPartition(), item.getChartHolder(), item.getMaxBytes());
+      return new ChartRead(
+          item.getPartition(), item.getChartHolder(), item.getMaxBytes(), item.getAsOf());
     }
     if (item.hasInheritance()) {
       ReadBatch.Inheritance inheritance = item.getInheritance();

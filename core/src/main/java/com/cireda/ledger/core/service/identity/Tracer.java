@@ -83,7 +83,7 @@ final class Tracer {
     }
     var movedSet = new HashSet<>(moved);
     List<Fact> facts =
-        before.readChart(
+        before.readWholeChart(
             change.getFromMemberId(),
             chart ->
                 pager.collectFacts(start ->

@@ -79,7 +79,9 @@ public final class UnlinkedPatients {
                   Keys.formatHolder(sourceId, id),
                   answers.next(),
                   chart ->
-                      new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
+                      new ChartRecords(
+                              snapshot.addArchivedReadings(chart),
+                              snapshot.getEnvironment().engineVersion())
                           .iterateRecords(snapshot.asOf())
                           .transformAndConcat(RecordHistory::listEffective)
                           .filter(Timeline::isObservation)

@@ -62,7 +62,7 @@ final class EffectiveFacts {
             .addAllFacts(batchByPatientId.get(patientId))
             .build();
     return snapshot
-        .readChart(
+        .readWholeChart(
             snapshot.getHolder(sourceId, patientId),
             chart ->
                 Timeline.ofBlocks(

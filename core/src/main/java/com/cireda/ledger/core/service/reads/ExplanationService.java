@@ -166,7 +166,7 @@ public final class ExplanationService {
     Snapshot before = Transactions.rewindToRequested(after, "from", from);
     var pager = new SectionPager(page);
     FactChanges facts =
-        after.readChart(
+        after.readWholeChart(
             memberId,
             chart -> {
               var records = new ChartRecords(chart, after.getEnvironment().engineVersion());

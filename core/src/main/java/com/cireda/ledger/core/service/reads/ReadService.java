@@ -225,7 +225,7 @@ public final class ReadService {
                 .transform(
                     fact -> new FactView(snapshot.addCodeName(fact), record.isContradicted(fact)));
     ScanLimit limit = ScanLimit.ofPage(page.limit());
-    return snapshot.readChart(
+    return snapshot.readWholeChart(
         holder,
         chart -> {
           int skipCount = Integer.parseInt('0' + cursor.group(2));

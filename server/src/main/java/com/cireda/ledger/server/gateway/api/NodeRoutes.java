@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -80,6 +81,9 @@ public final class NodeRoutes {
     } else if (status.ready() && ledger.getRules().hasInheritedRules()) {
       warnings.add(
           "the active rules are edited, and lack this release's corrections: merge the edits into `cireda rules show --bundled`, or run `cireda rules upgrade --replace`");
+    }
+    if (status.ready()) {
+      warnings.addAll(RefusalReporter.listWarnings(runtime.getCluster().getCatalog()));
     }
     return warnings;
   }

@@ -11,18 +11,26 @@ import java.util.Map;
 /** The gauges of each source, from this node's catalog. */
 final class SourceMetrics {
   private interface Reading {
-    double getValue(Source source, long systemTime);
+    double getValue(Source source, Catalog catalog);
   }
 
   private static final Map<String, Reading> READINGS =
       Map.of(
           "cireda.source.behind",
-              (source, systemTime) -> Freshness.isBehind(source, systemTime) ? 1 : 0,
+          (source, catalog) ->
+              Freshness.isBehind(source, catalog.getPosition().systemTime()) ? 1 : 0,
           "cireda.source.watermark.age.seconds",
-              (source, systemTime) ->
-                  source.hasWatermark() ? (systemTime - source.getWatermark()) / 1e6 : Double.NaN,
-          "cireda.source.max.lag.seconds", (source, _) -> source.getMaxLagMicros() / 1e6,
-          "cireda.source.quarantined.items", (source, _) -> source.getQuarantinedCount());
+          (source, catalog) ->
+              source.hasWatermark()
+                  ? (catalog.getPosition().systemTime() - source.getWatermark()) / 1e6
+                  : Double.NaN,
+          "cireda.source.max.lag.seconds",
+          (source, _) -> source.getMaxLagMicros() / 1e6,
+          "cireda.source.quarantined.items",
+          (source, _) -> source.getQuarantinedCount(),
+          "cireda.source.refused.rows",
+          (source, catalog) ->
+              (double) catalog.getRefusalCounts().get(source.getSourceId()).getRowCount());
 
   private SourceMetrics() {}
 
@@ -46,9 +54,7 @@ final class SourceMetrics {
     }
     Catalog catalog = runtime.getCluster().getCatalog();
     Source source = getSources(catalog).get(sourceId);
-    return source == null
-        ? Double.NaN
-        : reading.getValue(source, catalog.getPosition().systemTime());
+    return source == null ? Double.NaN : reading.getValue(source, catalog);
   }
 
   private static Map<String, Source> getSources(Catalog catalog) {

@@ -1,0 +1,182 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.RefusalReporter;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.Advice;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Long texts bring the limits in bytes within reach of a few thousand five-minute readings. */
+class LongLivedChartTest {
+  private static final int TEXT_BYTES = 2000;
+  private static final int READING_COUNT = ChartLimits.MAX_IDENTIFIER_BYTES / TEXT_BYTES + 1000;
+  private static final String WEIGHT = "w vital loinc:29463-7 1 value=170 unit=lb";
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+
+  @BeforeEach
+  void enrollMember() {
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "h condition icd:I50.9 900; d order rx:860975 900");
+  }
+
+  @Test
+  void readingsPastTheLimitAreKeptOnceAndRaiseTheirAlert() {
+    sendReadings(WEIGHT, 0, 5000);
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
+    long earlierTime = scenario.getTime();
+    List<Fact> earlierFacts = listReadings("m", earlierTime);
+
+    sendReadings(WEIGHT, 5000, READING_COUNT);
+    sendReadings(WEIGHT, 0, READING_COUNT);
+    scenario.ingestFacts("m", "gain vital loinc:29463-7 0.5 value=176 unit=lb source=home");
+
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).startsWith("1 warning +gain");
+    assertThat(scenario.readAdvice("m").cannotAssess()).isEmpty();
+    assertThat(listReadings("m", scenario.getTime()))
+        .hasSize(READING_COUNT + 1)
+        .contains(earlierFacts.getFirst());
+    assertThat(readSnapshot().readChart("m", LongLivedChartTest::countRows)).isLessThan(10_000);
+    assertThat(readSnapshot().readWholeChart("m", LongLivedChartTest::countRows))
+        .isLessThan(READING_COUNT + 5000);
+    assertThat(listReadings("m", earlierTime)).isEqualTo(earlierFacts);
+    Advice earlierAdvice =
+        scenario.ledger.getReads().getAdvice(ROOT, "m", OptionalLong.of(earlierTime)).value();
+    assertThat(earlierAdvice.staleness().pendingRecompute()).isFalse();
+  }
+
+  @Test
+  void archivedReadingsFollowTheirIdentifierAndCanBeRetracted() {
+    sendReadings(WEIGHT, 0, READING_COUNT);
+    scenario.enrollMember("survivor");
+    commitChange(IdentityChange.newBuilder(), "m", "survivor");
+    scenario.ingestFacts("m", "r0 vital loinc:29463-7 1 source=home revision=2 retracted");
+
+    assertThat(listReadings("m", scenario.getTime())).isEmpty();
+    List<Fact> merged = listReadings("survivor", scenario.getTime());
+    assertThat(merged).hasSize(READING_COUNT - 1).map(Fact::getRecordId).doesNotContain("r0");
+
+    var split = IdentityChange.newBuilder().setKind(IdentityChange.Kind.SPLIT);
+    split.addIdentifiersBuilder().setSourceId("home").setPatientId("m");
+    commitChange(split, "survivor", "other");
+
+    assertThat(listReadings("survivor", scenario.getTime())).isEmpty();
+    assertThat(listReadings("other", scenario.getTime())).isEqualTo(merged);
+  }
+
+  @Test
+  void aRuleThatLooksBackToArchivedReadingsCannotBeAssessed() {
+    sendReadings("e lab loinc:33914-3 1 value=24", 0, 10_000);
+    List<Fact> retractions =
+        IntStream.range(3000, 10_000)
+            .mapToObj(
+                index -> createRow("e lab loinc:33914-3 1 retracted revision=2", index).build())
+            .toList();
+    scenario.ingestBatch("home", retractions, OptionalLong.empty());
+    scenario.syncDevice("tablet", List.of(), 0);
+
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .map(Advice.CannotAssess::ruleId)
+        .containsExactly("metformin-renal");
+  }
+
+  @Test
+  void theRetractionOfAnOldCitedReadingOpensAReview() {
+    scenario.ingestFacts("m", "cited lab loinc:33914-3 100 value=24 source=home");
+    scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
+    sendReadings("e lab loinc:33914-3 1 value=90", 0, 10_000);
+
+    scenario.ingestFacts("m", "cited lab loinc:33914-3 100 source=home revision=2 retracted");
+    scenario.syncDevice("tablet", List.of(), 0);
+
+    assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
+  @Test
+  void refusedRowsAreCountedOnceAndFlagTheMember() {
+    sendReadings("c condition icd:I10 1", 0, READING_COUNT);
+    sendReadings("c condition icd:I10 1", READING_COUNT - 500, READING_COUNT);
+    int refusedCount = READING_COUNT - listReadings("m", scenario.getTime()).size();
+    RefusalReporter.publishCounts(gateway);
+    scenario.syncDevice("tablet", List.of(), 0);
+
+    assertThat(RefusalReporter.listWarnings(readSnapshot().catalog()))
+        .singleElement()
+        .asString()
+        .contains("refused " + refusedCount + " rows of source home");
+    assertThat(scenario.readAdvice("m").cannotAssess()).isNotEmpty();
+  }
+
+  private void sendReadings(String notation, int fromIndex, int toIndex) {
+    List<Fact> rows =
+        IntStream.range(fromIndex, toIndex)
+            .mapToObj(index ->
+                createRow(notation + " revision=1", index)
+                    .setDisplay("x".repeat(TEXT_BYTES))
+                    .build())
+            .toList();
+    Lists.partition(rows, 1000)
+        .forEach(batch -> scenario.ingestBatch("home", batch, OptionalLong.empty()));
+  }
+
+  private static Fact.Builder createRow(String notation, int index) {
+    Fact fact = FactNotation.parseFact(notation + " source=home");
+    return fact.toBuilder()
+        .clearSystemTime()
+        .setPatientId("m")
+        .setRecordId("r" + index)
+        .setValidFrom(
+            fact.getValidFrom() - TimeUnit.MINUTES.toMicros(5L * (READING_COUNT - index)));
+  }
+
+  private void commitChange(IdentityChange.Builder change, String fromId, String intoId) {
+    scenario
+        .ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            change.setChangeId(intoId).setFromMemberId(fromId).setIntoMemberId(intoId).build());
+  }
+
+  private Snapshot readSnapshot() {
+    return new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+  }
+
+  private List<Fact> listReadings(String memberId, long asOf) {
+    Snapshot snapshot = readSnapshot().rewindTo(asOf);
+    return snapshot.readWholeChart(
+        memberId,
+        chart ->
+            new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
+                .iterateRecords(asOf)
+                .transformAndConcat(RecordHistory::listEffective)
+                .filter(fact -> Timeline.isObservation(fact) && fact.getSourceId().equals("home"))
+                .toList());
+  }
+
+  private static int countRows(StoredChart chart) {
+    return Streams.stream(chart.parseBlocks(Long.MAX_VALUE))
+        .mapToInt(block -> block.getFactsCount())
+        .sum();
+  }
+}
