@@ -1,11 +1,18 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by ConsoleTest in the cli module.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, describe, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { HOUR_MS, openCaseload } from "./caseload";
-import { CONSOLE_URL, callAsAdmin, launchBrowser, openConsole, saveScreenshot } from "./demo";
+import {
+  CONSOLE_URL,
+  callAsAdmin,
+  checkLayout,
+  launchBrowser,
+  openConsole,
+  saveScreenshot,
+} from "./demo";
 import { clickButton, openPage, waitForText } from "./pages";
 
 const browser = await launchBrowser();
@@ -169,7 +176,12 @@ describe("the console", { concurrency: 3 }, () => {
   test("names a split's existing target, and refuses other demographics", async (context) => {
     const { id } = await openCaseload(context, browser);
     const page = await openConsole(context, browser, "steward", `split/${id}`);
-    await previewSplit(page, id, "demo-2");
+    await callAsAdmin(page, "/v1/members", {
+      members: [
+        { memberId: `${id}-b`, name: "Walter Nguyen", birthDate: "1941-06-07", sex: "male" },
+      ],
+    });
+    await previewSplit(page, id, `${id}-b`);
     await waitForText(page, /existing member Walter Nguyen \(Born \d{4}-/);
     await page.getByText("Demographics of a new target").click();
     await page.getByLabel("Name", { exact: true }).fill("Somebody Else");
@@ -271,11 +283,12 @@ test("the rule editor keeps edits, previews all effects and loses no update", as
 
   await clickButton(third, "Validate");
   await waitForText(third.getByRole("alert"), "Your edits are outdated");
-  await saveScreenshot(third, "rules-outdated");
+  await checkLayout(third, "rules-outdated");
   await clickButton(third, "Apply my edits");
   const rebased = await third.getByLabel("Bundle").inputValue();
   assert.equal(rebased, `# A comment\n${await first.getByLabel("Bundle").inputValue()}`);
   await previewBundle(third, rebased.replace(unusedRule, ""));
   await waitForText(third, "Removes added");
   await waitForText(third, "No recommendation changes");
+  await checkLayout(third, "rules-removal");
 });

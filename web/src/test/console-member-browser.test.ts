@@ -1,4 +1,4 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by ConsoleMemberTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
@@ -36,6 +36,36 @@ describe("a member in the console", { concurrency: 3 }, () => {
     await page.getByRole("slider").fill("2");
     await page.waitForURL(`**asOf=${encodeURIComponent(linked.systemTime)}`);
     await row.waitFor();
+  });
+
+  test("lets a steward rule out or link a probable match", async (context) => {
+    const { id, callApi, sendFacts } = await createStewardCase(context, browser);
+    // The other tests' members share a name and birth date, and must not match.
+    const person = { name: "Odile Marsh", birthDate: "1938-03-04", sex: "female" };
+    await callApi("/v1/members", { members: [{ memberId: id, ...person }] });
+    for (const patientId of ["same", "twin"]) {
+      await callApi(`/v1/sources/lab-${id}/patients`, { patients: [{ patientId, ...person }] });
+      await sendFacts("lab", {
+        patientId,
+        recordId: patientId,
+        type: "lab",
+        system: "http://loinc.org",
+        code: "2823-3",
+        value: 4,
+        unit: "mmol/L",
+      });
+    }
+    const page = await openConsole(context, browser, "steward", `members/${id}`);
+    const twin = page.getByRole("region", { name: `Is lab-${id}: twin` });
+    await twin.getByRole("textbox").fill("Another address");
+    await checkLayout(page, "member-matches");
+    await clickButton(twin, "Different people");
+    await twin.waitFor({ state: "detached" });
+    await clickButton(page.getByRole("region", { name: `Is lab-${id}: same` }), "Same person");
+
+    await waitForText(page.getByRole("row", { name: "4 mmol/L" }), "Joined this member");
+    await page.getByRole("article").first().waitFor();
+    assert.equal(await page.getByRole("region", { name: `Is lab-${id}` }).count(), 0);
   });
 
   test("reads a typed date as the end of that day", async (context) => {

@@ -1,4 +1,4 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by ConsoleQueueTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
@@ -23,6 +23,30 @@ describe("a steward's queues", { concurrency: 3 }, () => {
     await checkLayout(page, "review-identity");
     await page.getByRole("link", { name: "Reason and trace" }).click();
     await waitForText(page, "Reason: Two people");
+  });
+
+  test("a conflict with a merge is explained under the survivor", async (context) => {
+    const { id, callApi, prepareDismissal } = await createStewardCase(context, browser);
+    const sendDismissal = await prepareDismissal(id);
+    const intoMemberId = `${id}-a`;
+    await callApi("/v1/members", {
+      members: [{ memberId: intoMemberId, name: "Al Roe", birthDate: "1960", sex: "male" }],
+    });
+    await callApi("/v1/identity/merges", {
+      changeId: id,
+      fromMemberId: id,
+      intoMemberId,
+      reason: "One person",
+    });
+    await sendDismissal();
+    const page = await openConsole(context, browser, "steward", `reviews/${intoMemberId}`);
+    await waitForText(page, `Merged into member ${intoMemberId}`);
+    await waitForText(page, /Now standing and open: .*Al Roe/);
+
+    await page.getByRole("link", { name: "Al Roe" }).click();
+    const actions = page.getByRole("region", { name: "Actions" });
+    await waitForText(actions, `For the merged member ${id}`);
+    await waitForText(actions, `Merged into member ${intoMemberId}`);
   });
 
   test("a conflict names the death, or the clinician who decided first", async (context) => {
@@ -108,7 +132,15 @@ describe("a steward's queues", { concurrency: 3 }, () => {
     const { id, callApi, sendEgfr, sendLabBatch } = await createStewardCase(context, browser);
     await sendEgfr(1, 74);
     await sendLabBatch({
-      quarantine: [{ quarantineId: "z", cause: "No patient", content: "MSH|^~\\&\rOBX|1" }],
+      quarantine: [
+        {
+          quarantineId: "d",
+          cause: "Two results",
+          patientIds: [id],
+          disputedRecordIds: ["33914-3"],
+        },
+        { quarantineId: "z", cause: "No patient", content: "MSH|^~\\&\rOBX|1" },
+      ],
     });
     const page = await openConsole(context, browser, "steward", `quarantine/lab-${id}`);
     await page.getByRole("checkbox", { name: "24 mL" }).check();
@@ -128,7 +160,7 @@ describe("a steward's queues", { concurrency: 3 }, () => {
     const { callApi } = await createStewardCase(context, browser);
     const { asOf, sources } = await callApi<Schemas["SourceList"]>("/v1/sources");
     const page = await openConsole(context, browser, "steward", "overview");
-    // A source cannot be deleted, and the demo has every kind.
+    // A source cannot be deleted, and the other tests need every kind.
     await page.route("**/v1/sources", (route) =>
       route.fulfill({
         json: { asOf, sources: sources.filter(({ kind }) => kind !== "pharmacy").slice(0, 8) },

@@ -1,4 +1,4 @@
-// Runs against `cireda demo`, which DemoTest in the cli module starts.
+// Started by ConsoleSessionTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import type { Page } from "playwright-core";

@@ -14,6 +14,7 @@ import { AdviceView } from "./AdviceView";
 import { ActionTable } from "./actions";
 import { type Edit, EditAt, EditText, formatEditsPath, formatIdentifier, loadEdits } from "./edits";
 import { PackageList } from "./PackagePage";
+import { ProbableMatches } from "./ProbableMatches";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
 import { callApi, hasPermission } from "./session";
@@ -94,13 +95,24 @@ function VersionHistory({
   );
 }
 
-function Recommendations({ memberId, asOf, edits }: EditedSnapshot) {
+/** Without `onChange`, the member cannot be changed from here. */
+function Recommendations({
+  memberId,
+  asOf,
+  edits,
+  onChange,
+}: EditedSnapshot & { onChange?(): void }) {
   return (
     <>
       <Query<Schemas["AdviceReply"]>
         path={encodePath`/v1/members/${memberId}/recommendations?asOf=${asOf}`}
       >
-        {(advice) => <AdviceView advice={advice} />}
+        {(advice) => (
+          <>
+            {onChange && <ProbableMatches advice={advice} onChange={onChange} />}
+            <AdviceView advice={advice} />
+          </>
+        )}
       </Query>
       <Panel title="Version history">
         <Query<Schemas["VersionList"]>
@@ -115,12 +127,14 @@ function Recommendations({ memberId, asOf, edits }: EditedSnapshot) {
   );
 }
 
-function Actions({ memberId, asOf, edits }: EditedSnapshot) {
+function Actions({ memberId, asOf }: Snapshot) {
   return (
     <PagedQuery<Schemas["ActionPage"]>
       path={encodePath`/v1/members/${memberId}/actions?asOf=${asOf}`}
     >
-      {(pages) => <ActionTable actions={pages.flatMap((page) => page.actions)} edits={edits} />}
+      {(pages) => (
+        <ActionTable actions={pages.flatMap((page) => page.actions)} memberId={memberId} />
+      )}
     </PagedQuery>
   );
 }
@@ -205,11 +219,15 @@ function EarlierMembers({ memberId, asOf }: Snapshot) {
   );
 }
 
-function MemberColumns({ validAt, ...snapshot }: EditedSnapshot & { validAt: string }) {
+function MemberColumns({
+  validAt,
+  onChange,
+  ...snapshot
+}: EditedSnapshot & { validAt: string; onChange?(): void }) {
   return (
     <div class="member-columns">
       <div class="stack">
-        <Recommendations {...snapshot} />
+        <Recommendations {...snapshot} onChange={onChange} />
         <Panel title="Changes to this member">
           <Table
             rows={snapshot.edits}
@@ -240,13 +258,14 @@ export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: st
       <Query<Schemas["MemberReply"]>
         path={appendQuery(encodePath`/v1/members/${memberId}`, { asOf })}
       >
-        {(member) => (
+        {(member, reload) => (
           // Every part reads as of the member reply's time, so the page is one snapshot.
           <>
             <MemberHeader member={member} isPast={asOf !== ""} />
             <Query path={formatEditsPath(memberId, member.asOf)} load={loadEdits}>
               {(edits) => (
                 <MemberColumns
+                  onChange={!asOf && hasPermission("correctData") ? reload : undefined}
                   memberId={memberId}
                   asOf={member.asOf}
                   edits={edits}

@@ -9,7 +9,7 @@ import { PagedQuery, Query } from "./queries";
 import { RangeFilter } from "./RangeFilter";
 import { formatRoute } from "./routes";
 import { callApi } from "./session";
-import { MemberLink, Table } from "./tables";
+import { MemberLink, OtherMember, Table } from "./tables";
 
 export function PackageList({ memberId, asOf }: { memberId: string; asOf: string }) {
   const [filter, setFilter] = useState<Record<string, string>>({});
@@ -39,7 +39,12 @@ export function PackageList({ memberId, asOf }: { memberId: string; asOf: string
                   <Time value={systemTime} />
                 </a>
               ),
-              Clinician: (item) => item.clinicianId,
+              Clinician: (item) => (
+                <>
+                  {item.clinicianId}
+                  <OtherMember memberId={item.memberId} pageMemberId={memberId} />
+                </>
+              ),
               Tablet: ({ deviceId }) => <a href={formatRoute("devices", deviceId)}>{deviceId}</a>,
             }}
           />

@@ -1,5 +1,5 @@
 import { Panel } from "../shared/components";
-import { formatLabel } from "../shared/format";
+import { formatCount, formatLabel } from "../shared/format";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { PagedQuery, Query } from "./queries";
@@ -13,7 +13,14 @@ function Duplicates() {
         <Table
           rows={pages.flatMap((page) => page.duplicates)}
           columns={{
-            "Shared identifier": (group) => formatLabel(group.sharedIdentifier),
+            "Shared identifier": (group) => (
+              <>
+                {formatLabel(group.sharedIdentifier)}
+                {group.omittedCount && (
+                  <small>{formatCount(group.omittedCount, "further patient")} not listed</small>
+                )}
+              </>
+            ),
             Members: (group) =>
               group.members.map(({ memberId, name, birthDate }) => (
                 <div key={memberId}>

@@ -118,7 +118,9 @@ function AllQuarantines() {
   return (
     <Query<Schemas["SourceList"]> path="/v1/sources">
       {({ sources }) => {
-        const affected = sources.filter((source) => source.quarantinedCount > 0);
+        const affected = sources
+          .filter((source) => source.quarantinedCount > 0)
+          .sort((a, b) => Number(!a.statedWatermark) - Number(!b.statedWatermark));
         return affected.length === 0 ? (
           <p class="panel">No source has quarantined rows.</p>
         ) : (

@@ -2,8 +2,7 @@ import { ActionNotes, Time, VerdictText } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { getRuleId, IdentityCause, VerdictCause } from "./conflicts";
-import type { Edit } from "./edits";
-import { Table } from "./tables";
+import { OtherMember, Table } from "./tables";
 
 export function ActionSummary({ action }: { action: Schemas["DecidedAction"] }) {
   return (
@@ -29,23 +28,29 @@ export function ActionSummary({ action }: { action: Schemas["DecidedAction"] }) 
   );
 }
 
+/** `memberId` is that of a member's page, which also lists the actions of merged members. */
 export function ActionTable({
   actions,
-  edits = [],
+  memberId,
 }: {
   actions: Schemas["DecidedAction"][];
-  edits?: Edit[];
+  memberId?: string;
 }) {
   return (
     <Table
       rows={actions}
       columns={{
-        Action: (action) => <ActionSummary action={action} />,
+        Action: (action) => (
+          <>
+            <ActionSummary action={action} />
+            {memberId && <OtherMember memberId={action.memberId} pageMemberId={memberId} />}
+          </>
+        ),
         Verdict: (action) => (
           <div class="stack">
             <VerdictText verdict={action} />
             <VerdictCause action={action} />
-            <IdentityCause action={action} edits={edits} />
+            {memberId && action.reason === "identityChanged" && <IdentityCause action={action} />}
           </div>
         ),
       }}

@@ -113,9 +113,13 @@ async function loadIdentityEdits(memberId: string, since: string): Promise<Edit[
     ? await loadIdentityEdits(merge.mergedInto, merge.systemTime)
     : [];
   // Both sides of a change have an edit. The giving side's says where the identifiers went.
-  return [...new Map([...edits, ...later].map((edit) => [edit.systemTime, edit])).values()].sort(
-    (a, b) => a.systemTime.localeCompare(b.systemTime),
-  );
+  return [
+    ...new Map(
+      [...edits, ...later]
+        .sort((a, b) => a.unlinked.length - b.unlinked.length)
+        .map((edit) => [edit.systemTime, edit]),
+    ).values(),
+  ].sort((a, b) => a.systemTime.localeCompare(b.systemTime));
 }
 
 async function loadAftermath({ memberId, cause, action }: Schemas["ActionReview"]) {
@@ -189,10 +193,14 @@ export function ReviewAftermath({ review }: { review: Schemas["ActionReview"] })
   );
 }
 
-/** Shows, from the `edits` of its member, the merge or split with which `action` conflicted. */
-export function IdentityCause({ action, edits }: { action: Action; edits: Edit[] }) {
-  const edit = edits.findLast(
-    (item) => item.identityVersion === action.replacement?.identityVersion,
+/** Shows the latest merge or split with which `action` conflicted. */
+export function IdentityCause({ action }: { action: Action }) {
+  return (
+    <Query path={formatEditsPath(action.memberId ?? "", action.systemTime)} load={loadEdits}>
+      {(edits) => {
+        const edit = edits.findLast((item) => item.identityVersion === edits[0]?.identityVersion);
+        return edit && <EditText edit={edit} />;
+      }}
+    </Query>
   );
-  return action.reason === "identityChanged" && edit ? <EditText edit={edit} /> : null;
 }

@@ -61,6 +61,21 @@ export function MemberLink({ memberId, name }: { memberId: string; name?: string
   return <a href={formatRoute("members", memberId)}>{name || memberId}</a>;
 }
 
+/** Marks an item that belongs to a member that was merged into the page's. */
+export function OtherMember({
+  memberId,
+  pageMemberId,
+}: {
+  memberId?: string;
+  pageMemberId: string;
+}) {
+  return memberId && memberId !== pageMemberId ? (
+    <small>
+      For the merged member <MemberLink memberId={memberId} />
+    </small>
+  ) : null;
+}
+
 export function FindingText({
   finding,
 }: {

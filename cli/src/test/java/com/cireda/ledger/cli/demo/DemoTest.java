@@ -69,15 +69,7 @@ class DemoTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "browser",
-        "console-browser",
-        "console-member-browser",
-        "console-queues-browser",
-        "console-session-browser",
-        "screens-browser"
-      })
+  @ValueSource(strings = {"browser", "screens-browser"})
   void webApplicationsWorkInChromium(String fileName) throws IOException, InterruptedException {
     Path outputFile = Files.writeString(directory.resolve("output.txt"), output);
     BrowserRunner.runFile(fileName, Map.of("CIREDA_DEMO_OUTPUT", outputFile.toString()));

@@ -1,0 +1,50 @@
+import { Field, Form, Panel } from "../shared/components";
+import type { Schemas } from "../shared/schemas";
+import { formatIdentifier, formatIdentifierKey } from "./edits";
+import { sendWrite } from "./session";
+
+/** Lets a steward decide about the unlinked patients that keep rules from being assessed. */
+export function ProbableMatches({
+  advice,
+  onChange,
+}: {
+  advice: Schemas["Advice"];
+  onChange(): void;
+}) {
+  const { memberId, cannotAssess } = advice;
+  const matches = new Map(
+    cannotAssess
+      .flatMap((rule) => rule.records ?? [])
+      .filter((record) => record.reason === "unlinkedPatient")
+      .map((record) => [formatIdentifierKey(record), record]),
+  );
+  return [...matches].map(([key, { sourceId, patientId, display }]) => (
+    <Panel key={key} title={`Is ${formatIdentifier({ sourceId, patientId })} this member?`}>
+      <p>{display}</p>
+      <Form
+        onSubmit={() =>
+          sendWrite("/v1/members", {
+            members: [{ memberId, identifiers: [{ sourceId, patientId }] }],
+          }).then(onChange)
+        }
+      >
+        <button type="submit" class="primary">
+          Same person: link
+        </button>
+      </Form>
+      <Form
+        onSubmit={({ getText }) =>
+          sendWrite("/v1/identity/distinctions", {
+            memberId,
+            sourceId,
+            patientId,
+            reason: getText("reason"),
+          }).then(onChange)
+        }
+      >
+        <Field label="How you know that they differ" name="reason" required />
+        <button type="submit">Different people</button>
+      </Form>
+    </Panel>
+  ));
+}
