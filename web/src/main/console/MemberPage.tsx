@@ -109,8 +109,8 @@ function Recommendations({
       >
         {(advice) => (
           <>
-            {onChange && <ProbableMatches advice={advice} onChange={onChange} />}
             <AdviceView advice={advice} />
+            {onChange && <ProbableMatches advice={advice} onChange={onChange} />}
           </>
         )}
       </Query>

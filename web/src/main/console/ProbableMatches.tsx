@@ -1,7 +1,10 @@
 import { Field, Form, Panel } from "../shared/components";
+import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { formatIdentifier, formatIdentifierKey } from "./edits";
+import { PagedQuery } from "./queries";
 import { sendWrite } from "./session";
+import { FactTable } from "./tables";
 
 /** Lets a steward decide about the unlinked patients that keep rules from being assessed. */
 export function ProbableMatches({
@@ -21,6 +24,11 @@ export function ProbableMatches({
   return [...matches].map(([key, { sourceId, patientId, display }]) => (
     <Panel key={key} title={`Is ${formatIdentifier({ sourceId, patientId })} this member?`}>
       <p>{display}</p>
+      <PagedQuery<Schemas["FactPage"]>
+        path={encodePath`/v1/sources/${sourceId}/patients/${patientId}/facts?limit=5`}
+      >
+        {(pages) => <FactTable facts={pages.flatMap((page) => page.facts)} />}
+      </PagedQuery>
       <Form
         onSubmit={() =>
           sendWrite("/v1/members", {

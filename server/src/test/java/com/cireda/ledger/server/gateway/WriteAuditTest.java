@@ -75,6 +75,20 @@ class WriteAuditTest {
         "/v1/sources/" + patient.labId + "/patients",
         ADMIN,
         "{'enroll': true, 'patients': [{'patientId': 'new-%s'}]}".formatted(id));
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': '%s', 'name': 'Zoe %1$s'}]}".formatted(id));
+    node.post(
+        "/v1/sources/" + patient.labId + "/patients",
+        patient.labToken,
+        "{'patients': [{'patientId': 'twin', 'name': 'Zoe %s', 'birthDate': '1948-03-05', 'sex': 'female'}]}"
+            .formatted(id));
+    node.post(
+        "/v1/sources/" + patient.labId + "/observations",
+        patient.labToken,
+        "{'observations': [{'patientId': 'twin', 'recordId': 'twin', 'revision': 1, 'type': 'lab', 'system': 'http://loinc.org', 'code': '2823-3', 'validFrom': '%s'}]}"
+            .formatted(now));
     record Write(String operationId, String detail, String body, List<String> pathIds) {
       Write(String operationId, String detail, String body, String... pathIds) {
         this(operationId, detail, body, List.of(pathIds));
@@ -83,6 +97,10 @@ class WriteAuditTest {
     String link = "'identifiers': [{'sourceId': 'ID-lab', 'patientId': 'other'}]";
     for (Write write :
         List.of(
+            new Write(
+                "distinguishPatient",
+                "A twin",
+                "{'memberId': 'ID', 'sourceId': 'ID-lab', 'patientId': 'twin', 'reason': 'A twin'}"),
             new Write(
                 "enrolMembers",
                 "changed birthDate",
