@@ -17,14 +17,20 @@ None of the rejected options was built; they were rejected by reading the code.
 
 `CrossWithdrawals` builds the chart once with and once without the facts that the other side caused, and restores the difference. It
 needs no rule per record kind. A fact counts as caused by the other side if its derivation is `merge`, if it is a correction of the
-patient by a source that merged the two, or if a steward withdrew it in a dispute between them while they were one member. For earlier
+patient by a source that merged the two, or if a steward withdrew it while they were one member. For earlier
 releases the cause is inferred from equal revisions. A copied retraction cannot be told from its original, so both people's lists are
 restored and disputed.
 
 The first draft stopped there. The survivor's next revision would then have withdrawn the record again and closed its dispute, so the
-directory entry now names the pair, and such a withdrawal is dropped.
+directory entry now names the pair, and such a withdrawal is dropped. Doing that for ever and in both directions was wrong too: the
+split property found a FHIR order that outlived its deletion, unflagged. The protection now ends with the patient's own next revision,
+except where an earlier release stored two records under one number.
 
 Visits, orders and lists from HL7 keep their rows, so the split reduces them again with the new members instead.
+
+On three nodes, 18 histories that 0.3.0 wrote (a list, an order and a claim; split before or after the upgrade) all regained their alert,
+and kept it through a repeated import and the other person's later rows. The patient's own withdrawal then ended it in 15. In three, that
+reversal had the very revision of the other person's, so the restored variant still prevails, and its dispute stays open.
 
 ## One entry
 
@@ -46,7 +52,7 @@ member, so either sees the other. An A37 used to skip the disputes altogether; i
 
 Rows under an alias are stored under the patient that it stands for (HE1, LC8). The sent number is kept in the record's directory entry.
 Keeping it in the fact was rejected: a chart drops an equal redelivery, so a record sent under both numbers would seem to have one.
-A record with one sent number moves with it. Any other that was saved while the alias held is disputed, and a second item flags both
+A record with one sent number moves with it, and so do its open disputes, which the first version left behind. Any other that was saved while the alias held is disputed, and a second item flags both
 members, because a dispute does not flag the person who lacks the record.
 
 ## Earlier splits

@@ -24,7 +24,7 @@ public final class Reconciliation {
   private static final List<DemographicField> FIELDS = List.of(DemographicField.values());
 
   /** The member's past, which stands in for the statements that earlier releases did not keep. */
-  public interface History {
+  public interface UnattributedHistory {
     /** Streams the demographics that release 0.1.0 stored at or after {@code systemTime}. */
     Stream<Demographics> streamUnattributed(long systemTime);
 
@@ -36,6 +36,11 @@ public final class Reconciliation {
      * name. The name of an enrolment may come from a record of any age.
      */
     boolean mayFollowName(long statedAt);
+  }
+
+  /** The member's earlier versions. */
+  public interface History {
+    UnattributedHistory getUnattributed();
 
     /** Returns whether a death was ever removed from the member, or from one merged into it. */
     boolean hasRemovedDeath();
@@ -141,7 +146,7 @@ public final class Reconciliation {
             && known.getCurrent().getName().isEmpty()
             && Set.of(Agreement.PARTIAL, Agreement.DIFFERENT)
                 .contains(DemographicField.NAME.compareValues(stated, member))
-            && history.mayFollowName(statedAt)
+            && history.getUnattributed().mayFollowName(statedAt)
         ? Optional.of("release 0.1.0 may have received a later name")
         : Optional.empty();
   }
@@ -299,7 +304,9 @@ public final class Reconciliation {
   /** Streams what release 0.1.0 may have stored from this same statement. */
   private Stream<Demographics> streamEarlierImports() {
     boolean isFirst = known.getUpdatedAt() == 0;
-    return history.streamUnattributed(statement.statedAt().orElse(isFirst ? 0 : Long.MAX_VALUE));
+    return history
+        .getUnattributed()
+        .streamUnattributed(statement.statedAt().orElse(isFirst ? 0 : Long.MAX_VALUE));
   }
 
   /**
@@ -308,7 +315,9 @@ public final class Reconciliation {
   private boolean mayCorrectAsFirst() {
     String sourceId = known.getIdentifier().getSourceId();
     return (confirmed
-            || !history.hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE)))
+            || !history
+                .getUnattributed()
+                .hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE)))
         && otherPatients
             .get()
             .noneMatch(other ->

@@ -45,18 +45,23 @@ class ReconciliationTest {
     var history =
         new Reconciliation.History() {
           @Override
-          public Stream<Demographics> streamUnattributed(long systemTime) {
-            return Stream.of(MISTAKEN).filter(_ -> systemTime <= STORED_AT);
-          }
+          public Reconciliation.UnattributedHistory getUnattributed() {
+            return new Reconciliation.UnattributedHistory() {
+              @Override
+              public Stream<Demographics> streamUnattributed(long systemTime) {
+                return Stream.of(MISTAKEN).filter(_ -> systemTime <= STORED_AT);
+              }
 
-          @Override
-          public boolean hasUnattributedPeriod(long systemTime) {
-            return systemTime < UPGRADED_AT;
-          }
+              @Override
+              public boolean hasUnattributedPeriod(long systemTime) {
+                return systemTime < UPGRADED_AT;
+              }
 
-          @Override
-          public boolean mayFollowName(long statedAt) {
-            return statedAt > STORED_AT && statedAt < UPGRADED_AT;
+              @Override
+              public boolean mayFollowName(long statedAt) {
+                return statedAt > STORED_AT && statedAt < UPGRADED_AT;
+              }
+            };
           }
 
           @Override

@@ -176,6 +176,20 @@ final class IdentityLedger {
     return splitMember(readHolder(memberId), listIdentifiers(memberId), memberId);
   }
 
+  /** Runs {@code beforeSubmit} before each attempt of the split. */
+  void restoreMember(String memberId, Runnable beforeSubmit) {
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId(readHolder(memberId))
+            .setIntoMemberId(memberId)
+            .addAllIdentifiers(listIdentifiers(memberId));
+    new Ledger(cluster.connectGateway(_ -> {}, beforeSubmit))
+        .getIdentity()
+        .commitChange(ROOT, split.build());
+  }
+
   String commitChange(IdentityChange.Builder change, String fromId, String intoId) {
     change.setChangeId("change" + changeCount++).setFromMemberId(fromId).setIntoMemberId(intoId);
     ledger.getIdentity().commitChange(ROOT, change.build());

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.IdentityEvent;
-import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.Resolution;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,17 +109,7 @@ class RestoredRecordTest {
         };
     long index = ledger.cluster.getLastPosition().index();
     ledger.cluster.getNodes().forEach(node -> node.advanceCatalog(index));
-    var split =
-        IdentityChange.newBuilder()
-            .setChangeId("split")
-            .setKind(IdentityChange.Kind.SPLIT)
-            .setFromMemberId("a")
-            .setIntoMemberId("b")
-            .addAllIdentifiers(IdentityLedger.listIdentifiers("b"));
-
-    new Ledger(ledger.cluster.connectGateway(_ -> {}, withdrawRecord))
-        .getIdentity()
-        .commitChange(ROOT, split.build());
+    ledger.restoreMember("b", withdrawRecord);
 
     assertThat(listEffective("b")).extracting(Fact::getRevision).containsExactly(2L);
   }

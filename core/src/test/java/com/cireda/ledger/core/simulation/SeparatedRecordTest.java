@@ -8,12 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.List;
 import java.util.OptionalLong;
@@ -223,17 +221,7 @@ class SeparatedRecordTest {
             rival.run();
           }
         };
-    var split =
-        IdentityChange.newBuilder()
-            .setChangeId("split")
-            .setKind(IdentityChange.Kind.SPLIT)
-            .setFromMemberId("a")
-            .setIntoMemberId("b")
-            .addAllIdentifiers(listIdentifiers("b"));
-
-    new Ledger(ledger.cluster.connectGateway(_ -> {}, rivalWrite))
-        .getIdentity()
-        .commitChange(ROOT, split.build());
+    ledger.restoreMember("b", rivalWrite);
   }
 
   private void sendSharedRevision() {

@@ -5,13 +5,18 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.IdentityService;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +57,59 @@ class SplitTargetTest {
     assertThat(IdentityLedger.listOpenItems(snapshot, "ehr"))
         .singleElement()
         .satisfies(item -> assertThat(item.getCause()).contains("visits of member 'referral'"));
+  }
+
+  @Test
+  void splitIsRefusedAfterANewAction() {
+    var scenario = new ScenarioLedger();
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5");
+    List<Action> actions = scenario.createAcceptances("tablet");
+    var previewAsOf = OptionalLong.of(scenario.getTime());
+    scenario.syncDevice("tablet", actions, 0);
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("m")
+            .setIntoMemberId("new")
+            .addIdentifiers(scenario.readAdvice("m").member().getIdentifiers(0))
+            .build();
+
+    assertThatThrownBy(() -> scenario.ledger.getIdentity().commitChange(ROOT, split, previewAsOf))
+        .hasMessageContaining("new actions");
+  }
+
+  @Test
+  void quarantinedFactsOmitTheMarkersThatAFullChartRefuses() {
+    Fact.Builder row = IdentityLedger.createResult("a", "").setDisplay("x".repeat(1 << 20));
+    IntStream.range(0, 33)
+        .forEach(index -> ledger.sendRows(row.setRecordId("result" + index).build()));
+    var item =
+        QuarantineItem.newBuilder()
+            .setQuarantineId("item")
+            .addPatientIds("a")
+            .addAllDisputedRecordIds(
+                IntStream.range(0, 12_000).mapToObj(index -> "x".repeat(100) + index).toList())
+            .build();
+    ledger
+        .ledger
+        .getIngestion()
+        .ingestBatch(
+            ledger.sources.get("lab"),
+            "lab",
+            _ ->
+                new IngestionService.Batch(
+                    "lab", List.of(), OptionalLong.empty(), List.of(item), List.of()));
+
+    assertThat(
+            ledger
+                .ledger
+                .getReads()
+                .listQuarantinedFacts(ROOT, "lab", ScenarioLedger.FIRST_PAGE)
+                .items())
+        .extracting(Fact::getRecordId)
+        .containsExactly("result32");
   }
 
   @Test

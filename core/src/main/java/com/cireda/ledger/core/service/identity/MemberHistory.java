@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.Reconciliation;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.FirstReleaseMember;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -265,32 +266,8 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
   }
 
   @Override
-  public Stream<Demographics> streamUnattributed(long systemTime) {
-    return getDirectory()
-        .streamVersions(memberId, getUnattributedEnd())
-        .takeWhile(version -> version.systemTime() >= systemTime)
-        .map(version -> version.member().getDemographics());
-  }
-
-  @Override
-  public boolean hasUnattributedPeriod(long systemTime) {
-    return systemTime <= getUnattributedEnd()
-        && getDirectory().getMember(memberId, getUnattributedEnd()) != null;
-  }
-
-  @Override
-  public boolean mayFollowName(long statedAt) {
-    if (!hasUnattributedPeriod(statedAt)) {
-      return false;
-    }
-    String name = snapshot.getMember(memberId).getDemographics().getName();
-    long writtenAt = findStartTime(member -> member.getDemographics().getName().equals(name));
-    return writtenAt < statedAt || getDirectory().getMember(memberId, writtenAt - 1) == null;
-  }
-
-  private long getUnattributedEnd() {
-    return Math.min(
-        snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(2) - 1);
+  public Reconciliation.UnattributedHistory getUnattributed() {
+    return new FirstReleaseMember(snapshot, memberId);
   }
 
   @Override

@@ -284,6 +284,7 @@ public final class IngestionService {
           List<Fact> retractions =
               request.listRetractions(snapshot, sourceId, item, principal.formatActor());
           RowLogs.rejectReadings(snapshot, sourceId, retractions, proposal);
+          SeparatedRecords.claimMembers(snapshot, retractions, proposal);
           List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, retractions, proposal);
           if (!facts.isEmpty()) {
             addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -36,6 +37,9 @@ import java.util.stream.Stream;
 final class AliasedRecords {
   private static final String OWN_NUMBER = "";
 
+  /** Bounds the entry. Further records are disputed. */
+  private static final int MAX_MOVED_RECORD_COUNT = 20_000;
+
   private final SplitSides sides;
   private final SourcePatients patients;
 
@@ -43,6 +47,7 @@ final class AliasedRecords {
   private final ListMultimap<String, SourcePatient> separatedAliases = ArrayListMultimap.create();
 
   private final Map<RecordKey, String> targetIdsByRecord = new LinkedHashMap<>();
+  private final List<RecordSummary> movedRecords = new ArrayList<>();
   private final ListMultimap<List<String>, RecordSummary> ambiguousByPatients =
       LinkedListMultimap.create();
 
@@ -91,8 +96,12 @@ final class AliasedRecords {
       if (!sides.areSeparated(patientId, ownerId)) {
         continue;
       }
-      if (isMovable && !sentNumbers.isEmpty() && ownerIds.size() == 1) {
+      if (isMovable
+          && !sentNumbers.isEmpty()
+          && ownerIds.size() == 1
+          && movedRecords.size() < MAX_MOVED_RECORD_COUNT) {
         targetIdsByRecord.put(record.key(), ownerId);
+        movedRecords.add(record);
       } else {
         ambiguousByPatients.put(List.of(patientId, ownerId), record);
       }
@@ -138,13 +147,23 @@ final class AliasedRecords {
 
   /** Opens the items of the checked records, and returns the facts that move the others. */
   List<Fact> proposeChanges(RecordEntries entries, SplitDisputes disputes) {
-    ambiguousByPatients
-        .asMap()
-        .forEach((patientIds, records) -> proposeItems(patientIds, records, disputes));
     entries.loadEntries(
         targetIdsByRecord.keySet().stream()
             .flatMap(record -> listBaseIds(record.recordId()).stream())
             .toList());
+    for (RecordSummary record : movedRecords) {
+      // The directory does not read archived readings.
+      if (entries.readRecords(List.of(record.key())).isEmpty()) {
+        ambiguousByPatients.put(
+            List.of(
+                record.key().patientId(),
+                Objects.requireNonNull(targetIdsByRecord.remove(record.key()))),
+            record);
+      }
+    }
+    ambiguousByPatients
+        .asMap()
+        .forEach((patientIds, records) -> proposeItems(patientIds, records, disputes));
     var facts = new ArrayList<Fact>();
     targetIdsByRecord.forEach(
         (record, targetId) -> facts.addAll(moveRecord(record, targetId, entries)));

@@ -4,7 +4,9 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +50,17 @@ public record SplitSides(
     return holder != null && !holder.equals(nextHolders.getOrDefault(otherPatientId, holder));
   }
 
+  /** Adds the archived readings whose record ids have a later fact, such as a withdrawal. */
+  private StoredChart addRevisedReadings(StoredChart chart) {
+    var recordIds = new HashSet<String>();
+    chart
+        .parseBlocks(snapshot.asOf())
+        .forEach(block -> block.getFactsList().forEach(fact -> recordIds.add(fact.getRecordId())));
+    return snapshot
+        .addArchivedReadings(chart)
+        .narrowToFacts(fact -> recordIds.contains(fact.getRecordId()));
+  }
+
   /** Passes the source's part of the shared chart to {@code reader}, which must not keep it. */
   <T> T readTimeline(Function<Timeline, T> reader) {
     Predicate<Fact> isIncluded =
@@ -57,7 +70,8 @@ public record SplitSides(
         chart ->
             reader.apply(
                 Timeline.ofBlocks(
-                    chart.narrowToFacts(isIncluded).loadWithinLimits().parseBlocks(snapshot.asOf()),
+                    addRevisedReadings(chart.narrowToFacts(isIncluded).loadWithinLimits())
+                        .parseBlocks(snapshot.asOf()),
                     isIncluded,
                     snapshot.getEnvironment().engineVersion())));
   }
