@@ -17,6 +17,10 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Source {{ $labels.source }} has {{ $value }} quarantined records"}
+      - alert: CiredaRowsRefused
+        expr: max by (source) (delta(cireda_source_refused_rows[1d])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Full charts refused rows of source {{ $labels.source }}"}
       - alert: CiredaReviewsOpen
         expr: max(cireda_open_reviews) > 0
         for: 4h

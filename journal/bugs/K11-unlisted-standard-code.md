@@ -19,3 +19,16 @@ added, as were cerebellar and brainstem bleeds (S06.37, S06.38). None of the 190
 observations of the FHIR samples matches another set's keywords or units.
 
 **Test.** `BundledRulesTest`, the cases under "Codes beyond", and `CodeListTest`, which needs the samples.
+
+**The remainder, in engine version 4.** A model's review showed 70694009, a diabetes, reading as unrelated without a display, and with its own,
+"Diabetes mellitus AND insipidus…", because of the excluded word. An unlisted SNOMED CT code without a display is now unclassified, and each clause
+of a display is tested alone. Flagging every display with both a keyword and an exclusion was rejected: that is every family history.
+The bundle lists 32 frequent unrelated codes, which need no display; the simulator's nine routine codes are among them.
+
+| The FHIR and HL7 samples, 24 members | Flagged by a SNOMED CT code | With any indeterminate rule |
+|---|---|---|
+| 0.3.0 | 0 | 3 |
+| With the fix | 0 | 3 |
+| With the fix, and the FHIR files' SNOMED CT displays removed | 10 | 10 |
+
+LOINC is unchanged: its lists are far closer to complete, and feeds often omit its displays. Tests: the cases under "Unlisted SNOMED CT codes".
