@@ -14,3 +14,5 @@ the other id's earlier bill, since that is the input of LC6.
 **Open:** if the merge comes first, reversing a duplicate bill under the retired id withdraws the valid claim too. No fix was tried.
 
 Expected to fail: `MergedPatientRecordTest.aReversalOfADuplicateBillAfterAMergeKeepsTheValidClaim`.
+
+**In 0.4.0:** the remainder is fixed by the [withdrawal policy](../withdrawal-policy.md). Test: `ClaimWithdrawalTest`.

@@ -6,6 +6,6 @@
 
 **Cause:** That release stored the cancellation under the qualified id, so the id is in use, and the repeat is filed there too.
 
-**Fix:** None was tried; the bug is open.
+**Fix:** A qualified id that has only retractions is not in use if its patient has the record under the plain id.
 
-Expected to fail: `RecordFilingTest#aRepeatAppliesACancellationThatAnEarlierReleaseMisfiled`.
+**Test:** `RecordFilingTest.aRepeatAppliesACancellationThatAnEarlierReleaseMisfiled`.

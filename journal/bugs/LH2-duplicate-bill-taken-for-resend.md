@@ -13,3 +13,5 @@ the surviving id is ordinary, while a new bill under a retired id is not.
 
 **Open:** another drug that is billed under the surviving id with the same claim id, and then reversed, still withdraws the retired id's fill. Release 0.2.0 keeps it.
 The expected-to-fail test of LF1 has only a bill under the retired id.
+
+**In 0.4.0:** the remainder is fixed by the [withdrawal policy](../withdrawal-policy.md). Test: `ClaimWithdrawalTest`.

@@ -11,3 +11,5 @@ record. A number can have 4,000 instances; further rows are quarantined. A final
 that, without being marked as corrected, now stands beside the first.
 
 **Test:** `RecordHistoriesTest`, the cases on reused numbers, standing orders and posted resources.
+
+**In 0.4.0:** the remainder is fixed by the [withdrawal policy](../withdrawal-policy.md). Test: `UnorderedVersionTest`.

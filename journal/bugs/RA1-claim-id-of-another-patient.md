@@ -21,3 +21,5 @@ source may number claims per patient. A FHIR id is unique only on its server, an
 is already used.
 
 **Test:** `DisputedRecordTest`: equal services, equal resources, posted claims and the two tests of adjustments.
+
+**In 0.4.0:** the remainder is fixed by the [withdrawal policy](../withdrawal-policy.md). Test: `ClaimWithdrawalTest`.

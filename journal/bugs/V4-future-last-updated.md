@@ -10,3 +10,5 @@
 is quarantined. A time less than a day ahead still orders versions.
 
 **Test:** `RecordHistoriesTest`, "an update time in the future does not outrank a correction". The stored future revision has no test.
+
+**In 0.4.0:** the remainder is fixed by the [withdrawal policy](../withdrawal-policy.md). Test: `UnorderedVersionTest`.

@@ -9,3 +9,5 @@
 **Fix:** As V4.
 
 **Test:** `DelimitedValuesTest.aRevisionTimeInTheFutureIsQuarantined`.
+
+**In 0.4.0:** the remainder is fixed by the [withdrawal policy](../withdrawal-policy.md). Test: `UnorderedVersionTest`.

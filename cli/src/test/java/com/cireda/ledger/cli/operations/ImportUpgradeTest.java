@@ -69,7 +69,8 @@ class ImportUpgradeTest {
                     // Until it is repeated, a stop that 0.1.0 stored may be a hold.
                     : release.equals("0.1.0")
                         ? Map.of(
-                            "an undated stop stands across releases", "a: drug 03-01 negated; ?")
+                            "an undated stop stands across releases",
+                            "a: drug 03-01 contradicted; drug 03-01 negated contradicted; ?")
                         : Map.of());
         histories.importSteps(steps);
         assertThat(histories.findDifferences()).as("%s after a repeat", sourceId).isEmpty();

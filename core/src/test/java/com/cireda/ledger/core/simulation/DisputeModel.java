@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -17,17 +18,11 @@ final class DisputeModel {
   private record Item(String sourceId, String recordId, long revision, Set<Identifier> patients) {}
 
   private final Map<Item, Boolean> isOpenByItem = new LinkedHashMap<>();
+  private final List<Item> batchItems = new ArrayList<>();
   private final Map<List<String>, List<Fact>> rowsByRecord = new HashMap<>();
 
   /** The highest revision is disputed if it is active for two members, also if they are merged. */
   void addRow(Fact row, Predicate<List<Identifier>> isOneMember) {
-
-    isOpenByItem.replaceAll((item, isOpen) ->
-        isOpen
-            && !(item.sourceId.equals(row.getSourceId())
-                && item.recordId.equals(row.getRecordId())
-                && row.getStatus() == Fact.Status.ACTIVE
-                && item.revision < row.getRevision()));
     List<Fact> earlier = getRows(row);
     if (row.getStatus() == Fact.Status.ACTIVE
         && earlier.stream().allMatch(other -> other.getRevision() <= row.getRevision())) {
@@ -43,44 +38,44 @@ final class DisputeModel {
   }
 
   /**
-   * The only two patients of a claim's id have an item for each content that they share under
-   * different revisions.
+   * The only two patients of a claim's id have an item if they share a content under different
+   * revisions.
    */
   void addClaim(Fact row) {
+    if (row.getStatus() != Fact.Status.ACTIVE) {
+      return;
+    }
     List<Fact> earlier = getRows(row);
-    if (row.getStatus() != Fact.Status.ACTIVE
-        && earlier.stream().noneMatch(other -> other.getPatientId().equals(row.getPatientId()))) {
-      return;
-    }
     earlier.add(row);
-    if (earlier.stream().map(Fact::getPatientId).distinct().count() != 2) {
-      return;
-    }
-    boolean isRetracted =
-        earlier.stream()
-            .anyMatch(retraction ->
-                earlier.stream()
-                    .noneMatch(other ->
-                        other.getStatus() == Fact.Status.ACTIVE
-                            && other.getPatientId().equals(retraction.getPatientId())
-                            && other.getRevision() >= retraction.getRevision()));
-    if (isRetracted) {
-      isOpenByItem.replaceAll((item, isOpen) ->
-          isOpen
-              && !(item.sourceId.equals(row.getSourceId())
-                  && item.recordId.equals(row.getRecordId())));
-    } else if (row.getStatus() == Fact.Status.ACTIVE) {
+    if (earlier.stream().map(Fact::getPatientId).distinct().count() == 2) {
       earlier.stream()
           .filter(other ->
               !other.getPatientId().equals(row.getPatientId())
                   && other.getRevision() != row.getRevision()
                   && other.getCode().equals(row.getCode())
                   && other.getValidFrom() == row.getValidFrom())
-          .forEach(other ->
-              openItem(
-                  row.toBuilder().setRevision(row.getValidFrom() + row.getTypeValue()).build(),
-                  other));
+          .forEach(other -> openItem(row.toBuilder().setRevision(Long.MAX_VALUE).build(), other));
     }
+  }
+
+  /**
+   * Ends a batch. An item is open only while both of its patients have an effective revision up to
+   * its own.
+   */
+  void closeDecidedItems(Function<Collection<Identifier>, List<Fact>> listEffective) {
+    Predicate<Item> isUndecided =
+        item ->
+            listEffective.apply(item.patients).stream()
+                    .filter(fact ->
+                        fact.getRecordId().equals(item.recordId)
+                            && fact.getRevision() <= item.revision)
+                    .map(Fact::getPatientId)
+                    .distinct()
+                    .count()
+                == 2;
+    isOpenByItem.replaceAll((item, isOpen) -> isOpen && isUndecided.test(item));
+    batchItems.stream().filter(isUndecided).forEach(item -> isOpenByItem.put(item, true));
+    batchItems.clear();
   }
 
   /** Disputes the revisions that are effective on both sides of a split. */
@@ -119,7 +114,7 @@ final class DisputeModel {
   }
 
   private void openItem(Fact row, Fact other) {
-    isOpenByItem.put(createItem(row, other), true);
+    batchItems.add(createItem(row, other));
   }
 
   private static Item createItem(Fact row, Fact other) {

@@ -61,6 +61,7 @@ final class FactModel {
       }
       addFact(fact, time);
     }
+    disputes.closeDecidedItems(this::listEffective);
     batch.watermark().ifPresent(value -> statedWatermarks.merge(sourceId, value, Math::max));
     batch
         .quarantined()

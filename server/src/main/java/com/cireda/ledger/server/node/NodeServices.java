@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
 import com.cireda.ledger.io.rpc.Peer;
@@ -196,6 +197,11 @@ final class NodeServices implements NodeRuntime {
         "list-indexes",
         Duration.ofSeconds(1),
         () -> runOnOneMember(indexBuilder::advanceListIndexes));
+    var earlierLosses = new EarlierLosses(cluster);
+    tasks.schedulePeriodicTask(
+        "earlier-losses",
+        Duration.ofMillis(250),
+        () -> runOnOneMember(earlierLosses::flagNextMembers));
     var earlierSplits = new EarlierSplits(cluster);
     tasks.schedulePeriodicTask(
         "earlier-splits",

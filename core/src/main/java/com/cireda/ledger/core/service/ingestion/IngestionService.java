@@ -22,6 +22,7 @@ import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
+import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.records.ClaimDirectory;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
 import com.cireda.ledger.core.service.records.LateMerges;
@@ -183,7 +184,10 @@ public final class IngestionService {
     }
   }
 
-  private void commitDerivedFacts(
+  /**
+   * Commits what {@code deriveFacts} returns and proposes, and closes the disputes that it decides.
+   */
+  public void commitDerivedFacts(
       Principal principal,
       String sourceId,
       BiFunction<Snapshot, Proposal, List<Fact>> deriveFacts) {
@@ -472,6 +476,7 @@ public final class IngestionService {
           snapshot.catalog().getQuarantine().get(batch.sourceId(), id, snapshot.asOf());
       QuarantineItem first = stored != null ? stored : firstById.computeIfAbsent(id, _ -> item);
       return formatSubject(first).equals(formatSubject(item))
+              && (stored == null || !EarlierLosses.lacksAttribution(snapshot, stored, item))
           ? item
           : item.toBuilder()
               .setQuarantineId(Keys.computeDigest(id + '\n' + formatSubject(item)))

@@ -35,8 +35,8 @@ public record ReusedNumbers(
   // TIER
   // for the status, four for each second, and a rank that is 0 for a first report.
   private static final Pattern RECORD_ID = Pattern.compile("(^|\\^)(OBX|RXE|PV1)/");
-  private static final long TIER = 2_000_000_000_000L;
-  private static final int RANK_COUNT = 4;
+  static final long TIER = 2_000_000_000_000L;
+  static final int RANK_COUNT = 4;
 
   /** Whether no row has been saved for the record of {@code instance} since it was separated. */
   public static boolean isOverwritten(RecordInstance instance) {

@@ -57,7 +57,10 @@ final class FutureVersions {
               RecordEntries.findHighestRevision(entries.getStoredEntry(row.getRecordId()))
                   .orElse(-1);
           return highestRevision > row.getRevision() || isFuture(row, row)
-              ? entries.readRevisions(List.of(row.getRecordId()))
+              ? entries.readRevisions(
+                  row.getGroupPrefix().isEmpty()
+                      ? List.of(row.getRecordId())
+                      : List.of(row.getRecordId(), row.getGroupPrefix()))
               : List.of();
         });
   }
@@ -125,7 +128,9 @@ final class FutureVersions {
     }
     long rankLead = row.getRevision() % RANK_COUNT - latest.getRevision() % RANK_COUNT;
     return row.getRevision() < latest.getRevision()
-        ? rankLead >= 0 && isFuture(latest, row) && !isFuture(row, row)
+        ? (rankLead >= 0 || !RecordContents.isActive(latest))
+            && isFuture(latest, row)
+            && !isFuture(row, row)
         : rankLead < 0
             && RecordContents.isActive(latest)
             && isFuture(row, row)

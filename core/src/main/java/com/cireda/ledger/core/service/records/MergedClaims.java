@@ -85,7 +85,7 @@ public final class MergedClaims {
   }
 
   /** Returns {@code patientId} and the ids that its source has merged with it, sorted. */
-  static Set<String> listMergedIds(Snapshot snapshot, String sourceId, String patientId) {
+  public static Set<String> listMergedIds(Snapshot snapshot, String sourceId, String patientId) {
     List<String> otherIds =
         MergedIds.listIds(
             snapshot,

@@ -102,7 +102,8 @@ public final class RecordConflicts {
         .addAllDisputedRecordIds(recordIds);
   }
 
-  static QuarantineItem createItem(String itemId, Fact row, List<Fact> affected, String cause) {
+  public static QuarantineItem createItem(
+      String itemId, Fact row, List<Fact> affected, String cause) {
     List<Fact> facts = Stream.concat(Stream.of(row), affected.stream()).toList();
     return QuarantineItem.newBuilder()
         .setQuarantineId(itemId)
@@ -123,7 +124,7 @@ public final class RecordConflicts {
         .build();
   }
 
-  static void proposeItem(QuarantineItem item, Fact row, Proposal proposal) {
+  public static void proposeItem(QuarantineItem item, Fact row, Proposal proposal) {
     RecordLimits.checkItemBytes(proposal.addItemBytes(item.getSerializedSize()));
     proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId()).addQuarantined(item);
   }

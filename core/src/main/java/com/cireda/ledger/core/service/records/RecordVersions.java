@@ -185,7 +185,11 @@ final class RecordVersions {
       case SAME -> addSame(row, current);
       case OLDER -> addOlder(row, current);
       case UNKNOWN ->
-          UnorderedRows.disputeOrder(row, listRevisions(), proposal).ifPresent(this::addFact);
+          UnorderedRows.disputeOrder(
+                  row,
+                  Stream.concat(listRevisions().stream(), Stream.of(prefixRetraction)).toList(),
+                  proposal)
+              .ifPresent(this::addFact);
     }
   }
 

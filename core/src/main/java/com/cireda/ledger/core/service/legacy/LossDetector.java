@@ -1,0 +1,229 @@
+package com.cireda.ledger.core.service.legacy;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.records.InstanceMatcher;
+import com.cireda.ledger.core.service.records.RecordContents;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.core.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the {@link SuspectedLoss}es of a chart, by the record ids and revisions that earlier
+ * releases' readers used.
+ */
+final class LossDetector {
+  private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+  /** A greater lead means that the revision is not a time on the assumed scale. */
+  private static final long MAX_LEAD_MICROS = TimeUnit.DAYS.toMicros(800);
+
+  private static final long UNDATED_FHIR_REVISION_LIMIT = (1 << 20) + ReusedNumbers.RANK_COUNT;
+  private static final Pattern FHIR_RECORD_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
+  private static final Pattern HL7_RESULT_ID = Pattern.compile("(.*\\^)?OBX/.+");
+  private static final Pattern HL7_ORDER_ID = Pattern.compile("(.*\\^)?RXE/.+");
+  private static final Comparator<Fact> REVISION_ORDER =
+      Comparator.comparingLong(Fact::getRevision);
+
+  private final Snapshot snapshot;
+
+  /** The system times at which releases 0.3.0 and 0.4.0 started. */
+  private final long thirdReleaseTime;
+
+  private final long upgradeTime;
+
+  LossDetector(Snapshot snapshot) {
+    this.snapshot = snapshot;
+    thirdReleaseTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+  }
+
+  List<SuspectedLoss> listLosses(String memberId) {
+    return snapshot.readChart(memberId, this::inspectChart).stream()
+        .filter(loss -> !hasValidCause(loss))
+        .toList();
+  }
+
+  private List<SuspectedLoss> inspectChart(StoredChart chart) {
+    Map<RecordKey, RecordHistory> records =
+        Timeline.of(
+                chart.loadWithinLimits(),
+                snapshot.asOf(),
+                snapshot.getEnvironment().engineVersion())
+            .getRecords();
+    var losses = new ArrayList<SuspectedLoss>();
+    records.forEach((key, history) -> {
+      List<Fact> versions =
+          history.getRevisions().stream().filter(RecordContents::isActive).toList();
+      Fact latest = Collections.max(history.getRevisions(), REVISION_ORDER);
+      if (!versions.isEmpty() && latest.getSystemTime() < upgradeTime) {
+        RecordHistory list =
+            records.get(
+                new RecordKey(key.sourceId(), key.patientId(), "allergy/" + key.patientId() + "/"));
+        (history.isWithdrawn()
+                ? inspectWithdrawn(versions, latest, list)
+                : inspectEffective(versions, latest))
+            .ifPresent(losses::add);
+      }
+    });
+    return losses;
+  }
+
+  /** {@code versions} are the record's active revisions in the order of arrival. */
+  private Optional<SuspectedLoss> inspectEffective(List<Fact> versions, Fact latest) {
+    for (Fact version : versions.reversed()) {
+      if (version.getRevision() == latest.getRevision()
+          || RecordContents.getContent(version).equals(RecordContents.getContent(latest))) {
+        continue;
+      }
+      boolean arrivedLater = version.getSystemTime() > latest.getSystemTime();
+      if (version.getSystemTime() >= latest.getSystemTime()
+          && followsFutureVersion(version, latest)) {
+        return Optional.of(
+            new SuspectedLoss(
+                version,
+                latest,
+                "was hidden by a version with a future time, and is effective again"));
+      }
+      if (arrivedLater && isUndatedRefutation(latest)) {
+        return Optional.of(
+            new SuspectedLoss(
+                version,
+                latest,
+                "was confirmed after its refutation, with no time, and is effective again"));
+      }
+      if (isOtherDraw(version, latest)) {
+        return Optional.of(
+            new SuspectedLoss(
+                version,
+                latest,
+                "was replaced by an unmarked report with another time and value, and is effective again"));
+      }
+      if (isRevivedOrder(version, latest)) {
+        return Optional.of(
+            new SuspectedLoss(
+                latest,
+                latest,
+                "was reactivated after its end, as an earlier release also did for a denied refill"));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<SuspectedLoss> inspectWithdrawn(
+      List<Fact> versions, Fact latest, @Nullable RecordHistory list) {
+    Fact version = Collections.max(versions, REVISION_ORDER);
+    if (list != null
+        && version.equals(latest)
+        && version.getType() == Fact.Type.ALLERGY
+        && !version.hasValidTo()) {
+      return Optional.of(Collections.max(list.getRevisions(), REVISION_ORDER))
+          .filter(retraction -> retraction.getSystemTime() < thirdReleaseTime)
+          .map(retraction ->
+              new SuspectedLoss(
+                  version,
+                  retraction,
+                  "was retracted by \"no known allergies\", which an earlier release applied to every allergen type"));
+    }
+    if (latest.getStatus() != Fact.Status.REASSIGNED || !isEarlyResource(latest)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SuspectedLoss(
+            version,
+            latest,
+            "was withdrawn by an earlier release for a deletion or another patient's resource that may not follow it, and is effective again"));
+  }
+
+  /**
+   * Whether the resource that withdrew the version of {@code loss} is that version for another
+   * patient, or a deletion that arrived later.
+   */
+  private boolean hasValidCause(SuspectedLoss loss) {
+    if (loss.latest().getStatus() != Fact.Status.REASSIGNED) {
+      return false;
+    }
+    Fact version = loss.fact();
+    var entries = new RecordEntries(snapshot, version.getSourceId(), new Proposal());
+    entries.loadEntries(List.of(version.getRecordId()));
+    List<Fact> revisions = entries.readRevisions(List.of(version.getRecordId()));
+    // A history bundle lists the newest version first.
+    boolean isHistory =
+        revisions.stream()
+            .dropWhile(other -> !other.equals(version))
+            .anyMatch(other ->
+                other.getSystemTime() == loss.latest().getSystemTime()
+                    && other.getRevision() < version.getRevision());
+    return revisions.stream()
+        .filter(cause -> cause.getRevision() == loss.latest().getRevision())
+        .noneMatch(cause ->
+            RecordContents.isActive(cause)
+                ? cause.getValidFrom() != version.getValidFrom()
+                    || !cause.getCode().equals(version.getCode())
+                : isHistory);
+  }
+
+  private static boolean followsFutureVersion(Fact version, Fact latest) {
+    return version.getRevision() % ReusedNumbers.RANK_COUNT
+            >= latest.getRevision() % ReusedNumbers.RANK_COUNT
+        && (!HL7_RESULT_ID.matcher(version.getRecordId()).matches()
+            || ReusedNumbers.isChange(version))
+        && isFuture(latest)
+        && !isFuture(version);
+  }
+
+  private static boolean isFuture(Fact version) {
+    long time =
+        FHIR_RECORD_ID.matcher(version.getRecordId()).matches()
+            ? TimeUnit.MILLISECONDS.toMicros(version.getRevision() / ReusedNumbers.RANK_COUNT)
+            : TimeUnit.SECONDS.toMicros(
+                version.getRevision() % ReusedNumbers.TIER / ReusedNumbers.RANK_COUNT);
+    long leadMicros = time - version.getSystemTime();
+    return leadMicros > MAX_CLOCK_SKEW_MICROS && leadMicros < MAX_LEAD_MICROS;
+  }
+
+  private boolean isUndatedRefutation(Fact latest) {
+    return latest.getNegated()
+        && latest.getType() == Fact.Type.ALLERGY
+        && latest.getRevision() < UNDATED_FHIR_REVISION_LIMIT
+        && isEarlyResource(latest);
+  }
+
+  private boolean isEarlyResource(Fact stored) {
+    return stored.getSystemTime() < thirdReleaseTime
+        && FHIR_RECORD_ID.matcher(stored.getRecordId()).matches();
+  }
+
+  private static boolean isOtherDraw(Fact version, Fact latest) {
+    long distanceMicros = Math.abs(version.getValidFrom() - latest.getValidFrom());
+    return HL7_RESULT_ID.matcher(version.getRecordId()).matches()
+        && version.getRevision() >= 2 * ReusedNumbers.TIER
+        && version.getRevision() / ReusedNumbers.TIER == latest.getRevision() / ReusedNumbers.TIER
+        && !ReusedNumbers.isChange(version)
+        && !ReusedNumbers.isChange(latest)
+        && version.getValue() != latest.getValue()
+        && distanceMicros > 0
+        && distanceMicros <= InstanceMatcher.TIME_TOLERANCE_MICROS;
+  }
+
+  private boolean isRevivedOrder(Fact version, Fact latest) {
+    return latest.getSystemTime() < thirdReleaseTime
+        && HL7_ORDER_ID.matcher(latest.getRecordId()).matches()
+        && ReusedNumbers.isChange(version)
+        && version.hasValidTo()
+        && !version.getNegated()
+        && !latest.hasValidTo();
+  }
+}

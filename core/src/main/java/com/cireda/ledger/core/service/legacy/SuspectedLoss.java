@@ -1,0 +1,62 @@
+package com.cireda.ledger.core.service.legacy;
+
+import com.cireda.ledger.core.model.Derivation;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.service.records.RecordConflicts;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.records.Derivations;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A record whose stored history has the pattern of a fault of a release before 0.4.0.
+ *
+ * @param fact the version that was lost or is in doubt
+ * @param latest the record's highest revision, which caused that
+ * @param cause continues the sentence that starts with the record's id
+ */
+record SuspectedLoss(Fact fact, Fact latest, String cause) {
+  /**
+   * Returns the fact that makes the lost version effective beside {@code latest}, if it needs one.
+   */
+  Optional<Fact> createRestoration() {
+    return !isDispute() || fact.equals(latest)
+        ? Optional.empty()
+        : Optional.of(
+            fact.toBuilder()
+                .clearSystemTime()
+                .clearReissueRevision()
+                .setRevision(latest.getRevision())
+                .setDerivation(Derivations.of(Derivation.Kind.RESTORATION, latest))
+                .build());
+  }
+
+  /**
+   * An item of a retracted list is only flagged: its list's reducer would not know a restored one.
+   */
+  private boolean isDispute() {
+    return !latest.getPrefix();
+  }
+
+  QuarantineItem createItem() {
+    QuarantineItem item =
+        RecordConflicts.createItem(
+            "upgrade-" + Keys.computeDigest(fact.getPatientId() + '\0' + fact.getRecordId()),
+            fact,
+            List.of(),
+            "record '"
+                + fact.getRecordId()
+                + "' "
+                + cause
+                + (isDispute()
+                    ? ". Send its present state with a later time, or keep or withdraw each reading"
+                    : ". If it is current, send it again with a later time; then resolve this item"));
+    return isDispute()
+        ? item.toBuilder()
+            .addDisputedRecordIds(fact.getRecordId())
+            .setDisputedRevision(latest.getRevision())
+            .build()
+        : item;
+  }
+}

@@ -1,0 +1,112 @@
+package com.cireda.ledger.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.legacy.EarlierLosses;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An upgrade flags the losses that show in the revisions that release 0.2.0 stored. */
+class LossAfterUpgradeTest {
+  private static final long TIER = 2_000_000_000_000L;
+  private static final long HOUR = TimeUnit.HOURS.toMicros(1);
+
+  private final ScenarioLedger scenario =
+      new ScenarioLedger(2, BundleUpgradeTest.readRules("0.2.0"));
+
+  LossAfterUpgradeTest() throws IOException {
+    scenario.enrollMember("a");
+    scenario.enrollMember("b");
+  }
+
+  @Test
+  void aCorrectionBelowAFutureVersionIsRestored() {
+    ingestFacts(createResult("OBX/1/", computeRevision(6), 4.2, 0));
+    ingestFacts(createResult("OBX/1/", computeRevision(0) + 1, 6.8, 0));
+    ingestFacts(createResult("OBX/2/", computeRevision(-1) + 1, 4.0, 0));
+    ingestFacts(createResult("OBX/2/", computeRevision(-2) + 1, 5.0, 0));
+
+    assertUpgradeResult(List.of(4.2, 6.8, 4.0), "future time");
+  }
+
+  @Test
+  void anotherDrawUnderOneNumberIsRestored() {
+    ingestFacts(
+        createResult("OBX/1/", computeRevision(-2), 6.8, 0),
+        createResult("OBX/1/", computeRevision(-1), 4.2, 10));
+
+    assertUpgradeResult(List.of(4.2, 6.8), "another time and value");
+  }
+
+  @Test
+  void aResourceWhoseIdAnotherPatientsReusedIsRestored() {
+    ingestFacts(createResult("Observation/1", 5, 6.8, 0), createResult("Observation/2", 5, 5.0, 0));
+    ingestFacts(
+        createResult("Observation/1", 9, 4.2, 10).setPatientId("b"),
+        createResult("Observation/2", 9, 5.0, 0).setPatientId("b"));
+
+    assertUpgradeResult(List.of(6.8), "another patient's resource");
+  }
+
+  @Test
+  void anAllergyThatItsListRetractedIsFlagged() {
+    ingestFacts(
+        createResult("allergy/a//7980", 5, 0, 0).setType(Fact.Type.ALLERGY),
+        createResult("allergy/a/", 9, 0, 0).setStatus(Fact.Status.RETRACTED).setPrefix(true));
+
+    assertUpgradeResult(List.of(), "no known allergies");
+  }
+
+  private void assertUpgradeResult(List<Double> expectedValues, String expectedCause) {
+    BundleUpgradeTest.upgradeCluster(scenario);
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var transactions = new Transactions(gateway, null);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      new EarlierLosses(gateway).flagNextMembers();
+
+      Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      assertThat(IdentityLedger.listEffective(snapshot, "a"))
+          .map(Fact::getValue)
+          .containsExactlyInAnyOrderElementsOf(expectedValues);
+      assertThat(snapshot.catalog().getQuarantine().listOpen("lab", "", snapshot.asOf(), 10))
+          .singleElement()
+          .satisfies(item -> {
+            assertThat(item.getCause()).contains(expectedCause);
+            assertThat(item.getPatientIdsList()).containsExactly("a");
+            assertThat(item.getHoldsWatermark()).isFalse();
+          });
+    }
+  }
+
+  private long computeRevision(int leadHours) {
+    return 3 * TIER + 4 * TimeUnit.MICROSECONDS.toSeconds(scenario.getTime() + leadHours * HOUR);
+  }
+
+  private static Fact.Builder createResult(
+      String recordId, long revision, double value, int drawHour) {
+    return Fact.newBuilder()
+        .setSourceId("lab")
+        .setPatientId("a")
+        .setRecordId(recordId)
+        .setRevision(revision)
+        .setType(Fact.Type.LAB)
+        .setCode("K")
+        .setValue(value)
+        .setValidFrom(IdentityLedger.NOW - (10_000 - drawHour) * HOUR);
+  }
+
+  private void ingestFacts(Fact.Builder... facts) {
+    scenario.ingestBatch(
+        "lab", Stream.of(facts).map(Fact.Builder::build).toList(), OptionalLong.empty());
+  }
+}

@@ -1,0 +1,53 @@
+# One withdrawal policy, and resolutions that select a reading
+
+A model's review found that the gateway stored its guesses as the source's revisions, and handled ambiguity in three ways: guess silently, drop and flag,
+or keep and dispute. Resolving a drop-and-flag item lost the row (NEW4). One guess about merged claims had been fixed four times (LC6, LF1, LG1, LH2).
+
+## Where a reading and a steward's withdrawal are stored
+
+| Option | Result |
+|---|---|
+| At the next revision | Not built: a source that counts 1, 2, 3 sends that revision next, and its retraction would lose to the active variant there. |
+| Under another record id | Not built: the source's next revision would not replace it. It is used only for a correction that fits several results. |
+| **As a variant of the highest revision** | An active variant already prevails over a retraction. A steward's fact cancels one variant by its digest, and a redelivery is a duplicate of the cancelled one. |
+
+Readings are read from the charts, not stored in the item, so the disputes of 0.3.0 have them too.
+
+## Closing a dispute (NEW44)
+
+Each kind of item had its own closing code, and most had none. Now the catalog indexes disputes by patient and record, and a batch that touches one
+evaluates it against the chart with the batch added. A source without an open item reads nothing. A dispute that its own batch decides is not opened.
+That hid a mistake once: a result that followed its order's cancellation in one batch was stored below it, and its item was dropped as decided.
+`RecordHistoriesTest` caught it.
+
+A retraction of one revision that two patients share withdraws it from both, and now closes its item. Release 0.3.0 kept the item open, but with no
+effective fact it flagged no rule.
+
+## Claims of merged ids (LF1, LH2)
+
+The decision is now a function of the two ids' whole histories, not of the arriving row, so an original that follows its reversal restores the other id's
+claim. `ClaimWithdrawalTest` tries every order. A delimited cancellation passes its code, because a retraction has none to compare. An adjustment with
+another code used to replace the merged id's claim, and is now disputed.
+
+## Claim ids of three patients (RA1)
+
+Such claims had no directory entry. They now have one per id and content, so a source that numbers claims per patient writes as many entries as one with
+unique ids, whose cost is unchanged. An entry keeps the last 100 equal claims.
+
+## Future times (V4, V5) and second draws (R10)
+
+Using the lesser of OBR-22 and MSH-7 was rejected: a resend has a new MSH-7, and would undo a correction. A version that is itself ahead is not disputed, so
+a source with a constant offset opens no item. Five minutes are tolerated, as for watermarks.
+
+## Left as they were
+
+- An HL7 result that is sent later for another patient, with equal number, time and value, moves without a mark.
+- An undated final that follows a correction, with no original known, is saved below it and flagged. Making it effective needs a way to undo that when the original arrives.
+
+## Earlier releases' losses
+
+A retraction by "no known allergies" before 0.3.0 does not show its allergen type, so every one that retracted an allergy is flagged. It is not restored,
+because the list's reducer would not know the restored fact. A death before the birth is not detected.
+
+The reference model of the simulation now closes an item once fewer than two of its patients have the record. Tests that expected a dropped row with an item
+now expect that row beside the item.
