@@ -38,6 +38,8 @@ without the replacement of a dead voter.
 
 - With the announcement, the real test was safe but never elected a leader. D had the only complete log, and Ratis refuses to vote for a node that its own
   log does not list. The model checks only safety and could not show it. `RaftInbox.decideVote` now lets such a vote through.
+- That method first held the division's lock. Ratis waits there for its former role's thread, which takes the same lock. In `RandomNodeChangesTest` one node then stopped
+  polling after a power cut. The cause is inferred from the bytecode; there was no thread dump.
 - `MembershipTest.snapshotThatPrecedesAChangeOfVotersRevivesNoEarlierVoters` grew three voters with one down, which is now refused. It starts from four, with the same assertions.
 - The model's first schedules rarely changed the voters, because a random node was asked to. It now asserts its own counts of commits and changes.
 

@@ -184,19 +184,20 @@ public final class RaftInbox {
    * Ratis refuses a candidate whose addition this log lacks, although that candidate may have the
    * only complete log. Its request is decided under this voter's own id, and only in a term in
    * which this voter cannot have voted, so there is still at most one vote per term.
+   *
+   * <p>Holding the division's lock here would deadlock. If this voter stands in that term
+   * meanwhile, the vote ends its candidacy, or it has led and its log refuses the vote.
    */
   private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
-    synchronized (division) {
-      RaftConfiguration voters = division.getRaftConf();
-      RequestVoteRequestProto.Builder decided = request.toBuilder();
-      if (voters.getPeer(RaftPeerId.valueOf(request.getServerRequest().getRequestorId())) == null
-          && request.getCandidateLastEntry().getIndex() > voters.getLogEntryIndex()
-          && (request.getPreVote()
-              || request.getCandidateTerm() > division.getInfo().getCurrentTerm())) {
-        decided.getServerRequestBuilder().setRequestorId(division.getId().toByteString());
-      }
-      return ((RaftServerProtocol) division).requestVote(decided.build());
+    RaftConfiguration voters = division.getRaftConf();
+    RequestVoteRequestProto.Builder decided = request.toBuilder();
+    if (voters.getPeer(RaftPeerId.valueOf(request.getServerRequest().getRequestorId())) == null
+        && request.getCandidateLastEntry().getIndex() > voters.getLogEntryIndex()
+        && (request.getPreVote()
+            || request.getCandidateTerm() > division.getInfo().getCurrentTerm())) {
+      decided.getServerRequestBuilder().setRequestorId(division.getId().toByteString());
     }
+    return ((RaftServerProtocol) division).requestVote(decided.build());
   }
 
   /**

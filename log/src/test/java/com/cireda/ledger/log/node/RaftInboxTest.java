@@ -21,9 +21,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -41,6 +44,7 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.AutoCloseableLock;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
@@ -85,6 +89,35 @@ class RaftInboxTest {
       assertThat(RequestVoteReplyProto.parseFrom(vote.get()).getServerReply().getSuccess())
           .as("vote granted")
           .isFalse();
+    }
+  }
+
+  /** Ratis waits for its former role's thread, which needs the division's lock to end. */
+  @Test
+  void voterGivesUnlistedCandidatesOneVotePerTermWithoutHoldingRatissLock() throws Exception {
+    String injectionPoint = "RaftServerImpl.requestVote";
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls);
+        RaftSession session = startSession(cluster.createConfig(0), transport)) {
+      RaftServer.Division division = getDivision(session);
+      var holdsLock = new AtomicBoolean(true);
+      CodeInjectionForTesting.put(
+          injectionPoint, (_, _, _) -> holdsLock.getAndSet(Thread.holdsLock(division)));
+      var grants = new ArrayList<Boolean>();
+
+      for (String candidateId : List.of("n7", "n8", "n2")) {
+        RequestVoteRequestProto request =
+            RequestVoteRequestProto.parseFrom(encodeVoteRequest(division)).toBuilder()
+                .setServerRequest(createHeader(division, candidateId))
+                .build();
+        byte[] reply = session.getInbox().requestVote(request.toByteArray());
+        grants.add(RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess());
+      }
+
+      assertThat(grants).containsExactly(true, false, false);
+      assertThat(holdsLock).isFalse();
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
     }
   }
 
