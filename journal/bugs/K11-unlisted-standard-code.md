@@ -23,7 +23,7 @@ observations of the FHIR samples matches another set's keywords or units.
 **The remainder, in engine version 4.** A model's review showed 70694009, a diabetes, reading as unrelated without a display, and with its own,
 "Diabetes mellitus AND insipidus…", because of the excluded word. An unlisted SNOMED CT code without a display is now unclassified, and each clause
 of a display is tested alone. Flagging every display with both a keyword and an exclusion was rejected: that is every family history.
-The bundle lists 32 frequent unrelated codes, which need no display; the simulator's nine routine codes are among them.
+The bundle lists 31 frequent unrelated codes, which need no display; the simulator's nine routine codes are among them.
 
 | The FHIR and HL7 samples, 24 members | Flagged by a SNOMED CT code | With any indeterminate rule |
 |---|---|---|

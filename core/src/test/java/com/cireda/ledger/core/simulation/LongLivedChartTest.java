@@ -16,6 +16,7 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -125,6 +126,18 @@ class LongLivedChartTest {
         .asString()
         .contains("refused " + refusedCount + " rows of source home");
     assertThat(scenario.readAdvice("m").cannotAssess()).isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue("NEW18")
+  void aLateLowerRevisionOfAnArchivedReadingFiresNoRule() {
+    scenario.ingestFacts(
+        "m", "late vital loinc:29463-7 300 value=170 unit=lb source=home revision=2");
+    sendReadings(WEIGHT, READING_COUNT - 10_000, READING_COUNT);
+
+    scenario.ingestFacts("m", "late vital loinc:29463-7 0.5 value=176 unit=lb source=home");
+
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
   }
 
   private void sendReadings(String notation, int fromIndex, int toIndex) {

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.legacy.IndexBuilder;
 import com.cireda.ledger.core.view.AccessReview;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,10 @@ class ReviewRaceTest {
             ledger
                 .getSetup()
                 .grantUnscheduledAccess(device, "m" + taskIndex / 4 % MEMBER_COUNT, "urgent");
-        case 1 -> new ReviewIndexer(gateway).indexNewItems();
+        case 1 -> {
+          new ReviewIndexer(gateway).indexNewItems();
+          new IndexBuilder(gateway).advanceListIndexes();
+        }
         default -> resolveNewestItem(ledger, "note " + taskIndex);
       }
     } catch (LedgerException e) {
