@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Seeded interleavings of facts, silence, time, identity changes, syncs and reads, judged by the
  * checker. Run more of them with {@code -DseedCount=N}.
  */
+@Tag("slow")
 class RandomHistoryTest {
   private static final int STEP_COUNT = 400;
   private static final List<String> PATIENT_IDS = List.of("a", "b", "c", "d", "e", "f");

@@ -2,7 +2,6 @@ package com.cireda.ledger.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.ClusterFile;
@@ -53,18 +52,23 @@ class LopsidedInputTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = new TemporaryCluster(JavaProcesses::createBuilder);
-    processes = new ClusterProcesses(JavaProcesses::createBuilder, cluster.getDirectory());
-    CommandResult.runCommand(
-            "cluster",
-            "start",
-            "--dir=" + cluster.getDirectory(),
+    processes = new ClusterProcesses(LopsidedInputTest::createProcess, cluster.getDirectory());
+    processes.createCluster(
+        List.of(
             "--base-port=" + processes.reserveBasePort(),
             "--heap-mib=1024",
-            "--memory-budget-mib=512")
-        .requireSuccess();
+            "--memory-budget-mib=512"));
     ClusterFile file = ClusterFile.read(cluster.getDirectory());
     transport = new Transport(file.toTransportOptions());
     client = new RecordingClient(transport, file, new Random(SEED));
+  }
+
+  /** These nodes compute for minutes, so they get the optimizing compiler, as in production. */
+  private static ProcessBuilder createProcess(List<String> jvmOptions, List<String> arguments)
+      throws IOException {
+    ProcessBuilder builder = JavaProcesses.createBuilder(jvmOptions, arguments);
+    builder.environment().remove("JAVA_TOOL_OPTIONS");
+    return builder;
   }
 
   @AfterAll
