@@ -1,11 +1,11 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.client.transport.Transport;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +48,14 @@ public final class SignInLinkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = ClusterFile.read(directory);
-    try (var transport = new Transport(cluster.toTransportOptions())) {
-      var admin = new AdminClient(transport, cluster.adminToken());
-      URI link =
-          subject.userId == null
-              ? admin.createTabletLink(subject.deviceId)
-              : admin.createConsoleLink(subject.userId);
-      URI base = Objects.requireNonNullElse(origin, cluster.nodes().getFirst().url());
+    URI base =
+        Objects.requireNonNullElse(origin, ClusterFile.read(directory).nodes().getFirst().url());
+    Map<String, String> body =
+        subject.userId == null
+            ? Map.of("kind", "device", "id", subject.deviceId)
+            : Map.of("kind", "user", "id", subject.userId);
+    try (var client = OperatorClient.connectExcept(directory, List.of())) {
+      String link = client.sendRequest("POST", "/v1/sign-in-codes", body).required("link").asText();
       command.commandLine().getOut().println(base.resolve(link));
     }
     return 0;
