@@ -66,6 +66,22 @@ public final class RestorableCluster implements AutoCloseable {
                 null));
   }
 
+  void splitMember(String changeId, String memberId, String targetId) {
+    admin.post(
+        "/v1/identity/splits",
+        Map.of(
+            "changeId",
+            changeId,
+            "memberId",
+            memberId,
+            "identifiers",
+            List.of(new Identifier("lab", memberId)),
+            "intoMemberId",
+            targetId,
+            "reason",
+            "Another person"));
+  }
+
   void createBackup() {
     backupPath =
         CommandResult.runCommand(

@@ -172,7 +172,7 @@ class RestoredClientTest {
                         "2020-01-01T00:00:00Z"))));
     assertThat(tablet.sync().results().getFirst().changes()).isNotEmpty();
     assertThat(tablet.getPackages()).isEmpty();
-    splitMember();
+    cluster.splitMember("split", "a", "other");
 
     assertThat(syncTablet("first").getOutbox().getFirst().result())
         .extracting(SyncReply.Result::changes)
@@ -182,7 +182,7 @@ class RestoredClientTest {
   @Test
   void aRecallIsNotConfirmedUntilItsDeletionIsStored() throws IOException {
     Tablet tablet = syncTablet("first");
-    splitMember();
+    cluster.splitMember("split", "a", "other");
     Files.move(directory.resolve("first"), directory.resolve("unwritable"));
     assertThat(tablet.uploadActions().failure()).isNotNull();
     assertThat(tablet.uploadActions().failure()).isNotNull();
@@ -337,24 +337,6 @@ class RestoredClientTest {
     cluster.getAdmin().enrollMembers(members);
     createFeed("lab").sendBatch(ObservationBatch.of(observations, null));
     cluster.getAdmin().post("/v1/visits", Map.of("visits", visits));
-  }
-
-  private void splitMember() {
-    cluster
-        .getAdmin()
-        .post(
-            "/v1/identity/splits",
-            Map.of(
-                "changeId",
-                "split",
-                "memberId",
-                "a",
-                "identifiers",
-                List.of(new Identifier("lab", "a")),
-                "intoMemberId",
-                "other",
-                "reason",
-                "Another person"));
   }
 
   private JsonNode readUncorrectedDevices() {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.DeviceClient;
-import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.tablet.Decision;
@@ -96,7 +95,7 @@ class TabletHandoverTest {
     tablet.sync();
     assertThat(tablet.getOutbox().toString()).contains("Metformin");
 
-    splitMember();
+    cluster.splitMember(id, id, id + "-b");
     tablet.sync();
     assertThat(storage.loadState().toString()).doesNotContain("Metformin");
   }
@@ -108,7 +107,7 @@ class TabletHandoverTest {
     tablet.sync();
     assertThat(tablet.getUnreadNotices().getFirst().changes()).isNotEmpty();
 
-    splitMember();
+    cluster.splitMember(id, id, id + "-b");
     tablet.sync();
     assertThat(tablet.getUnreadNotices()).hasSize(2).allMatch(notice -> notice.changes().isEmpty());
   }
@@ -154,24 +153,6 @@ class TabletHandoverTest {
                 path + "relay",
                 Map.of("originDeviceId", id, "relayGrant", ownGrant, "actions", List.of())))
         .hasMessageContaining("403");
-  }
-
-  private void splitMember() {
-    cluster
-        .getAdmin()
-        .post(
-            "/v1/identity/splits",
-            Map.of(
-                "changeId",
-                id,
-                "memberId",
-                id,
-                "identifiers",
-                List.of(new Identifier("lab", id)),
-                "intoMemberId",
-                id + "-b",
-                "reason",
-                "Another person"));
   }
 
   private static DeviceClient registerDevice(String deviceId, String clinicianId) {

@@ -245,9 +245,6 @@ public final class Tablet {
         | UnavailableException
         | InvalidPackageException
         | UncheckedIOException e) {
-      if (e instanceof ApiException refusal && isTokenRefusal(refusal)) {
-        applyRevocation();
-      }
       return new SyncReport(e, results, recalls, null);
     } finally {
       syncLock.unlock();
@@ -324,6 +321,9 @@ public final class Tablet {
       batchLimit.recordFailure(batch);
       return Progress.PARTIAL;
     } catch (ApiException e) {
+      if (isTokenRefusal(e)) {
+        applyRevocation();
+      }
       if (e.getStatus() == 413 && batch.actions().size() > 1) {
         batchLimit.recordFailure(batch);
         return Progress.PARTIAL;
