@@ -148,10 +148,13 @@ public final class RecordSeeds {
           .ifPresent(original ->
               rows.add(createSeed(logId, original, RecordEvent.Action.START, rows.size(), sample)));
       int offset = rows.size();
+      RecordEvent.Action action =
+          logId.isList() && isRestoredByList(variants.getFirst(), history, revisions)
+              ? RecordEvent.Action.MENTION
+              : RecordEvent.Action.SEED;
       variants.stream()
           .filter(variant -> !variant.getPrefix())
-          .forEach(variant ->
-              rows.add(createSeed(logId, variant, RecordEvent.Action.SEED, offset, sample)));
+          .forEach(variant -> rows.add(createSeed(logId, variant, action, offset, sample)));
     }
     return new Seeds(rows, List.copyOf(highestById.values()));
   }
@@ -208,6 +211,23 @@ public final class RecordSeeds {
             .build());
   }
 
+  /**
+   * Release 0.3.0 let a list restore a deleted entry beside the active one of its allergen. Such a
+   * revision is the list's own row, so the reducer assigns it again.
+   */
+  private static boolean isRestoredByList(
+      Fact stored, RecordHistory history, List<Fact> revisions) {
+    return FactContents.isActive(stored)
+        && stored.getType() == Fact.Type.ALLERGY
+        && stored.getRevision() > EncodedEvents.TIER
+        && stored.getRevision() % SourceZones.REVISIONS_PER_SECOND == 1
+        && Stream.concat(history.getRevisions().stream(), findListRetraction(revisions).stream())
+            .filter(earlier -> earlier.getRevision() < stored.getRevision())
+            .max(Comparator.comparingLong(Fact::getRevision))
+            .filter(previous -> !FactContents.isActive(previous))
+            .isPresent();
+  }
+
   private static Optional<Fact> findListRetraction(List<Fact> revisions) {
     return revisions.stream()
         .filter(Fact::getPrefix)
@@ -251,6 +271,9 @@ public final class RecordSeeds {
       instance.setLabel(stored.getDisplay());
     }
     entries.getStoredEntry(instance.getBaseId()).getInstancesList().stream()
+        .filter(known ->
+            action != RecordEvent.Action.MENTION
+                || known.getRole() == RecordInstance.Role.PROVISIONAL)
         .filter(
             known -> stored.getRecordId().equals(instance.getBaseId() + known.getStoredSuffix()))
         .forEach(known ->
