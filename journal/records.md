@@ -34,17 +34,36 @@ a late one had to be compared with were gone.
 ## Wrong guesses
 
 - Rows without an order were first sorted only by content. The count of changes without a record then depended on that accident, and hid the tie of a discharge and its cancellation.
-  The model's property test found it.
+  The model's property test found it, and with another seed two more ties that this count hid. It now applies only to a tie with an original, which is also tried first.
 - Starts were compared as instants, so a resent admission was new after a change of time zone.
 - A seed without an identifier adopted that of a later addition, and the deletion of that duplicate lost the allergy. The upgrade test found it.
 - Only a row's first sending was kept. With one EVN-2, an addition, a deletion and the addition again lost the allergy. Its last sending now makes the pair unordered.
 - The repeat of an order that 0.2.0 had misread counted as a resend, or as a tie, so it no longer corrected its seed. A model tester found it.
 - A steward's withdrawal was the only candidate for the last row of its second, so one order of the tie before it was tried, and the kept reading was lost.
   A row that is known to be last is now folded after the tie.
+- Within one message, the later row replaced the earlier. Two drugs under one order number, and one allergen with two types, are now two records.
+- Seeds kept what LG4 had stored: 3 of 300 histories begun under 0.3.0 kept a deleted allergy. Such a revision is now seeded as the list row that it was.
 - Sources of kind `claims` ignored events at first, although their rows no longer had the revisions that had ordered them.
+
+## Across the upgrade
+
+Release 0.3.0 imported a random prefix of each of 300 histories on three nodes. After the upgrade, compared with the same history imported afresh:
+
+| The rest is sent by | Equal | Lacks a stopped course that 0.3.0 had replaced | Disputed | Wrong |
+|---|---|---|---|---|
+| This importer | 272 | 10 | 18 | 0 |
+| This importer, with the prefix, shuffled | 293 | 7 | 0 | 0 |
+| The importer of 0.3.0 | 290 | 10 | 0 | 0 |
+
+The disputes that were inspected are "no known allergy" after a seed without a facility.
+
+## Size
+
+The code did not shrink. About 1,000 lines of special cases went, and the module, its gateway side and the seeds have about 3,200. The documented fields `instance`, `order`, `tie`,
+`reissueRevision` and `clock` still need their steps for results, fills, FHIR and CSV. Making results events too would remove the largest of them.
 
 ## Tests that changed
 
 Eight same-second cases moved to `same-second-histories.txt`, each with the facts for one file and for separate files. Possible resends now expect the effective reading with
 its item. Two cases in which EVN-2 and MSH-7 disagree expect the order of EVN-2 instead of an item. Two reader tests that picked the highest revision now check the events, and
-`ReductionTest` has their histories.
+`ReductionTest` has their histories. The HL7 samples open one item, because their A03 and A13 have one visit and one time, in separate files.

@@ -17,7 +17,7 @@ public record Dispute(String key, Cause cause, Fact row, List<Reading> readings)
     OTHER_PATIENT(
         "was also sent, changed or withdrawn under another patient id, and stays effective"),
     AMBIGUOUS_TARGET(
-        "may be the record that a change or deletion was meant for, and stays effective"),
+        "may or may not be the record that a later row changes or withdraws, and stays effective"),
     OTHER_SENDER(
         "was denied by a facility that may not be the only one to have reported it, and stays effective"),
     OMITTED("is missing from a later list, which may be partial, and stays effective"),

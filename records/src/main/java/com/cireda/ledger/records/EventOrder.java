@@ -1,10 +1,12 @@
 package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.RecordEvent;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -90,8 +92,8 @@ final class EventOrder {
   }
 
   /**
-   * Returns, for up to {@code maxCount} events that may be the group's last, an order that ends
-   * with it.
+   * Returns, for up to {@code maxCount} events that may be the group's last, the orders that end
+   * with it: after its predecessors, and with the originals first.
    */
   static List<List<RowEvent>> listOrders(List<RowEvent> group, int maxCount) {
     if (group.size() == 1) {
@@ -100,18 +102,23 @@ final class EventOrder {
     List<BitSet> predecessors = findPredecessors(group);
     var all = new BitSet();
     all.set(0, group.size());
-    return findLast(all, predecessors).stream()
+    var orders = new LinkedHashSet<List<Integer>>();
+    findLast(all, predecessors).stream()
         .limit(maxCount)
-        .mapToObj(last ->
-            IntStream.range(0, group.size())
-                .boxed()
-                .sorted(
-                    Comparator.<Integer, Boolean>comparing(index -> index == last)
-                        .thenComparing(index -> predecessors.get(last).get(index))
-                        .thenComparingInt(index -> predecessors.get(index).cardinality()))
-                .map(group::get)
-                .toList())
-        .toList();
+        .forEach(last -> {
+          Comparator<Integer> order =
+              Comparator.<Integer, Boolean>comparing(index -> index == last)
+                  .thenComparing(index -> predecessors.get(last).get(index))
+                  .thenComparingInt(index -> predecessors.get(index).cardinality());
+          Comparator<Integer> originalsFirst =
+              Comparator.comparing(index ->
+                  index == last
+                      || !group.get(index).isOriginal()
+                      || !predecessors.get(index).isEmpty());
+          orders.add(all.stream().boxed().sorted(order).toList());
+          orders.add(all.stream().boxed().sorted(originalsFirst.thenComparing(order)).toList());
+        });
+    return orders.stream().map(order -> Lists.transform(order, group::get)).toList();
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Folds the additions, updates, deletions and repeats of allergies, diagnoses or procedures. */
@@ -80,7 +81,8 @@ final class ListReducer extends Reducer {
         isUpdate ? selectRecords(reachable, item -> hasSameItemId(item, event)) : List.of();
     List<RecordState> sameCode =
         selectSameCode(selectRecords(reachable, item -> isOwn(item, event)), event);
-    List<RecordState> matches = matchItems(sameCode, event);
+    List<RecordState> matches =
+        selectRecords(matchItems(sameCode, event), item -> !isOtherEntryOfList(item, event));
     if (event.getAction() == RecordEvent.Action.START) {
       List<RecordState> seeds = listUnidentifiedSeeds(matches, event);
       matches =
@@ -183,7 +185,8 @@ final class ListReducer extends Reducer {
           List<RecordState> matches = matchItems(items, event);
           // The addition of an ended entry may be about another entry than the active one.
           boolean isAmbiguous =
-              matches.size() != 1 || (event.isOriginal() && isOpen(matches.getFirst()));
+              matches.stream().map(item -> List.of(item.itemId, item.label)).distinct().count() != 1
+                  || (event.isOriginal() && isOpen(matches.getFirst()));
           if (isAmbiguous && matches.stream().noneMatch(targets::contains)) {
             selectRecords(
                     matches.isEmpty() ? items : matches,
@@ -288,6 +291,12 @@ final class ListReducer extends Reducer {
         }
       }
     }
+    Function<RecordState, List<String>> getCode =
+        item -> List.of(item.origin.getRecordId(), item.label);
+    Map<List<String>, Long> statedSeconds =
+        records.stream()
+            .filter(ListReducer::isOpen)
+            .collect(Collectors.toMap(getCode, item -> item.latest.key().second(), Math::max));
     for (RecordState item : records) {
       RowEvent latest = item.latest;
       boolean isListed =
@@ -295,12 +304,21 @@ final class ListReducer extends Reducer {
               || (latest.getAction() == RecordEvent.Action.SEED && latest.getDetails().getListed());
       if (isListed
           && item.doubt == null
-          && latest.key().second()
+          && statedSeconds.getOrDefault(getCode.apply(item), 0L)
               < latestSeconds.getOrDefault(
                   List.of(item.getPatientId(), latest.getDetails().getSender()), 0L)) {
         item.addDoubt(Dispute.Cause.OMITTED, latest);
       }
     }
+  }
+
+  /** One list may have a code twice, with two dates or types. Neither corrects the other. */
+  private static boolean isOtherEntryOfList(RecordState item, RowEvent event) {
+    return item.latest.getAction() == event.getAction()
+        && item.latest.getItemId().isEmpty()
+        && event.getItemId().isEmpty()
+        && item.latest.key().sharesMessage(event.key())
+        && item.streamEffective().noneMatch(version -> isRepeat(version, event));
   }
 
   private static boolean isOwn(RecordState item, RowEvent event) {

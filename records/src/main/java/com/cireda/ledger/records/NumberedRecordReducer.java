@@ -1,5 +1,6 @@
 package com.cireda.ledger.records;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import com.cireda.ledger.records.WithdrawalPolicy.Decision;
@@ -24,6 +25,11 @@ abstract class NumberedRecordReducer extends Reducer {
   /** Whether {@code event} starts another use of the number instead of changing {@code record}. */
   abstract boolean startsAnotherRecord(RecordState record, RowEvent event);
 
+  /** Whether {@code event} may as well be another record as a change of {@code record}. */
+  boolean mayStartAnotherRecord(RecordState record, RowEvent event) {
+    return false;
+  }
+
   /** Applies an event other than a cancellation to a record that has an earlier event. */
   abstract void changeRecord(RecordState record, RowEvent event);
 
@@ -39,6 +45,10 @@ abstract class NumberedRecordReducer extends Reducer {
         record.applyChange(event, _ -> RecordState.WITHDRAWN);
       } else if (event.hasContent() && startsAnotherRecord(record, event)) {
         startRecord(event);
+      } else if (event.hasContent() && mayStartAnotherRecord(record, event)) {
+        startRecord(event);
+        record.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
+        records.getLast().addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
       } else if (event.getAction() == RecordEvent.Action.START
           && !record.isEffective()
           && (record.statements.isEmpty() || isRepeat(record, event))) {
@@ -71,6 +81,11 @@ abstract class NumberedRecordReducer extends Reducer {
     candidates = preferRecords(candidates, record -> namesUse(record, event));
     candidates =
         preferRecords(candidates, record -> record.getPatientId().equals(event.getPatientId()));
+    candidates = preferRecords(candidates, record -> hasSameIssuer(record, event));
+    candidates =
+        preferRecords(
+            candidates,
+            record -> record.streamEffective().anyMatch(version -> isCurrentUse(version, event)));
     var latestUses = new LinkedHashMap<List<String>, RecordState>();
     candidates.forEach(
         record -> latestUses.put(List.of(record.getPatientId(), record.label), record));
@@ -87,6 +102,17 @@ abstract class NumberedRecordReducer extends Reducer {
     return event.inheritsStart()
         ? event.fact().hasValidTo() && isRepeat(record, event)
         : hasStart(record, event);
+  }
+
+  private static boolean isCurrentUse(Fact version, RowEvent event) {
+    return version.getCode().equals(event.fact().getCode())
+        && (!version.hasValidTo() || event.fact().getValidFrom() < version.getValidTo());
+  }
+
+  /** Two facilities may share a record, but may also each have one with this number. */
+  static boolean hasSameIssuer(RecordState record, RowEvent event) {
+    return mayBeEqual(
+        record.origin.fact().getFiling().getNamespace(), event.fact().getFiling().getNamespace());
   }
 
   private boolean mayChange(RecordState record, RowEvent event) {

@@ -13,7 +13,23 @@ final class OrderReducer extends NumberedRecordReducer {
 
   @Override
   boolean startsAnotherRecord(RecordState record, RowEvent event) {
-    return event.isOriginal() && hasEndedBefore(record, event) && !isRepeat(record, event);
+    return event.isOriginal()
+        && (hasEndedBefore(record, event) || !hasSameIssuer(record, event))
+        && !isRepeat(record, event);
+  }
+
+  /** Neither a new order nor a further drug of one message says that it replaces the other drug. */
+  @Override
+  boolean mayStartAnotherRecord(RecordState record, RowEvent event) {
+    return (event.getAction() == RecordEvent.Action.START
+            || event.key().sharesMessage(record.latest.key()))
+        && record.isEffective()
+        && !isRepeat(record, event)
+        && !(record.latest.getDetails().getSynthetic()
+            && record.latest.key().second() == event.key().second())
+        && record
+            .streamEffective()
+            .noneMatch(order -> order.getCode().equals(event.fact().getCode()));
   }
 
   @Override

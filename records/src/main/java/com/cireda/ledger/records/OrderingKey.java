@@ -107,12 +107,14 @@ record OrderingKey(
             : first.getOffset() < second.getOffset());
   }
 
+  /** Whether the two are different rows of one message. */
   boolean sharesMessage(OrderingKey other) {
     return positions.stream()
         .anyMatch(own ->
             other.positions.stream()
                 .anyMatch(theirs ->
                     own.getDeliveryHash() == theirs.getDeliveryHash()
-                        && own.getOffset() == theirs.getOffset()));
+                        && own.getOffset() == theirs.getOffset()
+                        && own.getRowIndex() != theirs.getRowIndex()));
   }
 }

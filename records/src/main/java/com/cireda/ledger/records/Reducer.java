@@ -72,8 +72,9 @@ abstract class Reducer {
     }
     List<RecordState> before = records;
     // The events that preceded a seed are unknown, so none is known to lack its record.
-    boolean hasSeed =
-        group.stream().anyMatch(event -> event.getAction() == RecordEvent.Action.SEED);
+    boolean countsOrphans =
+        group.stream().anyMatch(RowEvent::isOriginal)
+            && group.stream().noneMatch(event -> event.getAction() == RecordEvent.Action.SEED);
     var outcomesByOrphanCount = new TreeMap<Integer, List<Map<String, RecordState>>>();
     for (List<RowEvent> order : orders) {
       records =
@@ -83,12 +84,12 @@ abstract class Reducer {
       orphanCount = 0;
       order.forEach(this::foldEvent);
       outcomesByOrphanCount
-          .computeIfAbsent(hasSeed ? 0 : orphanCount, _ -> new ArrayList<>())
+          .computeIfAbsent(countsOrphans ? orphanCount : 0, _ -> new ArrayList<>())
           .add(RecordState.indexRecords(records));
     }
     // A change cannot precede the event that introduces its record.
     mergeOutcomes(outcomesByOrphanCount.firstEntry().getValue(), group.getLast());
-    if (orders.size() > MAX_ORDER_COUNT) {
+    if (orders.stream().map(List::getLast).distinct().count() > MAX_ORDER_COUNT) {
       selectRecords(
               records, record -> record.latest.key().second() >= group.getFirst().key().second())
           .forEach(record -> record.addDoubt(Dispute.Cause.UNKNOWN_ORDER, group.getLast()));

@@ -14,6 +14,9 @@ final class VisitReducer extends NumberedRecordReducer {
 
   @Override
   boolean startsAnotherRecord(RecordState record, RowEvent event) {
+    if (event.isOriginal() && !hasSameIssuer(record, event) && !hasStart(record, event)) {
+      return true;
+    }
     return event.getAction() != RecordEvent.Action.REOPEN
         && (event.isOriginal() || !event.fact().hasValidTo())
         && !isRepeat(record, event)

@@ -44,6 +44,7 @@ final class EventRows {
             .setPatientId(patientId)
             .setRecordId(listId.isEmpty() ? "number" : listId + code);
     Filing.Builder filing = row.getFilingBuilder();
+    filing.setNamespace(fields.getOrDefault("sender", "east"));
     switch (action) {
       case END, CANCEL, CLEAR -> row.setStatus(Fact.Status.RETRACTED);
       default -> {
@@ -66,6 +67,7 @@ final class EventRows {
     filing
         .getDeliveryBuilder()
         .setId(fields.getOrDefault("delivery", notation))
+        .setRowIndex(Integer.parseInt(fields.getOrDefault("index", "0")))
         .setOffset(Long.parseLong(fields.getOrDefault("offset", "0")));
     filing
         .getInstanceBuilder()

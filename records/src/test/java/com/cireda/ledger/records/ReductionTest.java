@@ -46,6 +46,12 @@ class ReductionTest {
           1 START met; 2 END; 3 START met | a met 1..2; a met 3 RESEND
           1 START met; 2 END; 3 START lis; 4 CHANGE met | a met 1..2; a met 3
           1 START met; 2 END; 3 START lis; 4 CHANGE met end=4 | a lis 3; a met 1..4
+          1 START met; 2 START lis | a lis 2 AMBIGUOUS_TARGET; a met 1 AMBIGUOUS_TARGET
+          1 START met; 2 START lis; 3 CHANGE met; 4 CHANGE lis end=4 | a lis 2..4; a met 1
+          1 CHANGE met delivery=x; 1 CHANGE lis delivery=x index=1 | a lis 1 AMBIGUOUS_TARGET; a met 1 AMBIGUOUS_TARGET
+          1 START met; 2 START lis sender=west; 3 END | a lis 2; a met 1..3
+          1 START met; 2 END sender=west | a met 1..2
+          1 CHANGE war; 1 START met delivery=x; 1 CHANGE lis delivery=x offset=1 | a lis 1 UNKNOWN_ORDER; a war 1 UNKNOWN_ORDER
           1 START met; 1 END | a met 1..1
           1 START met; 2 END; 2 CHANGE met | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
           1 START met label=1; 2 START lis label=2; 3 END label=1 | a lis 2; a met 1..3
@@ -68,6 +74,9 @@ class ReductionTest {
           1 SNAPSHOT pen; 2 CANCEL pen; 3 SNAPSHOT pen; 4 SNAPSHOT pen | a pen 3
           1 START pen id=1; 2 START pen id=2; 3 CANCEL pen | a pen 1 AMBIGUOUS_TARGET; a pen 2 AMBIGUOUS_TARGET
           1 START pen id=1; 2 CHANGE mor id=1; 3 CANCEL pen id=1 | ''
+          3 SNAPSHOT pen start=1 delivery=x; 3 SNAPSHOT pen start=2 delivery=x index=1; 4 SNAPSHOT pen start=1 | a pen 1; a pen 2
+          3 SNAPSHOT pen start=1 delivery=x; 3 SNAPSHOT pen start=2 delivery=x index=1; 4 CANCEL pen | ''
+          1 CHANGE pen id=1; 1 CHANGE pen id=1 end=1 | a pen 1 UNKNOWN_ORDER; a pen 1..1 UNKNOWN_ORDER
           1 START pen id=1; 2 CLEAR | ''
           1 START pen id=1; 2 CLEAR sender=west | a pen 1 OTHER_SENDER
           1 SNAPSHOT pen; 2 CANCEL pen sender=west | a pen 1 OTHER_SENDER
@@ -78,7 +87,7 @@ class ReductionTest {
           1 SNAPSHOT pen; 2 CLEAR patient=A merged=a | ''
           1 SNAPSHOT pen; 2 CLEAR patient=A linked=a | a pen 1 OTHER_PATIENT
           1 SNAPSHOT pen; 2 CLEAR patient=b merged=a | a pen 1
-          1 SNAPSHOT pen; 2 CLEAR delivery=x; 2 SNAPSHOT pen delivery=x | a pen 1
+          1 SNAPSHOT pen; 2 CLEAR delivery=x; 2 SNAPSHOT pen delivery=x index=1 | a pen 1
           """)
   void reducesAList(String history, String expected) {
     assertReduction(RecordEvent.Kind.LIST, history, expected);

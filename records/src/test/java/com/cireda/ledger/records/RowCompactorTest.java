@@ -19,7 +19,7 @@ class RowCompactorTest {
         "SNAPSHOT pen;SNAPSHOT mor;SNAPSHOT asp",
         "SNAPSHOT pen;SNAPSHOT pen sender=west",
         "SNAPSHOT pen start=$",
-        "CLEAR;SNAPSHOT latex",
+        "CLEAR;SNAPSHOT latex index=1",
         "CLEAR sender=west"
       })
   void tenYearsOfDailyListsStaySmallAndKeepTheirReadings(String message) {

@@ -205,7 +205,12 @@ class SampleFilesTest {
               Files.readString(file).replaceFirst("\\|T\\|2\\.", "|P|2.")));
     }
     CommandResult result = feed.runCommand("import", arguments.toArray());
-    String output = result.requireSuccess().output();
+    String output = result.output();
+    // A discharge and its cancellation have one time, in separate files.
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("PV1/40007716", "no known order");
     long segmentCount = 0;
     for (Path file : listFiles("hl7v2")) {
       String name = file.getFileName().toString();

@@ -233,7 +233,8 @@ public final class RecordEntries {
     Predicate<Fact> isKept =
         fact -> keys.contains(RecordKey.of(fact)) || isLoaded(RecordKey.of(fact));
     Selection selection =
-        snapshot.readChart(holder, chart -> selectRevisions(chart, isKept, MAX_UNRESERVED_BYTES));
+        snapshot.readWholeChart(
+            holder, chart -> selectRevisions(chart, isKept, MAX_UNRESERVED_BYTES));
     countComparedRevisions(selection.comparedCount());
     countLoadedBytes(selection.byteCount());
     // The revisions outlive the chart's permit. Large ones are not held during this wait.
@@ -241,7 +242,7 @@ public final class RecordEntries {
     return selection.byteCount() <= MAX_UNRESERVED_BYTES
         ? selection.revisions()
         : snapshot
-            .readChart(holder, chart -> selectRevisions(chart, isKept, Long.MAX_VALUE))
+            .readWholeChart(holder, chart -> selectRevisions(chart, isKept, Long.MAX_VALUE))
             .revisions();
   }
 
