@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -107,6 +108,23 @@ class ClinicalMeaningTest {
   void anEntryForAnEmptyListStatesNoFact(String type, String fields, int expectedCount)
       throws IOException {
     assertThat(translateResource(type, fields).getEffective()).hasSize(expectedCount);
+  }
+
+  @Test
+  void aDispositionThatASpreadsheetDamagedIsRefused() throws IOException {
+    assertThat(
+            translateRows(
+                    "patientId,recordId,type,system,code,validFrom,disposition\np,1,encounter,ActCode,IMP,2026,20.0\n")
+                .errors())
+        .singleElement()
+        .asString()
+        .contains("disposition is '20.0'");
+  }
+
+  private static Translated translateRows(String text) throws IOException {
+    return Translated.translateText(
+        new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, true, TextEnd.COMPLETE),
+        text);
   }
 
   private static String formatDosage(String startDate, String endDate) {

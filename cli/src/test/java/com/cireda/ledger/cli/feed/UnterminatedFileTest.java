@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -118,18 +119,19 @@ class UnterminatedFileTest {
                     "import", "--enroll", "--state-dir", complete.resolveSibling("other"), complete)
                 .exitCode())
         .isEqualTo(1);
-    List<JsonNode> items = feed.readQuarantine();
-    assertThat(items).singleElement().asString().contains("shorter copy");
+    // The ledger also disputes an HL7 list's two versions of one time.
+    assertThat(feed.readQuarantine()).hasSize(extension.equals("hl7") ? 2 : 1);
+    List<JsonNode> items =
+        feed.readQuarantine().stream()
+            .filter(item -> item.toString().contains("shorter copy"))
+            .toList();
+    assertThat(items).hasSize(1);
     assertThat(items.getFirst().required("patientIds"))
         .map(JsonNode::asText)
         .contains(feed.sourceId);
     assertThat(feed.runCommand("quarantine replay").output()).contains("still open");
 
-    feed.runCommand(
-            "quarantine resolve",
-            "--reason=corrected",
-            items.getFirst().required("quarantineId").asText())
-        .requireSuccess();
+    LoadingInputs.resolveItems(feed);
     feed.runCommand("import", "--enroll", complete);
     assertThat(feed.readQuarantine()).isEmpty();
   }
@@ -202,5 +204,30 @@ class UnterminatedFileTest {
         "a.csv", "recordId,type,system,code,validFrom,patientId\n1,lab,LOINC,33914-3,2026-03-05,@");
     assertThat(feed.readQuarantine()).singleElement().asString().contains("may be truncated");
     assertThat(feed.admin.find("/v1/members/" + feed.sourceId)).isEmpty();
+  }
+
+  @Test
+  void aStewardWithdrawsTheTruncatedValueOnceTheCompleteFileHasArrived() throws IOException {
+    feed.importText("part.csv", ROWS.substring(0, ROWS.length() - 2));
+    feed.importText("complete.csv", ROWS);
+    String item =
+        "/v1/sources/"
+            + feed.sourceId
+            + "/quarantine/"
+            + feed.readQuarantine().getFirst().required("quarantineId").asText();
+    List<String> readingIds =
+        feed.readJson(item + "/readings")
+            .required("readings")
+            .valueStream()
+            .filter(reading -> reading.at("/facts/0/value").asInt() == 10)
+            .map(reading -> reading.required("readingId").asText())
+            .toList();
+
+    feed.admin.post(
+        item + "/resolution",
+        Map.of("reason", "truncated", "choice", "withdraw", "readingIds", readingIds));
+
+    assertThat(feed.readFactField("@", "value")).containsExactly("105");
+    assertThat(feed.readQuarantine()).isEmpty();
   }
 }

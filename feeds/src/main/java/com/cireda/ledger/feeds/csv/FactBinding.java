@@ -137,6 +137,7 @@ final class FactBinding {
       fact.qualifier(Qualifiers.TOPICAL);
     }
     if (factType.equals("encounter")) {
+      disposition.requireNoDecimalPoint(row);
       Qualifiers.findDisposition(disposition.readValue(row)).ifPresent(fact::qualifier);
     }
     fact.negated(

@@ -181,12 +181,14 @@ public final class Hl7Reader implements FeedReader {
         : last.selectRecord(end);
   }
 
-  /** Whether the message states no fact although it has errors, or a type that requires one. */
+  /**
+   * Whether the message has no segment with a fact, although its errors or type may call for one.
+   */
   private static boolean lacksSegments(String message, Translation stated) {
     return stated.getObservations().isEmpty()
-        && (!stated.getErrors().isEmpty()
-            || (FACT_MESSAGE_HEADER.matcher(message).lookingAt()
-                && !FACT_SEGMENT.matcher(message).find()));
+        && !FACT_SEGMENT.matcher(message).find()
+        && (FACT_MESSAGE_HEADER.matcher(message).lookingAt()
+            || (!stated.getErrors().isEmpty() && !message.contains("\rPV1")));
   }
 
   /** Returns the separators that lead from the last value to each later component and field. */
