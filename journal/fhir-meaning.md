@@ -3,6 +3,8 @@
 **References (NEW12).** `Patient?identifier=…` was quarantined while its member read as clear. Such a reference usually names a Patient of an earlier import, so the import's own index is not enough.
 Each identifier's digest is stored as a dependency, which needed no new table. Taking the value as the patient id was rejected: record number 123 and `Patient/123` can be two people. Identifiers are
 only added, so one that moved between patients is ambiguous and flags both, unless the import has the Patient.
+It costs time: 20,000 Patients with three identifiers each took 9.3 to 10.9 s, against 5.8 to 6.9 s with 0.3.0 (three runs each, not alternated, one node on 4 shared CPUs; the
+figure includes this release's other changes). The identifiers are saved 1,000 at a time on the reading thread.
 
 **Dispositions (NEW13).** UB-04 20 and 40 to 42 are deaths, and 30 is a stay that continues. Older tables give all of 20 to 29 to deaths, but 21 is now a transfer to law enforcement.
 

@@ -38,9 +38,7 @@ class ClinicalMeaningTest {
             "'status': 'active', 'subType': {'coding': [{'code': 'inpatient'}]}, 'billablePeriod': %s, 'supportingInfo': [{'category': {'coding': [{'code': 'discharge-status'}]}, 'code': %s}]"
                 .formatted(period, concept));
     Translated row =
-        Translated.translateText(
-            new DelimitedReader(
-                Mapping.readBuiltIn(), null, ZoneOffset.UTC, true, TextEnd.COMPLETE),
+        translateRows(
             """
             BENE_ID|CLM_ID|CLM_LINE_NUM|NCH_WKLY_PROC_DT|CLM_FROM_DT|CLM_ADMSN_DT|NCH_BENE_DSCHRG_DT|PTNT_DSCHRG_STUS_CD|PRNCPAL_DGNS_CD|PRNCPAL_DGNS_VRSN_CD|ICD_DGNS_CD1|ICD_DGNS_VRSN_CD1|ICD_DGNS_E_CD1|ICD_DGNS_E_VRSN_CD1|HCPCS_CD
             b|c|1|20260310|20260301|20260301|20260305|%s|||||||
