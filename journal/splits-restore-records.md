@@ -55,6 +55,9 @@ Keeping it in the fact was rejected: a chart drops an equal redelivery, so a rec
 A record with one sent number moves with it, and so do its open disputes, which the first version left behind. Any other that was saved while the alias held is disputed, and a second item flags both
 members, because a dispute does not flag the person who lacks the record.
 
+A steward can also separate two numbers without a split, by enrolling the second as its own member. Where that ends the alias, the
+enrolment takes the same path. It costs one scan per new identifier, only in sources that have described patients; this was not timed.
+
 ## Earlier splits
 
 After the upgrade one node repeats the comparison for each earlier split, on the chart as it was before it, and restores what is

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * One PID-3 wrongly lists two people's numbers. A split then leaves each with their own records.
+ * One PID-3 wrongly lists two people's numbers. A split or an enrolment then leaves each with their
+ * own records.
  */
 class AliasPropertiesTest {
   private static final int PAIR_COUNT = Integer.getInteger("records.historyCount", 20);
@@ -41,7 +42,7 @@ class AliasPropertiesTest {
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "HL7_.*")
-  void splitEqualsNeverAliasing(RecordKind kind) throws IOException {
+  void separationEqualsNeverAliasing(RecordKind kind) throws IOException {
     Random random = SourceFactory.createRandom(kind);
     TestSource source = sources.createSource(kind);
     var people = new ArrayList<Person>();
@@ -58,8 +59,13 @@ class AliasPropertiesTest {
     source.importText(kind.format, aliases + earlyInput);
     Lists.partition(people, 2)
         .forEach(pair -> {
-          source.linkPatient(pair.getLast().patientId(), pair.getFirst().patientId());
-          source.splitMembers(pair.getLast().patientId(), pair.getFirst().patientId());
+          String secondId = pair.getLast().patientId();
+          if (random.nextBoolean()) {
+            source.linkPatient(secondId, secondId);
+          } else {
+            source.linkPatient(secondId, pair.getFirst().patientId());
+            source.splitMembers(secondId, pair.getFirst().patientId());
+          }
         });
 
     assertEqualToControls(source, people);

@@ -49,6 +49,13 @@ public final class SourcePatients {
         : Messages.parse(SourcePatient.parser(), stored);
   }
 
+  public boolean hasPatients(String sourceId) {
+    byte[] prefix = Keys.encode(sourceId);
+    return !reader
+        .scan(Table.SOURCE_PATIENTS, prefix, Keys.getPrefixEnd(prefix), 1, false)
+        .isEmpty();
+  }
+
   /** Lists the aliases that have the patient id {@code number}, with or without an authority. */
   public List<SourcePatient> listAliases(String sourceId, String number) {
     byte[] prefix = (sourceId + '\0' + number + '^').getBytes(StandardCharsets.UTF_8);

@@ -55,7 +55,7 @@ public final class Ledger {
     ingestion = new IngestionService(cluster, transactions);
     dependencies = new DependencyService(transactions);
     latestVersions = new LatestVersionService(transactions);
-    setup = new SetupService(transactions);
+    setup = new SetupService(transactions, SplitEffects::addEnrolmentEffects);
     access = new AccessService(transactions);
     identity = new IdentityService(transactions, SplitEffects::addEffects);
     patients =
@@ -88,7 +88,7 @@ public final class Ledger {
   public RequestServices getRequestServices(@Nullable String requestId, Principal delegator) {
     var transactions = new Transactions(cluster, requestId).withDelegator(delegator);
     return new RequestServices(
-        new SetupService(transactions),
+        new SetupService(transactions, SplitEffects::addEnrolmentEffects),
         new AccessService(transactions),
         new RuleService(transactions),
         new PatientService(transactions, RecordDirectory::findSystemTime, SplitEffects::addEffects),

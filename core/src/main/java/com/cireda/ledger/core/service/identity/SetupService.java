@@ -13,13 +13,17 @@ import com.cireda.ledger.core.service.Transactions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Enrolment, visits and the simulated clock. Each method returns its system time. */
 public final class SetupService {
   private final Transactions transactions;
+  private final BiConsumer<Snapshot, Proposal> enrolmentEffects;
 
-  public SetupService(Transactions transactions) {
+  /** {@code enrolmentEffects} adds what new links mean for records to their entry. */
+  public SetupService(Transactions transactions, BiConsumer<Snapshot, Proposal> enrolmentEffects) {
+    this.enrolmentEffects = enrolmentEffects;
     this.transactions = transactions;
   }
 
@@ -32,7 +36,13 @@ public final class SetupService {
   public long applyEnrolments(Principal admin, List<MemberPatch> patches) {
     requireDistinct("memberId", patches, patch -> patch.member().getMemberId());
     var plan = new EnrolmentPlan(/* isStewardEdit= */ true);
-    return commitChange(admin, snapshot -> plan.createProposal(snapshot, patches));
+    return commitChange(
+        admin,
+        snapshot -> {
+          Proposal proposal = plan.createProposal(snapshot, patches);
+          enrolmentEffects.accept(snapshot, proposal);
+          return proposal;
+        });
   }
 
   public long putVisits(Principal admin, List<Visit> visits) {

@@ -3,7 +3,6 @@ package com.cireda.ledger.core.service.ingestion;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.ClaimKeys;
@@ -14,14 +13,16 @@ import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.service.records.RestoredRecord;
 import com.cireda.ledger.core.service.records.SeparatedRecords;
 import com.cireda.ledger.core.service.records.SplitSides;
-import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Adds the facts and items that a split derives to its own entry, so no system time lacks them. */
 public final class SplitEffects {
@@ -29,32 +30,49 @@ public final class SplitEffects {
 
   /** {@code proposal} must have the member updates of {@code plan}. */
   public static void addEffects(IdentityPlan plan, Proposal proposal) {
-    Snapshot snapshot = plan.snapshot();
-    Map<String, SplitSides> sidesBySource =
-        Maps.uniqueIndex(
-            SplitSides.listSharedSources(snapshot, plan.change()), SplitSides::sourceId);
-    Set<Identifier> keptIds = Set.copyOf(plan.from().getIdentifiersList());
-    Set<Identifier> targetIds = Set.copyOf(plan.into().getIdentifiersList());
+    addSeparations(
+        plan.snapshot(),
+        SplitSides.listSharedSources(plan.snapshot(), plan.change()),
+        plan.stewardItems(),
+        proposal);
+  }
+
+  /** An enrolment that gives the number of an alias to another member splits the two numbers. */
+  public static void addEnrolmentEffects(Snapshot snapshot, Proposal proposal) {
+    List<SplitSides> splits = LinkedAliases.listSplits(snapshot, proposal);
+    if (!splits.isEmpty()) {
+      addSeparations(snapshot, splits, ImmutableListMultimap.of(), proposal);
+    }
+  }
+
+  private static void addSeparations(
+      Snapshot snapshot,
+      List<SplitSides> splits,
+      ListMultimap<String, QuarantineItem> stewardItems,
+      Proposal proposal) {
+    ListMultimap<String, SplitSides> splitsBySource = Multimaps.index(splits, SplitSides::sourceId);
+    Map<Identifier, MemberUpdate.Builder> updates = indexUpdates(snapshot, proposal);
     var otherFacts = new ArrayList<Fact>();
-    MemberUpdate.Builder from = editUpdate(snapshot, plan.from(), proposal);
-    MemberUpdate.Builder into = editUpdate(snapshot, plan.into(), proposal);
-    for (String sourceId : Sets.union(sidesBySource.keySet(), plan.stewardItems().keySet())) {
+    for (String sourceId : Sets.union(splitsBySource.keySet(), stewardItems.keySet())) {
       // The planners of items write to the progress of a single source.
       CatalogChange.Builder catalog = proposal.editCatalog();
       catalog
           .getProgressBuilder()
           .setSourceId(sourceId)
-          .addAllQuarantined(plan.stewardItems().get(sourceId));
-      SplitSides sides = sidesBySource.get(sourceId);
+          .addAllQuarantined(stewardItems.get(sourceId));
       List<Fact> facts =
-          sides == null ? List.of() : SeparatedRecords.separateRecords(sides, proposal);
+          SeparatedRecords.separateRecords(
+              snapshot, sourceId, splitsBySource.get(sourceId), proposal);
       for (Fact fact : QuarantineMarkers.addMarkers(snapshot, facts, proposal)) {
-        if (Timeline.isFrom(fact, targetIds)) {
-          into.addAddedFacts(fact);
-        } else if (Timeline.isFrom(fact, keptIds)) {
-          from.addAddedFacts(fact);
+        MemberUpdate.Builder update =
+            updates.get(
+                Identifier.newBuilder()
+                    .setSourceId(sourceId)
+                    .setPatientId(fact.getPatientId())
+                    .build());
+        if (update != null) {
+          update.addAddedFacts(fact);
         } else {
-          // A row log may have other patients with the same number.
           otherFacts.add(fact);
           proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
         }
@@ -108,14 +126,15 @@ public final class SplitEffects {
     return proposal;
   }
 
-  private static MemberUpdate.Builder editUpdate(
-      Snapshot snapshot, Member member, Proposal proposal) {
-    return proposal
-        .editSlice(snapshot.catalog().getPartition(member.getMemberId()))
-        .getMemberUpdatesBuilderList()
-        .stream()
-        .filter(update -> update.getMember().getMemberId().equals(member.getMemberId()))
-        .findFirst()
-        .orElseThrow();
+  private static Map<Identifier, MemberUpdate.Builder> indexUpdates(
+      Snapshot snapshot, Proposal proposal) {
+    var updates = new HashMap<Identifier, MemberUpdate.Builder>();
+    IntStream.range(0, snapshot.catalog().getPartitionCount())
+        .filter(proposal::hasSlice)
+        .mapToObj(proposal::editSlice)
+        .flatMap(slice -> slice.getMemberUpdatesBuilderList().stream())
+        .forEach(update ->
+            update.getMember().getIdentifiersList().forEach(id -> updates.put(id, update)));
+    return updates;
   }
 }

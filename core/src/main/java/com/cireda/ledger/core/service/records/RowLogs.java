@@ -22,6 +22,7 @@ import com.cireda.ledger.records.ReductionContext;
 import com.cireda.ledger.records.RowCompactor;
 import com.cireda.ledger.records.SentRows;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -89,7 +90,8 @@ public final class RowLogs {
     for (Fact row : numberRows(rows)) {
       rowsByGroup
           .computeIfAbsent(
-              logs.findGroup(RowLogId.of(row), row.getPatientId()), _ -> new ArrayList<>())
+              logs.findGroup(RowLogId.of(row), row.getPatientId(), List.of()),
+              _ -> new ArrayList<>())
           .add(row);
     }
     return logs.reduceGroups(rowsByGroup, UnaryOperator.identity());
@@ -101,27 +103,29 @@ public final class RowLogs {
    *
    * @param holders maps a patient id to its holder after the change
    */
-  public static List<Fact> reduceAgain(
-      Snapshot snapshot,
-      String sourceId,
-      Collection<String> recordIds,
-      UnaryOperator<String> holders,
-      Proposal proposal) {
-    var entries = new RecordEntries(snapshot, sourceId, proposal);
-    List<Fact> revisions =
-        reduceAgain(
-            snapshot, sourceId, recordIds, holders, UnaryOperator.identity(), entries, proposal);
-    entries.proposeChanges();
-    return revisions;
-  }
-
-  /** {@code refileRow} may give a stored row another patient id of its member. */
   static List<Fact> reduceAgain(
       Snapshot snapshot,
       String sourceId,
       Collection<String> recordIds,
       UnaryOperator<String> holders,
       UnaryOperator<Fact> refileRow,
+      RecordEntries entries,
+      Proposal proposal) {
+    return reduceAgain(
+        snapshot, sourceId, recordIds, holders, refileRow, List.of(), entries, proposal);
+  }
+
+  /**
+   * {@code refileRow} may give a stored row another patient id of its member, or one of {@code
+   * furtherIds}.
+   */
+  static List<Fact> reduceAgain(
+      Snapshot snapshot,
+      String sourceId,
+      Collection<String> recordIds,
+      UnaryOperator<String> holders,
+      UnaryOperator<Fact> refileRow,
+      Collection<String> furtherIds,
       RecordEntries entries,
       Proposal proposal) {
     entries.loadEntries(List.copyOf(recordIds));
@@ -132,7 +136,9 @@ public final class RowLogs {
       if (!entry.getRowLogId().isEmpty()) {
         groups.put(
             logs.findGroup(
-                RowLogId.parseEntryId(entry.getRowLogId()), entry.getHolders(0).getPatientId()),
+                RowLogId.parseEntryId(entry.getRowLogId()),
+                entry.getHolders(0).getPatientId(),
+                furtherIds),
             List.of());
       }
     }
@@ -187,12 +193,13 @@ public final class RowLogs {
   }
 
   /** Returns the logs that are reduced with {@code logId}, each with a patient of its rows. */
-  private Map<RowLogId, String> findGroup(RowLogId logId, String patientId) {
+  private Map<RowLogId, String> findGroup(
+      RowLogId logId, String patientId, Collection<String> furtherIds) {
     if (logId.replacePatient(patientId, "").equals(logId)) {
       return Map.of(logId, "");
     }
     var group = new LinkedHashMap<RowLogId, String>();
-    Stream.concat(Stream.of(patientId), listOtherIds(patientId).stream())
+    Streams.concat(Stream.of(patientId), listOtherIds(patientId).stream(), furtherIds.stream())
         .sorted()
         .forEach(otherId -> group.put(logId.replacePatient(patientId, otherId), otherId));
     return group;

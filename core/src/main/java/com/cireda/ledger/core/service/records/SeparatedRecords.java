@@ -36,17 +36,24 @@ public final class SeparatedRecords {
   private final RecordEntries entries;
   private final SplitDisputes disputes;
 
-  private SeparatedRecords(Snapshot snapshot, SplitSides sides, Proposal proposal) {
+  private SeparatedRecords(
+      Snapshot snapshot, SplitSides sides, RecordEntries entries, Proposal proposal) {
     this.snapshot = snapshot;
     this.sides = sides;
     this.proposal = proposal;
-    entries = new RecordEntries(snapshot, sides.sourceId(), proposal);
+    this.entries = entries;
     disputes = new SplitDisputes(snapshot, sides, proposal);
   }
 
   /** Adds the items and the directory's updates to {@code proposal}; returns the derived facts. */
-  public static List<Fact> separateRecords(SplitSides sides, Proposal proposal) {
-    return new SeparatedRecords(sides.snapshot(), sides, proposal).compareSides();
+  public static List<Fact> separateRecords(
+      Snapshot snapshot, String sourceId, List<SplitSides> splits, Proposal proposal) {
+    var entries = new RecordEntries(snapshot, sourceId, proposal);
+    var facts = new ArrayList<Fact>();
+    splits.forEach(sides ->
+        facts.addAll(new SeparatedRecords(snapshot, sides, entries, proposal).compareSides()));
+    entries.proposeChanges();
+    return facts;
   }
 
   /**
@@ -55,12 +62,16 @@ public final class SeparatedRecords {
    */
   public static List<Fact> restoreRecords(
       Snapshot snapshot, SplitSides sides, List<RestoredRecord> records, Proposal proposal) {
-    return new SeparatedRecords(snapshot, sides, proposal)
-        .proposeChanges(
-            records,
-            Set.of(),
-            id -> snapshot.getHolder(sides.sourceId(), id),
-            UnaryOperator.identity());
+    var entries = new RecordEntries(snapshot, sides.sourceId(), proposal);
+    List<Fact> facts =
+        new SeparatedRecords(snapshot, sides, entries, proposal)
+            .proposeChanges(
+                records,
+                Set.of(),
+                id -> snapshot.getHolder(sides.sourceId(), id),
+                UnaryOperator.identity());
+    entries.proposeChanges();
+    return facts;
   }
 
   private List<Fact> compareSides() {
@@ -137,12 +148,18 @@ public final class SeparatedRecords {
     var facts =
         new ArrayList<>(
             RowLogs.reduceAgain(
-                snapshot, sides.sourceId(), reducedIds, holders, refileRow, entries, proposal));
+                snapshot,
+                sides.sourceId(),
+                reducedIds,
+                holders,
+                refileRow,
+                sides.nextHolders().keySet(),
+                entries,
+                proposal));
     seeded.forEach(record -> record.disputeReadings(facts, disputes));
     RestoredRecord.proposeRestorations(unlogged, hasDirectory(sides), entries, disputes);
     unlogged.forEach(record -> facts.addAll(record.facts()));
     disputes.proposeGroupedItems();
-    entries.proposeChanges();
     return facts;
   }
 
