@@ -47,6 +47,14 @@ Before NEW15 was fixed, a resent action on a lost package was filed under the de
 Seed 3 found a stranger's result in a notice after a restore had lost the merge behind it: the restored ledger knew of no identity change, so no recall came.
 Inferring the loss from an `unknownPackage` verdict, which was already in place, misses a tablet that has only the notice. The cluster now recalls such a cited package as `packageLost`.
 
+## Drafts and tabs
+
+Drafts and the selection were first rendered from the shared record. An existing two-tab test failed: one tab's confirmation closed the other's form, and a tab could switch the other's member. Each tab now keeps its own edits and only writes them through.
+
+## Changed tests
+
+A sign-in under another device id is no longer refused for unsent decisions, since they are relayed. The test of that warning now uses a wrong token. "A refused token is not retried" moved from the scheduler's test to the browser test of a revocation.
+
 ## Lost storage
 
 The `close` event was taken as proof of a loss. It also fires without one, and after clearing all site data the patients stayed on screen. A loss is now a missing record, checked every 2 s. Rewriting the lost decisions from memory was rejected: whoever clears the data wants it gone.

@@ -119,6 +119,16 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     assert.deepEqual(trace.uncorrectedDevices, []);
   });
 
+  test("a split erases the advice of an open draft, and keeps its text", async (context) => {
+    const { tablet, card, splitMember } = await openCaseload(context, browser);
+    await clickButton(card, "Dismiss");
+    await card.getByLabel("Reason").fill("Unfinished");
+    await splitMember("clinic");
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "Reason: Unfinished");
+    assert.doesNotMatch((await tablet.content()) + (await dumpStorage(tablet)), /contraindicated/);
+  });
+
   test("a split conflict opens its member after the visit", async (context) => {
     const { tablet, card, endVisit, splitMember } = await openDecided(context, browser, true);
     await splitMember("pharmacy");

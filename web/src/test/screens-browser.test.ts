@@ -111,12 +111,12 @@ describe("what a screen states", { concurrency: 4 }, () => {
     await clickButton(card, "Confirm");
     await waitForText(card, "waiting to sync");
     const other = await callApi("/v1/devices", { deviceId: `${id}-2`, clinicianId: id });
-    await tablet.goto(`${tablet.url()}#device=${id}-2&token=${other.token}`);
-    await waitForText(tablet, "has unsent decisions");
+    await tablet.goto(`${tablet.url()}#device=${id}&token=${other.token}`);
+    await waitForText(tablet, "not a valid token");
 
     const { token } = await registerDevice(id);
     await tablet.goto(`${tablet.url()}#device=${id}&token=${token}`);
-    await tablet.getByText("has unsent decisions").waitFor({ state: "detached" });
+    await tablet.getByText("not a valid token").waitFor({ state: "detached" });
     assert.match(await card.innerText(), /accepted/i);
   });
 });

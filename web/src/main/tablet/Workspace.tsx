@@ -5,13 +5,13 @@ import { formatCount, formatDuration } from "../shared/format";
 import { isPastRetention, readClock } from "./clock";
 import { OrphanedDraft } from "./DecisionForm";
 import { DecisionHistory } from "./DecisionHistory";
-import { replaceDraft, useEditableData } from "./drafts";
+import { useDrafts, useSelection } from "./drafts";
 import { PackageView } from "./PackageView";
 import type { MemberPackage } from "./packages";
 import { SyncWarnings } from "./SyncWarnings";
 import type { SyncStatus } from "./scheduler";
 import { signOut } from "./signIn";
-import { type ActiveState, countUnsent, type Draft, listOwnEntries } from "./state";
+import { type ActiveState, countUnsent, listOwnEntries } from "./state";
 import { updateSession } from "./storage";
 import { countUnreadNotices, UnreadNotices } from "./UnreadNotices";
 import { findCurrentVisit, listVisits, VisitList } from "./VisitList";
@@ -44,16 +44,13 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
   const { download } = session;
   const deviceTimeMs = useDeviceTime();
   const main = useRef<HTMLElement>(null);
-  const [{ drafts, selection: storedSelection }, editData] = useEditableData(session);
+  const [drafts, saveDraft] = useDrafts(session);
+  const [selection, saveSelection] = useSelection(session);
   const clock = download && readClock(download.clock, deviceTimeMs, localStorage);
   const mustErase = !!clock && props.packages.some((payload) => isPastRetention(payload, clock));
   const packages = mustErase ? [] : props.packages;
   const ownEntries = listOwnEntries(state);
   const visits = listVisits(packages);
-  const today = new Date(deviceTimeMs).toDateString();
-  // A start forgets the selection of an earlier day, but midnight does not switch the screen.
-  const [outdatedDay] = useState(storedSelection?.day !== today && storedSelection?.day);
-  const selection = storedSelection?.day === outdatedDay ? undefined : storedSelection;
   const ofMember = visits.filter(({ payload }) => payload.memberId === selection?.memberId);
   const selected =
     ofMember.find(({ visitId }) => visitId === selection?.visitId) ??
@@ -84,19 +81,9 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
     }
   }, [mustErase]);
 
-  function saveSelection(memberId?: string, visitId?: string) {
-    editData("selection", () => ({ selection: { day: today, memberId, visitId } }));
-  }
-
   function openScreen(memberId?: string, visitId?: string) {
     saveSelection(memberId, visitId);
     main.current?.scrollIntoView();
-  }
-
-  function saveDraft(recommendationId: string, draft?: Draft) {
-    editData(`draft ${recommendationId}`, (data) => ({
-      drafts: replaceDraft(data.drafts, recommendationId, draft),
-    }));
   }
 
   async function setWorksOffline(worksOffline: boolean) {

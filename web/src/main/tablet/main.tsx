@@ -13,6 +13,7 @@ import { signIn } from "./signIn";
 import { countUnsent, isActive, type TabletState } from "./state";
 import { watchState } from "./storage";
 import { syncTablet } from "./sync";
+import { LinkError } from "./transport";
 import { Workspace } from "./Workspace";
 import "./tablet.css";
 
@@ -114,7 +115,11 @@ async function signInFromLink(): Promise<void> {
     }
   } catch (failure) {
     // The warning outlasts an outage, because the earlier clinician may still be signed in.
-    setWarning("link", `The sign-in link was not used. ${(failure as Error).message}`);
+    const cause =
+      failure instanceof LinkError
+        ? "The connection failed; ask for a new link."
+        : (failure as Error).message;
+    setWarning("link", `The sign-in link was not used. ${cause}`);
   }
 }
 
