@@ -46,6 +46,15 @@ a source with a constant offset opens no item. Five minutes are tolerated, as fo
 
 ## Earlier releases' losses
 
+Each of 43 inputs that earlier releases misread was imported by the old release, upgraded and imported again:
+
+| Data of | Wrong and unflagged before the pass over the charts | After |
+|---|---|---|
+| 0.1.0 | 5 | 0 |
+| 0.2.0 | 12, of which 3 were faults of the new reducers' seeds | 2: a death before the birth, and a denied refill, whose alert stays |
+
+An open item of those releases that lacks a patient or type now gets a second item when its row is imported again. A confirmation was first restored at the
+revision of 0.1.0's refutation, where the repeated refutation outranked it and closed the dispute.
 A retraction by "no known allergies" before 0.3.0 does not show its allergen type, so every one that retracted an allergy is flagged. It is not restored,
 because the list's reducer would not know the restored fact. A death before the birth is not detected.
 

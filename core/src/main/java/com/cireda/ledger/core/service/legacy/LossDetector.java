@@ -30,7 +30,9 @@ final class LossDetector {
   /** A greater lead means that the revision is not a time on the assumed scale. */
   private static final long MAX_LEAD_MICROS = TimeUnit.DAYS.toMicros(800);
 
-  private static final long UNDATED_FHIR_REVISION_LIMIT = (1 << 20) + ReusedNumbers.RANK_COUNT;
+  /** Release 0.1.0 used a lower one, which a repeated import raises to this. */
+  private static final long UNDATED_REFUTATION_REVISION = (1 << 20) + 2;
+
   private static final Pattern FHIR_RECORD_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
   private static final Pattern HL7_RESULT_ID = Pattern.compile("(.*\\^)?OBX/.+");
   private static final Pattern HL7_ORDER_ID = Pattern.compile("(.*\\^)?RXE/.+");
@@ -101,7 +103,9 @@ final class LossDetector {
         return Optional.of(
             new SuspectedLoss(
                 version,
-                latest,
+                latest.toBuilder()
+                    .setRevision(Math.max(latest.getRevision(), UNDATED_REFUTATION_REVISION))
+                    .build(),
                 "was confirmed after its refutation, with no time, and is effective again"));
       }
       if (isOtherDraw(version, latest)) {
@@ -197,7 +201,7 @@ final class LossDetector {
   private boolean isUndatedRefutation(Fact latest) {
     return latest.getNegated()
         && latest.getType() == Fact.Type.ALLERGY
-        && latest.getRevision() < UNDATED_FHIR_REVISION_LIMIT
+        && latest.getRevision() <= UNDATED_REFUTATION_REVISION
         && isEarlyResource(latest);
   }
 

@@ -93,7 +93,14 @@ public final class ReadService {
             .filter(item -> item.getPatientIdsCount() > 0 || !item.getContent().isEmpty())
             .map(QuarantineItem::getPatientIdsList)
             .toList());
-    return Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
+    Page<QuarantineItem> result =
+        Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
+    return snapshot.getEnvironment().engineVersion() >= 4
+        ? result
+        : new Page<>(
+            result.asOf(),
+            items.stream().map(item -> item.toBuilder().clearDisputedRecordIds().build()).toList(),
+            result.nextCursor());
   }
 
   /** Lists the rows of a source that exceeded a chart limit, oldest first. */
