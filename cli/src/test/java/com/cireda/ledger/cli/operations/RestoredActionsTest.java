@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Actions after a restore, from a client that sends no {@code lastVerdictTime}. */
 @Tag("slow")
@@ -62,14 +64,16 @@ class RestoredActionsTest {
         });
   }
 
-  @Test
-  void cursorThatHidesALostActionOpensOneReview() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorThatHidesALostActionOpensOneReview(boolean isPlaceholder) throws IOException {
     JsonNode shown = downloadPackage();
     var upload = Map.of("actions", List.of(createAcceptance(1, shown)));
     cluster.createBackup();
     JsonNode lostReply = syncDevice("a", upload);
     cluster.restoreBackup();
-    JsonNode otherInstallationsReply = syncDevice("a", upload);
+    JsonNode otherInstallationsReply =
+        syncDevice("a", isPlaceholder ? Map.of("actions", List.of(Map.of("sequence", 1))) : upload);
     syncDevice("a", Map.of("noticesAfter", otherInstallationsReply.required("systemTime")));
     assertThat(listReviews()).isEmpty();
 
@@ -84,6 +88,10 @@ class RestoredActionsTest {
           assertThat(review.required("cause").asText()).isEqualTo("sequenceReuse");
           assertThat(review.at("/action/sequence").asLong()).isEqualTo(1);
         });
+    String reviewId = listReviews().getFirst().required("reviewId").asText();
+    cluster.getAdmin().post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "Asked"));
+    syncDevice("a", Map.of("noticesAfter", lostReply.required("systemTime")));
+    assertThat(listReviews()).isEmpty();
   }
 
   private List<JsonNode> listReviews() {
