@@ -15,6 +15,9 @@ import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.voter.Voter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -155,8 +158,7 @@ class TwoRolledBackDisksTest {
       int follower = (leader + 1) % 5;
       int holder = (leader + 2) % 5;
       laggingIds.addAll(List.of("n" + (leader + 3) % 5, "n" + (leader + 4) % 5));
-      cluster.getLog(leader).submitBarrier().join();
-      cluster.copyDisk(follower);
+      copyRunningDisk(cluster, follower, cluster.getLog(leader).submitBarrier().join().index());
       laggingIds.add("n" + holder);
       CompletableFuture<Receipt> receipt = cluster.getLog(leader).submit(createEntry(TEXT));
 
@@ -184,6 +186,24 @@ class TwoRolledBackDisksTest {
       cluster.startNodes(holder);
       assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
     }
+  }
+
+  /** Starts over if the node renames a temporary file during the copy. */
+  private static void copyRunningDisk(TestCluster cluster, int node, long appliedIndex)
+      throws ReflectiveOperationException {
+    var voter = (Voter) readField(cluster.getLog(node), "voter");
+    TestCluster.waitUntil(
+        "the barrier is applied", () -> voter.getStatus().getAppliedIndex() >= appliedIndex);
+    TestCluster.waitUntil(
+        "the disk is copied",
+        () -> {
+          try {
+            cluster.copyDisk(node);
+            return true;
+          } catch (IOException | UncheckedIOException _) {
+            return false;
+          }
+        });
   }
 
   private static void waitUntilVotersHaveReplied(ReplicatedLog log, int voterCount)
