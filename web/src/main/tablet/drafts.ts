@@ -17,29 +17,25 @@ function saveInBackground(
   );
 }
 
-/** Returns the drafts and their setter. This tab's edits take precedence over another tab's. */
+/** Reads the stored drafts only at the start, so that another tab cannot change an open form. */
 export function useDrafts(session: ActiveSession) {
-  const [edits, setEdits] = useState(new Map<string, Draft | undefined>());
+  const [drafts, setDrafts] = useState(session.data.drafts);
 
   function saveDraft(recommendationId: string, draft?: Draft): void {
-    setEdits((current) => new Map(current).set(recommendationId, draft));
+    setDrafts((current) => replaceDraft(current, recommendationId, draft));
     saveInBackground(session, (data) => ({
       drafts: replaceDraft(data.drafts, recommendationId, draft),
     }));
   }
 
-  let { drafts } = session.data;
-  for (const [recommendationId, edited] of edits) {
-    const stored = drafts.find((draft) => draft.recommendationId === recommendationId);
-    const wasRecalled =
-      stored?.summary === ERASED_SUMMARY && stored.packageId === edited?.packageId;
-    drafts = replaceDraft(
-      drafts,
-      recommendationId,
-      wasRecalled ? { ...edited, summary: stored.summary, version: stored.version } : edited,
+  function applyRecall(draft: Draft): Draft {
+    const erased = session.data.drafts.find(
+      ({ packageId, summary }) => packageId === draft.packageId && summary === ERASED_SUMMARY,
     );
+    return erased ? { ...draft, summary: erased.summary, version: erased.version } : draft;
   }
-  return [drafts, saveDraft] as const;
+
+  return [drafts.map(applyRecall), saveDraft] as const;
 }
 
 /** Reads the stored selection only at the start, so that another tab cannot switch the member. */
