@@ -14,3 +14,6 @@ Models found all of these. The earlier history of the lettered ids is in `bugs/`
 | L14 | The optional `sourceToken` makes the entry depend on that credential. Devices and users were already covered by the epoch register, except for changes of nodes, which now are | A vouch, compaction or backup has no entry, and can start just after a revocation |
 | O10 | The 503 has no diagnosis. `TwoNodeStatusTest` asserts that, in place of the expected failure | Monitors need `adminToken` or `/metrics` while there is no quorum |
 | Restored mappings | Written atomically and synced | No test drops unsynced writes here |
+
+`RestoreTest.onlyAnActionOnALostPackageGoesToReview` is such a false alarm of K10: one client uploads twice without `lastVerdictTime`. Its requests equal those of two
+installations, so the test now expects both reviews.

@@ -126,10 +126,11 @@ class RestoreTest {
         .isEqualTo("rejected");
     assertThat(uploadAction(restored, token, 2, "00000000000001-0")).isEqualTo("rejected");
 
+    // Without lastVerdictTime, the second upload could be from an installation that lost action 1.
     assertThat(admin.getAllPages("/v1/reviews", "items"))
-        .singleElement()
-        .returns("restore", review -> review.required("cause").asText())
-        .returns(1, review -> review.requiredAt("/action/sequence").asInt());
+        .map(review ->
+            review.required("cause").asText() + " " + review.requiredAt("/action/sequence"))
+        .containsExactly("restore 1", "sequenceReuse 1");
   }
 
   @Test
