@@ -43,6 +43,8 @@ a late one had to be compared with were gone.
   A row that is known to be last is now folded after the tie.
 - Within one message, the later row replaced the earlier. Two drugs under one order number, and one allergen with two types, are now two records.
 - Seeds kept what LG4 had stored: 3 of 300 histories begun under 0.3.0 kept a deleted allergy. Such a revision is now seeded as the list row that it was.
+- A model tester found seven further losses on a cluster. A time after its own arrival outranked later rows. One facility's row replaced another's entry, and so did a local code that equalled a
+  standard one. A change with another drug and start, or a disjoint stay, replaced the record of its number. A steward's withdrawal covered a late row that it had not seen.
 - Sources of kind `claims` ignored events at first, although their rows no longer had the revisions that had ordered them.
 
 ## Across the upgrade

@@ -2045,7 +2045,7 @@ components:
             kind: {enum: [visit, order, list]}
             action:
               description: >-
-                Cancel, clear (a whole list, except items with one of the row's qualifiers) and end (an order, at validTo) require status
+                End stops an order at validTo, and has status retracted if it states no content. Cancel and clear (a whole list, except items with one of the row's qualifiers) require status
                 retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
               enum: [start, change, end, reopen, cancel, snapshot, mention, clear]
             listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}

@@ -316,8 +316,7 @@ class Hl7ReaderTest {
                 .observations())
         .extracting("event.action", "validFrom", "validTo")
         .containsExactly(
-            tuple("change", "2026-01-01", "2026-03-05T07:00:00Z"),
-            tuple("start", "2026-01-01", null));
+            tuple("end", "2026-01-01", "2026-03-05T07:00:00Z"), tuple("start", "2026-01-01", null));
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Sorts events, and lists the orders that their keys leave possible. */
@@ -19,6 +20,9 @@ final class EventOrder {
           .thenComparing(event -> !event.isOriginal())
           .thenComparing(
               event -> event.fact().toByteString(), ByteString.unsignedLexicographicalComparator());
+
+  /** Twice the largest difference between time zones. */
+  private static final long MAX_CLOCK_ERROR_SECONDS = TimeUnit.HOURS.toSeconds(52);
 
   private EventOrder() {}
 
@@ -32,11 +36,11 @@ final class EventOrder {
     var startIndexes = new ArrayList<Integer>();
     for (int index = 0; index < sorted.size(); index++) {
       OrderingKey key = sorted.get(index).key();
+      long uncertaintySeconds =
+          key.isFutureDated() ? MAX_CLOCK_ERROR_SECONDS : shifts.getMax() - shifts.getMin();
       startIndexes.add(index);
       for (int earlier = index - 1;
-          earlier >= 0
-              && sorted.get(earlier).key().second()
-                  >= key.second() - (shifts.getMax() - shifts.getMin());
+          earlier >= 0 && sorted.get(earlier).key().second() >= key.second() - uncertaintySeconds;
           earlier = Math.min(earlier, startIndexes.getLast()) - 1) {
         OrderingKey earlierKey = sorted.get(earlier).key();
         boolean isTied =

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -82,7 +83,7 @@ final class ListReducer extends Reducer {
     List<RecordState> sameCode =
         selectSameCode(selectRecords(reachable, item -> isOwn(item, event)), event);
     List<RecordState> matches =
-        selectRecords(matchItems(sameCode, event), item -> !isOtherEntryOfList(item, event));
+        selectRecords(matchItems(sameCode, event), item -> !isOtherEntry(item, event));
     if (event.getAction() == RecordEvent.Action.START) {
       List<RecordState> seeds = listUnidentifiedSeeds(matches, event);
       matches =
@@ -97,7 +98,11 @@ final class ListReducer extends Reducer {
     if (isUpdate && identified.isEmpty() && matches.size() != 1) {
       List<RecordState> renamed =
           selectRecords(
-              sameCode, item -> item.isEffective() && mayBeEqual(item.itemId, event.getItemId()));
+              sameCode,
+              item ->
+                  item.isEffective()
+                      && isOnlySender(item, event)
+                      && mayBeEqual(item.itemId, event.getItemId()));
       orphanCount += renamed.isEmpty() ? 1 : 0;
       matches = renamed.size() == 1 ? renamed : matches;
       doubtful =
@@ -145,7 +150,7 @@ final class ListReducer extends Reducer {
    */
   private static Fact restateItem(Fact previous, RowEvent event) {
     if (event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.UPDATE) {
-      return event.fact();
+      return completeStart(event, previous);
     }
     if (isRepeat(previous, event)) {
       return previous;
@@ -210,13 +215,9 @@ final class ListReducer extends Reducer {
   /** Ends or withdraws {@code item}, unless a facility other than the event's still reports it. */
   private void withdrawItem(RecordState item, RowEvent event) {
     String sender = event.getDetails().getSender();
-    boolean isOnlySender =
-        item.senders.isEmpty()
-            ? event.getAction() != RecordEvent.Action.CLEAR
-            : item.senders.equals(Set.of(sender));
     Patient patient = relatePatients(item, event);
     WithdrawalPolicy.Key key =
-        !isOpen(item) || sender.isEmpty() || isOnlySender || hasSameItemId(item, event)
+        !isOpen(item) || isOnlySender(item, event)
             ? WithdrawalPolicy.Key.SAME
             : WithdrawalPolicy.Key.UNCERTAIN;
     if (WithdrawalPolicy.decide(
@@ -237,12 +238,27 @@ final class ListReducer extends Reducer {
     }
   }
 
+  /**
+   * A deletion names its item, so an unknown facility may be the item's. That does not do for a
+   * whole list.
+   */
+  private static boolean isOnlySender(RecordState item, RowEvent event) {
+    String sender = event.getDetails().getSender();
+    if (event.getAction() == RecordEvent.Action.CLEAR) {
+      return event.getDetails().getSynthetic()
+          || item.senders.equals(sender.isEmpty() ? Set.of() : Set.of(sender));
+    }
+    return sender.isEmpty()
+        || Set.of(sender).containsAll(item.senders)
+        || (hasSameItemId(item, event) && item.senders.size() == 1);
+  }
+
   /** A list that repeats an ended item does not move its end. */
   private static Fact endItem(Fact version, RowEvent event) {
     return version.hasValidTo()
             && event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.PROVISIONAL
         ? version
-        : event.fact();
+        : completeStart(event, version);
   }
 
   private static List<RecordState> selectSameCode(List<RecordState> items, RowEvent event) {
@@ -265,7 +281,7 @@ final class ListReducer extends Reducer {
             item ->
                 hasSameItemId(item, event)
                     || (mayBeEqual(item.itemId, event.getItemId())
-                        && mayBeEqual(item.label, event.getLabel())));
+                        && mayHaveSameText(item, event)));
     matches = preferRecords(matches, item -> hasSameItemId(item, event));
     matches =
         preferRecords(
@@ -312,13 +328,28 @@ final class ListReducer extends Reducer {
     }
   }
 
-  /** One list may have a code twice, with two dates or types. Neither corrects the other. */
-  private static boolean isOtherEntryOfList(RecordState item, RowEvent event) {
-    return item.latest.getAction() == event.getAction()
-        && item.latest.getItemId().isEmpty()
-        && event.getItemId().isEmpty()
-        && item.latest.key().sharesMessage(event.key())
+  /**
+   * One list, or two facilities, may have a code with two dates or types. Neither corrects the
+   * other.
+   */
+  private static boolean isOtherEntry(RecordState item, RowEvent event) {
+    boolean isInSameList =
+        item.latest.getAction() == event.getAction()
+            && item.latest.getItemId().isEmpty()
+            && event.getItemId().isEmpty()
+            && item.latest.key().sharesMessage(event.key());
+    return (isInSameList || !(isOnlySender(item, event) || hasSameItemId(item, event)))
         && item.streamEffective().noneMatch(version -> isRepeat(version, event));
+  }
+
+  /** A local code, whose text is its label, may equal an unrelated standard one. */
+  private static boolean mayHaveSameText(RecordState item, RowEvent event) {
+    if (item.label.isEmpty() == event.getLabel().isEmpty()) {
+      return item.label.equals(event.getLabel());
+    }
+    RowEvent unlabelled = item.label.isEmpty() ? item.latest : event;
+    return mayBeEqual(
+        item.label + event.getLabel(), unlabelled.fact().getDisplay().toLowerCase(Locale.ROOT));
   }
 
   private static boolean isOwn(RecordState item, RowEvent event) {

@@ -18,11 +18,12 @@ final class OrderReducer extends NumberedRecordReducer {
         && !isRepeat(record, event);
   }
 
-  /** Neither a new order nor a further drug of one message says that it replaces the other drug. */
+  /** Another drug may be another order if it is new, in the same message, or has another start. */
   @Override
   boolean mayStartAnotherRecord(RecordState record, RowEvent event) {
     return (event.getAction() == RecordEvent.Action.START
-            || event.key().sharesMessage(record.latest.key()))
+            || event.key().sharesMessage(record.latest.key())
+            || !(event.inheritsStart() || hasStart(record, event)))
         && record.isEffective()
         && !isRepeat(record, event)
         && !(record.latest.getDetails().getSynthetic()
@@ -35,7 +36,7 @@ final class OrderReducer extends NumberedRecordReducer {
   @Override
   void changeRecord(RecordState record, RowEvent event) {
     if (event.getAction() == RecordEvent.Action.END) {
-      record.applyChange(event, order -> endOrder(order, event.fact()));
+      record.applyChange(event, order -> endOrder(order, event));
       return;
     }
     if (event.getAction() == RecordEvent.Action.START && isRepeat(record, event)) {
@@ -84,7 +85,17 @@ final class OrderReducer extends NumberedRecordReducer {
         : completeStart(event, order);
   }
 
-  private static Fact endOrder(Fact order, Fact ending) {
-    return FactContents.isActive(order) ? PartialFacts.applyEnding(ending, order) : order;
+  /** An ending never extends an order. */
+  private static Fact endOrder(Fact order, RowEvent ending) {
+    Fact row = ending.fact();
+    if (!ending.hasContent()) {
+      return FactContents.isActive(order) ? PartialFacts.applyEnding(row, order) : order;
+    }
+    boolean hasEnded =
+        order.hasValidTo()
+            && order.getValidTo() < row.getValidTo()
+            && order.getCode().equals(row.getCode())
+            && (ending.inheritsStart() || row.getValidFrom() <= order.getValidTo());
+    return hasEnded ? order : changeOrder(order, ending);
   }
 }

@@ -28,6 +28,8 @@ record OrderingKey(
   static final Comparator<OrderingKey> TIME_ORDER =
       Comparator.comparingLong(OrderingKey::second).thenComparingLong(OrderingKey::sentAt);
 
+  private static final long MAX_CLOCK_SKEW_SECONDS = TimeUnit.MINUTES.toSeconds(5);
+
   static OrderingKey of(Sending sending, ZoneId presentZone) {
     long second = sending.getRecordedSecond();
     if (sending.getTimeZone().isEmpty()) {
@@ -71,7 +73,20 @@ record OrderingKey(
         ? isDeliveredBefore(other)
         : comparison < 0
             && !mayFollowClockChange(other)
+            && !mayFollowFutureTime(other)
             && (second < other.second || sentAt + resendDelay <= other.sentAt + other.resendDelay);
+  }
+
+  /** Whether the recorded time is after the arrival, and so cannot be right. */
+  boolean isFutureDated() {
+    return arrivedAt != 0
+        && readSecond > TimeUnit.MICROSECONDS.toSeconds(arrivedAt) + MAX_CLOCK_SKEW_SECONDS;
+  }
+
+  private boolean mayFollowFutureTime(OrderingKey other) {
+    return other.isFutureDated()
+        && !isFutureDated()
+        && (arrivedAt > other.arrivedAt || other.isDeliveredBefore(this));
   }
 
   /** Whether this is the later event if the sender's clock was set back after {@code other}. */

@@ -185,7 +185,10 @@ abstract class Reducer {
   }
 
   private static void rejectVersion(RecordState record, RowEvent rejection) {
-    if (record.streamEffective().count() == 1) {
+    if (record.latest.key().arrivedAt() > rejection.key().arrivedAt()) {
+      // The rejection was made without this event.
+      record.doubt = new RecordState.Doubt(Dispute.Cause.UNKNOWN_ORDER, record.latest);
+    } else if (record.streamEffective().count() == 1) {
       record.applyChange(rejection, _ -> RecordState.WITHDRAWN);
       record.senders.clear();
     } else {
@@ -223,7 +226,11 @@ abstract class Reducer {
         });
     var disputes = new ArrayList<Dispute>();
     disputed.forEach((doubt, affected) -> {
-      String key = doubt.cause().name() + doubt.event().sending().getRecordedSecond();
+      String key =
+          doubt.cause().name()
+              + (doubt.cause() == Dispute.Cause.OTHER_SENDER
+                  ? doubt.event().getDetails().getSender()
+                  : Long.toString(doubt.event().sending().getRecordedSecond()));
       disputes.add(new Dispute(key, doubt.cause(), doubt.event().fact(), List.copyOf(affected)));
     });
     return new Reduction(readings, disputes);

@@ -67,8 +67,13 @@ record RowEvent(Fact fact, Sending sending, OrderingKey key) {
    * Compares the starts as they were written, so also across a change of the source's time zone.
    */
   boolean hasSameStart(RowEvent other) {
+    // A repeat may already have corrected either start.
     return fact.getValidFrom() == other.fact.getValidFrom()
-        || convertStart() == other.convertStart();
+        || fact.getValidFrom() == other.convertStart()
+        || convertStart() == other.fact.getValidFrom()
+        || convertStart() == other.convertStart()
+        || (!fact.getValidFromDate().isEmpty()
+            && fact.getValidFromDate().equals(other.fact.getValidFromDate()));
   }
 
   private long convertStart() {

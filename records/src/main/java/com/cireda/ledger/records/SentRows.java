@@ -175,11 +175,21 @@ public final class SentRows {
             sendings.computeIfPresent(
                 latest.getRecordedSecond(),
                 (_, sending) -> sending.toBuilder().addPositions(position).build()));
+    long lastArrival =
+        sendingsByContent.values().stream()
+            .flatMap(sendings -> sendings.values().stream())
+            .mapToLong(Sending::getSystemTime)
+            .max()
+            .orElseThrow();
     removeSending(content, latest);
     addRow(
         SentRow.newBuilder()
             .setFact(content)
-            .addSendings(latest.toBuilder().clearPositions().addPositions(position.setOffset(1)))
+            .addSendings(
+                latest.toBuilder()
+                    .setSystemTime(lastArrival)
+                    .clearPositions()
+                    .addPositions(position.setOffset(1)))
             .build());
   }
 

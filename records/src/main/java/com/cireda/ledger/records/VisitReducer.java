@@ -2,11 +2,14 @@ package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import java.util.concurrent.TimeUnit;
 
 /** Folds admissions, updates, discharges and their cancellations. */
 final class VisitReducer extends NumberedRecordReducer {
   /** Qualifies one end of a visit, so another end does not inherit it. */
   private static final String NOT_DISCHARGED = "notDischarged";
+
+  private static final String INPATIENT_CLASS = "IMP";
 
   VisitReducer(ReductionContext context) {
     super(context);
@@ -14,7 +17,10 @@ final class VisitReducer extends NumberedRecordReducer {
 
   @Override
   boolean startsAnotherRecord(RecordState record, RowEvent event) {
-    if (event.isOriginal() && !hasSameIssuer(record, event) && !hasStart(record, event)) {
+    if (event.isOriginal()
+        && !hasStart(record, event)
+        && (!hasSameIssuer(record, event)
+            || record.streamEffective().anyMatch(visit -> isLaterVisit(visit, event.fact())))) {
       return true;
     }
     return event.getAction() != RecordEvent.Action.REOPEN
@@ -23,6 +29,28 @@ final class VisitReducer extends NumberedRecordReducer {
         && record.versions.stream()
             .allMatch(
                 visit -> visit.hasValidTo() && visit.getValidTo() <= event.fact().getValidFrom());
+  }
+
+  /** Only inpatients are always discharged, so the same class on a later day is another visit. */
+  private static boolean isLaterVisit(Fact visit, Fact admission) {
+    return visit.getCode().equals(admission.getCode())
+        && !visit.getCode().equals(INPATIENT_CLASS)
+        && admission.getValidFrom() - visit.getValidFrom() >= TimeUnit.DAYS.toMicros(1);
+  }
+
+  /** A change may correct the start, unless it is another facility's or moves the whole stay. */
+  @Override
+  boolean mayStartAnotherRecord(RecordState record, RowEvent event) {
+    Fact row = event.fact();
+    return !hasStart(record, event)
+        && record
+            .streamEffective()
+            .anyMatch(visit ->
+                !hasSameIssuer(record, event) || endsBefore(visit, row) || endsBefore(row, visit));
+  }
+
+  private static boolean endsBefore(Fact first, Fact second) {
+    return first.hasValidTo() && first.getValidTo() <= second.getValidFrom();
   }
 
   @Override

@@ -45,7 +45,11 @@ final class EventRows {
             .setRecordId(listId.isEmpty() ? "number" : listId + code);
     Filing.Builder filing = row.getFilingBuilder();
     filing.setNamespace(fields.getOrDefault("sender", "east"));
-    switch (action) {
+    row.setDisplay(fields.getOrDefault("display", ""))
+        .setSystemTime(fields.containsKey("arrived") ? getMicros.applyAsLong("arrived") : 0);
+    switch (action == RecordEvent.Action.END && !code.isEmpty()
+        ? RecordEvent.Action.CHANGE
+        : action) {
       case END, CANCEL, CLEAR -> row.setStatus(Fact.Status.RETRACTED);
       default -> {
         row.setCode(code).setValidFrom(getMicros.applyAsLong("start"));

@@ -19,6 +19,8 @@ class ReductionTest {
           """
           1 START E start=1; 2 CANCEL; 3 START E start=3; 4 CHANGE I start=3 | a I 3
           1 START I start=1; 2 CHANGE I start=1; 3 CANCEL; 4 START I start=1 | a I 1 RESEND
+          2 CHANGE I start=1 end=2; 6 CHANGE E start=5 end=6 | a E 5..6 AMBIGUOUS_TARGET; a I 1..2 AMBIGUOUS_TARGET
+          1 START E start=1; 99999 START E start=99999 | a E 1; a E 99999
           1 CANCEL; 2 START I start=1 | a I 1 RESEND
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 CHANGE I start=1 | a I 1..2
           1 START E start=1; 2 CHANGE I start=1 end=2; 3 START E start=1 | a I 1..2
@@ -52,6 +54,9 @@ class ReductionTest {
           1 START met; 2 START lis sender=west; 3 END | a lis 2; a met 1..3
           1 START met; 2 END sender=west | a met 1..2
           1 CHANGE war; 1 START met delivery=x; 1 CHANGE lis delivery=x offset=1 | a lis 1 UNKNOWN_ORDER; a war 1 UNKNOWN_ORDER
+          2 START met start=2; 3 CHANGE lis start=1 | a lis 1 AMBIGUOUS_TARGET; a met 2 AMBIGUOUS_TARGET
+          1 START met end=3; 9 END met | a met 1..3
+          1 START met; 9 END met | a met 1..9
           1 START met; 1 END | a met 1..1
           1 START met; 2 END; 2 CHANGE met | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
           1 START met label=1; 2 START lis label=2; 3 END label=1 | a lis 2; a met 1..3
@@ -77,6 +82,11 @@ class ReductionTest {
           3 SNAPSHOT pen start=1 delivery=x; 3 SNAPSHOT pen start=2 delivery=x index=1; 4 SNAPSHOT pen start=1 | a pen 1; a pen 2
           3 SNAPSHOT pen start=1 delivery=x; 3 SNAPSHOT pen start=2 delivery=x index=1; 4 CANCEL pen | ''
           1 CHANGE pen id=1; 1 CHANGE pen id=1 end=1 | a pen 1 UNKNOWN_ORDER; a pen 1..1 UNKNOWN_ORDER
+          1 SNAPSHOT pen sender=west; 2 START pen id=1; 3 CANCEL pen id=1 | a pen 1 OTHER_SENDER
+          1 SNAPSHOT pen; 2 CLEAR sender= | a pen 1 OTHER_SENDER
+          1 START 7980 display=pen; 2 START 7980 label=fish | a 7980 1; a 7980 2
+          3 SNAPSHOT pen start=1; 4 SNAPSHOT pen start=2 sender=west; 5 SNAPSHOT pen start=1 | a pen 1; a pen 2
+          1 START pen id=1; 2 CHANGE pen id=1; 3 CHANGE pen id=1 end=3 | a pen 1..3
           1 START pen id=1; 2 CLEAR | ''
           1 START pen id=1; 2 CLEAR sender=west | a pen 1 OTHER_SENDER
           1 SNAPSHOT pen; 2 CANCEL pen sender=west | a pen 1 OTHER_SENDER
@@ -107,6 +117,9 @@ class ReductionTest {
           1 START pen sent=2; 1 CANCEL pen sent=3 | ''
           1 START pen sent=2; 1 CANCEL pen sent=3; 1 START pen sent=4 | a pen 1 UNKNOWN_ORDER
           1 START pen sent=2; 1 CANCEL pen sent=3; 1 START pen sent=4; 1 CANCEL pen sent=5 | ''
+          9000 CLEAR arrived=10; 20 SNAPSHOT pen arrived=20 | a pen 20 UNKNOWN_ORDER
+          5 SNAPSHOT pen arrived=5; 9000 CLEAR arrived=10 | ''
+          9000 CLEAR arrived=10; 8990 SNAPSHOT pen arrived=20 | ''
           1 START pen sent=9; 2 CANCEL pen | ''
           1793513400 START pen start=1; 1793515800 CANCEL pen | a pen 1 UNKNOWN_ORDER
           """)

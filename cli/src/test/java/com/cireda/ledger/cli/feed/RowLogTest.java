@@ -128,6 +128,50 @@ class RowLogTest {
   }
 
   @Test
+  void aLateRowThatTheStewardHasNotSeenIsDisputed() throws IOException {
+    importRecords(feed, "01 ADT^A08 a AL1 3=pen", "05 ADT^A08 a AL1 3=mor");
+    resolveItem("withdraw", "pen");
+
+    importRecords(feed, "04 ADT^A60 a IAM 3=pen 6=A");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("pen", "mor");
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
+  @Test
+  void aKeptAllergyIsNotDisputedAgainByTheSameFacility() throws IOException {
+    for (int day = 1; day <= 4; day++) {
+      String message =
+          RecordHistoryCase.formatRecord(
+              "0" + day + " ADT^A08 a AL1 3=" + (day % 2 == 1 ? "pen" : "NKDA"), "@");
+      feed.importText("list.hl7", message.replace("&|||", day % 2 == 1 ? "&||EAST|" : "&||WEST|"));
+      if (day == 2) {
+        resolveItem("keep", "pen");
+      }
+    }
+
+    assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2=p% 3=f%, 3=f%", "3=f%, 2=p% 3=f%"})
+  void eitherNumberFindsAnOrder(String firstNumbers, String secondNumbers) throws IOException {
+    List<String> history =
+        List.of(
+            "01 RDE a ORC 1=NW " + firstNumbers + " / RXE 2=met",
+            "02 RDE a ORC 1=DC " + secondNumbers);
+    for (String caseId : List.of("@1", "@2")) {
+      for (String notation : caseId.equals("@1") ? history : history.reversed()) {
+        feed.importText("order.hl7", RecordHistoryCase.formatRecord(notation, caseId));
+      }
+      assertThat(feed.readFactField(caseId + "a", "validTo"))
+          .containsExactly("2026-03-02T10:00:00Z");
+    }
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
   void aRowWithoutAnEventRevisesAReadingUntilTheNextEvent() throws IOException {
     String token = feed.createSource("clinic");
     String order = "01 RDE a ORC 1=NW 2=o / RXE 2=met";

@@ -98,6 +98,7 @@ final class ListSegments {
       addEvent(
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
+              .display(coding.display())
               .instance(instance),
           "cancel");
       return;

@@ -40,8 +40,7 @@ final class PharmacySegments {
     String revisedAt = context.getRecordedTime();
     boolean isOriginal = control == OrderControl.NEW || control == OrderControl.SUCCESSOR;
     var instance =
-        Observation.Instance.of(
-            isOriginal ? "original" : "update", "", idField == 2 ? order.getText(3) : "");
+        Observation.Instance.of(isOriginal ? "original" : "update", "", order.getText(3));
     String effectiveAt =
         order
             .findTime(15)
@@ -66,7 +65,7 @@ final class PharmacySegments {
                       ? effectiveAt
                       : Course.addSupply(effectiveAt, null));
     } else {
-      action = control == OrderControl.NEW ? "start" : "change";
+      action = control == OrderControl.NEW ? "start" : ended ? "end" : "change";
       Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
       fact =
           startFact(

@@ -17,6 +17,7 @@ import com.cireda.ledger.records.Reading;
 import com.cireda.ledger.records.SentRows;
 import com.cireda.ledger.records.StoredReadings;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -188,6 +189,18 @@ final class RowLogEditor {
           snapshot.catalog().getQuarantine().get(fact.getSourceId(), itemId, snapshot.asOf());
       if (item == null || item.getResolution().isEmpty()) {
         RecordConflicts.proposeResolution(itemId, fact, proposal);
+      } else {
+        // A facility repeats its denial after each list of the other one.
+        itemIdsByDisputeKey.putAll(
+            Maps.filterEntries(
+                earlierItemIds,
+                earlier ->
+                    earlier.getValue().equals(itemId)
+                        && earlier.getKey().startsWith(Dispute.Cause.OTHER_SENDER.name())
+                        && !itemIdsByDisputeKey.containsKey(earlier.getKey())
+                        && factsByKey.values().stream()
+                            .anyMatch(
+                                kept -> earlier.getKey().endsWith('\0' + kept.getRecordId()))));
       }
     }
   }

@@ -12,7 +12,7 @@ import java.util.Objects;
  */
 public record RowLogId(RecordEvent.Kind kind, String baseId) {
   /** No source can send a control character, so no record has such an id. */
-  private static final String ENTRY_PREFIX = "\u0011";
+  private static final String ENTRY_PREFIX = "\u0018";
 
   static RowLogId of(Fact row) {
     RecordEvent event = row.getFiling().getEvent();

@@ -87,7 +87,7 @@ public final class RowLogs {
             patientId -> snapshot.getHolder(sourceId, patientId),
             proposal);
     var rowsByGroup = new LinkedHashMap<Map<RowLogId, String>, List<Fact>>();
-    for (Fact row : numberRows(rows)) {
+    for (Fact row : OrderNumbers.assignRecordIds(numberRows(rows), entries)) {
       rowsByGroup
           .computeIfAbsent(
               logs.findGroup(RowLogId.of(row), row.getPatientId(), List.of()),

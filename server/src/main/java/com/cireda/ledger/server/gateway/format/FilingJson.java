@@ -219,14 +219,14 @@ final class FilingJson {
     }
     boolean hasExpectedStatus =
         switch (event.getAction()) {
-          case END -> fact.getStatus() == Fact.Status.RETRACTED && fact.hasValidTo();
+          case END -> fact.getStatus() != Fact.Status.REASSIGNED && fact.hasValidTo();
           case CANCEL, CLEAR -> fact.getStatus() == Fact.Status.RETRACTED;
           default -> fact.getStatus() == Fact.Status.ACTIVE;
         };
     if (!hasExpectedStatus) {
       reader.failField(
           "event",
-          "actions cancel and clear require status retracted, end also validTo, and the others status active");
+          "actions cancel and clear require status retracted, end validTo, and the others status active");
     }
   }
 
