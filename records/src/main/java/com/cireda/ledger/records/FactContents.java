@@ -1,6 +1,8 @@
 package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 
 /** Compares what facts state. */
 public final class FactContents {
@@ -8,6 +10,25 @@ public final class FactContents {
 
   public static boolean isActive(Fact fact) {
     return fact.getStatus() == Fact.Status.ACTIVE;
+  }
+
+  /** Hashes what stays the same when a record is only moved to another patient. */
+  public static HashCode hashEssentials(Fact fact) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putInt(fact.getTypeValue())
+        .putLong(fact.getValidFrom())
+        .putDouble(fact.getValue())
+        .putUnencodedChars(fact.getCode())
+        .putChar('\0')
+        .putUnencodedChars(fact.getValueText())
+        .hash();
+  }
+
+  public static Fact removeFiling(Fact fact) {
+    return fact.getGroupPrefix().isEmpty() && !fact.hasFiling()
+        ? fact
+        : fact.toBuilder().clearGroupPrefix().clearFiling().build();
   }
 
   /** Returns {@code fact} without what orders it. Every withdrawal has the same effect. */

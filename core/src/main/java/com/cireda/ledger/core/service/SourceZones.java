@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.records.FactContents;
 import com.google.common.math.LongMath;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -89,6 +90,12 @@ public final class SourceZones {
         + TimeUnit.SECONDS.toMicros(
             Instant.ofEpochSecond(second).atZone(fromZone).withZoneSameLocal(toZone).toEpochSecond()
                 - second);
+  }
+
+  /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
+  public boolean hasSameInput(Fact stored, Fact row) {
+    return FactContents.getContent(copyTimes(stored, row)).equals(FactContents.getContent(stored))
+        && hasSameLocalTimes(stored, row);
   }
 
   public boolean hasSameLocalTimes(Fact stored, Fact row) {

@@ -22,7 +22,7 @@ import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.records.LatestVersionService;
-import com.cireda.ledger.core.service.records.RecordDirectory;
+import com.cireda.ledger.core.service.records.filing.RecordDirectory;
 import com.cireda.ledger.core.service.rules.RuleService;
 import com.cireda.ledger.core.service.rules.TerminologyService;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.service.records.RecordConflicts;
-import com.cireda.ledger.core.service.records.RowLogs;
+import com.cireda.ledger.core.service.records.events.RowLogs;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;

@@ -11,7 +11,7 @@ import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.records.SplitSides;
+import com.cireda.ledger.core.service.records.splits.SplitSides;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;

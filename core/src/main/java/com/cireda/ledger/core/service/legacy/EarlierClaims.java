@@ -11,11 +11,11 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.UnlinkedPatients;
-import com.cireda.ledger.core.service.records.ClaimMoves;
-import com.cireda.ledger.core.service.records.RecordContents;
 import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.claims.ClaimMoves;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.FactContents;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -55,7 +55,7 @@ public final class EarlierClaims {
    */
   public static void completeIndex(Transactions transactions, String sourceId, List<Fact> rows) {
     if (rows.stream()
-        .anyMatch(row -> RecordContents.isActive(row) && ClaimMoves.mayBeCorrection(row))) {
+        .anyMatch(row -> FactContents.isActive(row) && ClaimMoves.mayBeCorrection(row))) {
       completeIndex(transactions, sourceId);
     }
   }
@@ -170,7 +170,7 @@ public final class EarlierClaims {
                 .filter(fact ->
                     fact.getSourceId().equals(sourceId)
                         && fact.getPatientId().equals(patientId)
-                        && RecordContents.isActive(fact)
+                        && FactContents.isActive(fact)
                         && fact.getQuarantineId().isEmpty())
                 .map(fact -> new RecordKey(sourceId, patientId, formatEntryId(fact.getRecordId())))
                 .distinct()

@@ -7,11 +7,11 @@ import com.cireda.ledger.core.model.FormerReading;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
-import com.cireda.ledger.core.service.records.InstanceMatcher;
-import com.cireda.ledger.core.service.records.RecordContents;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.google.common.base.Suppliers;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ public final class EarlierReleases {
   public boolean isEarlierReading(Fact stored, Fact row) {
     return row.getFiling().hasEarlierReading()
         && isFromEarlierRelease(stored)
-        && RecordContents.isActive(stored)
+        && FactContents.isActive(stored)
         && stored.getRevision() == row.getRevision()
         && stored.getValidFrom() == row.getValidFrom()
         && stored.getPatientId().equals(row.getPatientId())
@@ -193,8 +193,8 @@ public final class EarlierReleases {
   private boolean isMissedCorrection(Fact original, Fact correction) {
     return isFromFirstRelease(original)
         && isFromEarlierRelease(correction)
-        && RecordContents.isActive(original)
-        && RecordContents.isActive(correction)
+        && FactContents.isActive(original)
+        && FactContents.isActive(correction)
         && ReusedNumbers.isChange(correction)
         && original.getCode().equals(correction.getCode())
         && Math.abs(original.getValidFrom() - correction.getValidFrom())
@@ -261,7 +261,7 @@ public final class EarlierReleases {
             .filter(variant -> !replacedDigests.contains(FormerReadings.computeDigest(variant)))
             .toList();
     for (Fact variant : current) {
-      if (RecordContents.getContent(variant).equals(RecordContents.getContent(fact))
+      if (FactContents.getContent(variant).equals(FactContents.getContent(fact))
           && variant.getPrefix() == fact.getPrefix()) {
         return variant.toBuilder().clearSystemTime().build();
       }
@@ -270,8 +270,8 @@ public final class EarlierReleases {
         .filter(variant ->
             (hasEarlierReading && isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
                 || (zones.hasChanged()
-                    && RecordContents.isActive(fact)
-                    && RecordContents.hasSameInput(zones, variant, fact)))
+                    && FactContents.isActive(fact)
+                    && zones.hasSameInput(variant, fact)))
         .findFirst()
         .map(variant ->
             fact.toBuilder()
@@ -288,10 +288,10 @@ public final class EarlierReleases {
    * No release has read another number, or dropped a code, so such a variant is the source's own.
    */
   private static boolean mayHaveSameInput(Fact stored, Fact fact) {
-    if (!RecordContents.isActive(stored)) {
+    if (!FactContents.isActive(stored)) {
       return fact.hasValidTo();
     }
-    return RecordContents.isActive(fact)
+    return FactContents.isActive(fact)
         && stored.getValue() == fact.getValue()
         && stored.getValueText().equals(fact.getValueText())
         && stored.getComparator().equals(fact.getComparator())

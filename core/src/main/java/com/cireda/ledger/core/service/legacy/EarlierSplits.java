@@ -7,9 +7,9 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
-import com.cireda.ledger.core.service.records.CrossWithdrawals;
-import com.cireda.ledger.core.service.records.RestoredRecord;
-import com.cireda.ledger.core.service.records.SplitSides;
+import com.cireda.ledger.core.service.records.splits.CrossWithdrawals;
+import com.cireda.ledger.core.service.records.splits.RestoredRecord;
+import com.cireda.ledger.core.service.records.splits.SplitSides;
 import com.google.common.collect.Lists;
 import java.util.List;
 

@@ -3,13 +3,13 @@ package com.cireda.ledger.core.service.legacy;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.records.InstanceMatcher;
-import com.cireda.ledger.core.service.records.RecordContents;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.InstanceMatcher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -67,8 +67,7 @@ final class LossDetector {
             .getRecords();
     var losses = new ArrayList<SuspectedLoss>();
     records.forEach((key, history) -> {
-      List<Fact> versions =
-          history.getRevisions().stream().filter(RecordContents::isActive).toList();
+      List<Fact> versions = history.getRevisions().stream().filter(FactContents::isActive).toList();
       Fact latest = Collections.max(history.getRevisions(), REVISION_ORDER);
       if (!versions.isEmpty() && latest.getSystemTime() < upgradeTime) {
         RecordHistory list =
@@ -87,7 +86,7 @@ final class LossDetector {
   private Optional<SuspectedLoss> inspectEffective(List<Fact> versions, Fact latest) {
     for (Fact version : versions.reversed()) {
       if (version.getRevision() == latest.getRevision()
-          || RecordContents.getContent(version).equals(RecordContents.getContent(latest))) {
+          || FactContents.getContent(version).equals(FactContents.getContent(latest))) {
         continue;
       }
       boolean arrivedLater = version.getSystemTime() > latest.getSystemTime();
@@ -173,7 +172,7 @@ final class LossDetector {
     return revisions.stream()
         .filter(cause -> cause.getRevision() == loss.latest().getRevision())
         .noneMatch(cause ->
-            RecordContents.isActive(cause)
+            FactContents.isActive(cause)
                 ? cause.getValidFrom() != version.getValidFrom()
                     || !cause.getCode().equals(version.getCode())
                 : isHistory);

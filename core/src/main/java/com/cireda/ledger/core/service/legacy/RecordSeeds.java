@@ -15,7 +15,7 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.records.RecordEntries;
-import com.cireda.ledger.core.service.records.RowLogId;
+import com.cireda.ledger.core.service.records.events.RowLogId;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;

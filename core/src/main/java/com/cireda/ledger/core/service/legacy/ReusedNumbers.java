@@ -1,13 +1,13 @@
 package com.cireda.ledger.core.service.legacy;
 
-import static com.cireda.ledger.core.service.records.InstanceMatcher.select;
+import static com.cireda.ledger.records.versions.InstanceMatcher.select;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
-import com.cireda.ledger.core.service.records.InstanceMatcher;
-import com.cireda.ledger.core.service.records.RecordContents;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.InstanceMatcher;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,7 +44,7 @@ public record ReusedNumbers(
   }
 
   public static boolean isChange(Fact stored) {
-    return !RecordContents.isActive(stored)
+    return !FactContents.isActive(stored)
         || stored.getRevision() % RANK_COUNT != 0
         || (!isResult(stored) && stored.getRevision() >= TIER);
   }

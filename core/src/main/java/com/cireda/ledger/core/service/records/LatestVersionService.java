@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.SentRows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,9 +56,8 @@ public final class LatestVersionService {
             .flatMap(prefix -> entries.readPrefix(prefix).stream());
     boolean isRetracted =
         own.stream()
-            .max(
-                Comparator.comparingLong(Fact::getRevision).thenComparing(RecordContents::isActive))
-            .filter(latest -> !RecordContents.isActive(latest))
+            .max(Comparator.comparingLong(Fact::getRevision).thenComparing(FactContents::isActive))
+            .filter(latest -> !FactContents.isActive(latest))
             .isPresent();
     return new AsOf<>(
         snapshot.asOf(),

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.records.Derivations;
+import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.WithdrawalPolicy;
 import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import com.cireda.ledger.records.WithdrawalPolicy.Decision;
@@ -23,11 +24,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies the {@link WithdrawalPolicy} to the patients that one record's revisions name. */
-final class PatientConflicts {
+public final class PatientConflicts {
   private final Snapshot snapshot;
   private final Proposal proposal;
 
-  PatientConflicts(Snapshot snapshot, Proposal proposal) {
+  public PatientConflicts(Snapshot snapshot, Proposal proposal) {
     this.snapshot = snapshot;
     this.proposal = proposal;
   }
@@ -36,7 +37,7 @@ final class PatientConflicts {
    * Returns {@code known} with the patient of {@code fact}, and adds what follows to {@code
    * withdrawals}.
    */
-  RecordHolders trackPatient(RecordHolders known, Fact fact, List<Fact> withdrawals) {
+  public RecordHolders trackPatient(RecordHolders known, Fact fact, List<Fact> withdrawals) {
     boolean isWrongPatient = fact.getStatus() == Fact.Status.REASSIGNED;
     RecordHolders updated = isWrongPatient ? addWrongPatient(known, fact) : addHolder(known, fact);
     boolean isNew = !updated.equals(known);
@@ -58,7 +59,7 @@ final class PatientConflicts {
   /**
    * As {@link #trackPatient}, for a record that is known to be one, whichever patients it names.
    */
-  static RecordHolders moveRecord(RecordHolders known, Fact fact, List<Fact> withdrawals) {
+  public static RecordHolders moveRecord(RecordHolders known, Fact fact, List<Fact> withdrawals) {
     RecordHolders updated = addHolder(known, fact);
     if (!updated.equals(known)) {
       known.getHoldersList().stream()
@@ -91,7 +92,7 @@ final class PatientConflicts {
   }
 
   /** Records that a row has reached the loaded {@code recordId} under another id of its member. */
-  static void markJoined(String recordId, RecordEntries entries) {
+  public static void markJoined(String recordId, RecordEntries entries) {
     RecordHolders entry = entries.getEntry(recordId);
     if (!entry.getJoinedByMerge()) {
       entries.putEntry(recordId, entry.toBuilder().setJoinedByMerge(true).build());
@@ -114,7 +115,7 @@ final class PatientConflicts {
                 hasSameMember(row, other) ? Patient.MERGED_ID : Patient.OTHER_MEMBER,
                 WithdrawalPolicy.Key.SAME,
                 isJoined ? Mark.CHANGE : Mark.PATIENT_CORRECTION,
-                RecordContents.isActive(row) ? Content.MATCHING : Content.UNSTATED,
+                FactContents.isActive(row) ? Content.MATCHING : Content.UNSTATED,
                 isTied ? Order.UNKNOWN : Order.LATER));
     if (decision == Decision.WITHDRAW) {
       withdrawals.add(
@@ -123,7 +124,7 @@ final class PatientConflicts {
     } else if (decision == Decision.DISPUTE && !isTied) {
       RecordConflicts.disputeDuplicates(
           snapshot, "joined", row, other.getPatientId(), row.getRecordId(), proposal);
-    } else if (decision == Decision.DISPUTE && RecordContents.isActive(row)) {
+    } else if (decision == Decision.DISPUTE && FactContents.isActive(row)) {
       disputeSharedRevision(row, other);
     }
   }
@@ -141,7 +142,7 @@ final class PatientConflicts {
   }
 
   /** {@code variants} are one other patient's facts with the revision of {@code row}. */
-  static QuarantineItem createSharedItem(Fact row, List<Fact> variants) {
+  public static QuarantineItem createSharedItem(Fact row, List<Fact> variants) {
     // The id does not depend on which of the two patients arrived first.
     String itemId =
         "revision-"
@@ -165,7 +166,7 @@ final class PatientConflicts {
   }
 
   /** Returns the id of a dispute's open item, or else the id under which a split opens it. */
-  static String findUnresolvedId(Snapshot snapshot, String sourceId, String firstId) {
+  public static String findUnresolvedId(Snapshot snapshot, String sourceId, String firstId) {
     return RecordConflicts.findItemId(
         snapshot, sourceId, firstId, resolution -> !resolution.isEmpty());
   }
@@ -226,7 +227,7 @@ final class PatientConflicts {
         .build();
   }
 
-  static Fact copyRow(Fact row, RecordHolders.Holder holder) {
+  public static Fact copyRow(Fact row, RecordHolders.Holder holder) {
     return row.toBuilder()
         .setPatientId(holder.getPatientId())
         .setRevision(holder.getHighestRevision())

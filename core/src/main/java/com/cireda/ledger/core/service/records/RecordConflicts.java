@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Opens the quarantine items for rows whose record or order the directory cannot decide. */
 public final class RecordConflicts {
-  static final String TWO_PATIENTS_CAUSE =
+  public static final String TWO_PATIENTS_CAUSE =
       "was sent for two patients, and is effective for both. If it is one record, retract or withdraw it for the wrong patient";
 
   private static final String DECIDED_RESOLUTION = "decided by another revision of the record";
@@ -28,7 +28,8 @@ public final class RecordConflicts {
    *
    * @param cause continues the sentence that starts with the record's id
    */
-  static void proposeQuarantine(Fact row, List<Fact> affected, String cause, Proposal proposal) {
+  public static void proposeQuarantine(
+      Fact row, List<Fact> affected, String cause, Proposal proposal) {
     proposeDispute(row, affected, List.of(), cause, proposal);
   }
 
@@ -36,14 +37,14 @@ public final class RecordConflicts {
    * As {@link #proposeQuarantine}, but flags only the rules that depend on the saved {@code
    * recordIds}.
    */
-  static void proposeDispute(
+  public static void proposeDispute(
       Fact row, List<Fact> affected, List<String> recordIds, String cause, Proposal proposal) {
     proposeItem(
         createDispute(formatItemId(row), row, affected, recordIds, cause).build(), row, proposal);
   }
 
   /** Disputes {@code recordId} of two patients, for as long as both have it. */
-  static void disputeDuplicates(
+  public static void disputeDuplicates(
       Snapshot snapshot,
       String idPrefix,
       Fact row,
@@ -71,7 +72,7 @@ public final class RecordConflicts {
   }
 
   /** A dispute that the source decided can arise again. One that a steward resolved cannot. */
-  static String findUndecidedId(Snapshot snapshot, String sourceId, String firstId) {
+  public static String findUndecidedId(Snapshot snapshot, String sourceId, String firstId) {
     return findItemId(snapshot, sourceId, firstId, DECIDED_RESOLUTION::equals);
   }
 
@@ -89,13 +90,13 @@ public final class RecordConflicts {
     }
   }
 
-  static String formatItemId(Fact row) {
+  public static String formatItemId(Fact row) {
     return "record-"
         + Hashing.sha256().hashBytes(row.toBuilder().clearFiling().build().toByteArray());
   }
 
   /** {@code cause} continues the sentence that starts with the record id of {@code row}. */
-  static QuarantineItem.Builder createDispute(
+  public static QuarantineItem.Builder createDispute(
       String itemId, Fact row, List<Fact> affected, List<String> recordIds, String cause) {
     return createItem(itemId, row, affected, "record '" + row.getRecordId() + "' " + cause)
         .toBuilder()

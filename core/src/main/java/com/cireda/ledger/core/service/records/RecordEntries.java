@@ -173,7 +173,7 @@ public final class RecordEntries {
    * Makes each later read of a chart also keep {@code recordIds} and the records under {@code
    * prefixes}.
    */
-  void selectRecords(Collection<String> recordIds, Collection<String> prefixes) {
+  public void selectRecords(Collection<String> recordIds, Collection<String> prefixes) {
     boolean addsId = selectedIds.addAll(recordIds);
     if (selectedPrefixes.addAll(prefixes) || addsId) {
       prefixes.forEach(prefix -> prefixLengths.set(prefix.length()));
@@ -204,7 +204,7 @@ public final class RecordEntries {
     return revisions;
   }
 
-  static OptionalLong findHighestRevision(RecordHolders entry) {
+  public static OptionalLong findHighestRevision(RecordHolders entry) {
     return entry.getHoldersList().stream()
         .mapToLong(RecordHolders.Holder::getHighestRevision)
         .max();
@@ -214,7 +214,7 @@ public final class RecordEntries {
     changed.put(recordId, entry);
   }
 
-  void forEachChange(BiConsumer<String, RecordHolders> action) {
+  public void forEachChange(BiConsumer<String, RecordHolders> action) {
     changed.forEach(action);
   }
 
@@ -277,11 +277,11 @@ public final class RecordEntries {
   }
 
   /** Returns the id of the entry with the latest version of a claims source's {@code record}. */
-  static String formatClaimEntryId(RecordKey record) {
+  public static String formatClaimEntryId(RecordKey record) {
     return "\u0004" + record.patientId() + '\0' + record.recordId();
   }
 
-  void countComparedRevisions(int revisionCount) {
+  public void countComparedRevisions(int revisionCount) {
     comparedRevisionCount += revisionCount;
     if (comparedRevisionCount > MAX_COMPARED_REVISION_COUNT) {
       throw new LedgerException(

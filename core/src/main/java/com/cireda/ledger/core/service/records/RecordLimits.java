@@ -4,19 +4,21 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.Reissues;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds a record's directory entry, which each of its rows reads and rewrites. */
-final class RecordLimits {
-  static final int MAX_PATIENT_COUNT = 16;
-  static final int MAX_REPORT_COUNT = 100;
+public final class RecordLimits {
+  public static final int MAX_PATIENT_COUNT = 16;
+  public static final int MAX_REPORT_COUNT = 100;
 
   /** Far below the limit of a log entry, which must hold the directory entry and a batch. */
   private static final int MAX_REPORT_BYTES = 8 << 20;
 
-  static final int MAX_INSTANCE_COUNT = 4000;
+  public static final int MAX_INSTANCE_COUNT = 4000;
 
   /** Of the rows that one batch stores or withdraws, with those that the directory derives. */
   private static final int MAX_DERIVED_ROW_COUNT = 200_000;
@@ -27,7 +29,7 @@ final class RecordLimits {
   private RecordLimits() {}
 
   /** Returns why {@code fact} cannot join the record's entry, or null if it can. */
-  static @Nullable String findViolation(RecordHolders entry, Fact fact) {
+  public static @Nullable String findViolation(RecordHolders entry, Fact fact) {
     boolean reassigns = fact.getStatus() == Fact.Status.REASSIGNED;
     List<RecordHolders.Holder> patients =
         reassigns ? entry.getWrongPatientsList() : entry.getHoldersList();
@@ -52,11 +54,11 @@ final class RecordLimits {
   }
 
   /** The item's id is a hash of the row, so a redelivery opens no second one. */
-  static void proposeQuarantine(Fact fact, String violation, Proposal proposal) {
+  public static void proposeQuarantine(Fact fact, String violation, Proposal proposal) {
     RecordConflicts.proposeItem(
         RecordConflicts.createItem(
             "record-limit-"
-                + Hashing.sha256().hashBytes(RecordDirectory.removeFiling(fact).toByteArray()),
+                + Hashing.sha256().hashBytes(FactContents.removeFiling(fact).toByteArray()),
             fact,
             List.of(),
             "record '"
@@ -78,7 +80,7 @@ final class RecordLimits {
     }
   }
 
-  static void checkDerivedRowCount(int rowCount) {
+  public static void checkDerivedRowCount(int rowCount) {
     if (rowCount > MAX_DERIVED_ROW_COUNT) {
       throw new LedgerException(
           LedgerException.Code.REQUEST_TOO_LARGE,

@@ -4,11 +4,12 @@ import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.records.Derivations;
+import com.cireda.ledger.records.FactContents;
 import java.util.List;
 import java.util.Optional;
 
 /** Keeps both readings of a record whose latest version the input does not determine. */
-final class UnorderedRows {
+public final class UnorderedRows {
   private UnorderedRows() {}
 
   /**
@@ -16,11 +17,11 @@ final class UnorderedRows {
    * the highest of the record's {@code revisions}. A withdrawal needs none: it is the item's
    * content.
    */
-  static Optional<Fact> disputeOrder(Fact row, List<Fact> revisions, Proposal proposal) {
+  public static Optional<Fact> disputeOrder(Fact row, List<Fact> revisions, Proposal proposal) {
     long revision = revisions.stream().mapToLong(Fact::getRevision).max().orElse(row.getRevision());
     Fact reading = createReading(row, revision);
     String cause =
-        RecordContents.isActive(row)
+        FactContents.isActive(row)
             ? "has another version, and nothing tells which is the later, so this one is effective too. Send the current version with a later time, or keep or withdraw each reading"
             : "was withdrawn, but nothing tells whether before or after its latest version, which stays effective. Send the withdrawal with a later time, or keep or withdraw the record";
     RecordConflicts.proposeItem(
@@ -28,8 +29,8 @@ final class UnorderedRows {
                 RecordConflicts.formatItemId(reading),
                 row,
                 revisions.stream()
-                    .filter(stored ->
-                        RecordContents.isActive(stored) && stored.getRevision() == revision)
+                    .filter(
+                        stored -> FactContents.isActive(stored) && stored.getRevision() == revision)
                     .toList(),
                 List.of(row.getRecordId()),
                 cause)
@@ -37,10 +38,10 @@ final class UnorderedRows {
             .build(),
         row,
         proposal);
-    return Optional.of(reading).filter(RecordContents::isActive);
+    return Optional.of(reading).filter(FactContents::isActive);
   }
 
-  static boolean isReading(Fact fact) {
+  public static boolean isReading(Fact fact) {
     return fact.getDerivation().getKind() == Derivation.Kind.UNKNOWN_ORDER;
   }
 
@@ -48,7 +49,7 @@ final class UnorderedRows {
    * Returns {@code row} as a variant of {@code revision}, without anything that would order it
    * again.
    */
-  static Fact createReading(Fact row, long revision) {
+  public static Fact createReading(Fact row, long revision) {
     return row.toBuilder()
         .setRevision(revision)
         .clearReissueRevision()

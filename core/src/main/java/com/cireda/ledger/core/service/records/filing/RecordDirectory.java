@@ -1,0 +1,171 @@
+package com.cireda.ledger.core.service.records.filing;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.EncodedEvents;
+import com.cireda.ledger.core.service.records.PatientConflicts;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.RecordLimits;
+import com.cireda.ledger.core.service.records.events.RowLogs;
+import com.cireda.ledger.core.service.records.splits.AliasedRecords;
+import com.cireda.ledger.core.service.records.splits.RestoredRecord;
+import com.cireda.ledger.core.service.records.versions.AmbiguousReports;
+import com.cireda.ledger.core.service.records.versions.FutureVersions;
+import com.cireda.ledger.core.service.records.versions.GroupVersions;
+import com.cireda.ledger.core.service.records.versions.RecordGroups;
+import com.cireda.ledger.core.service.records.versions.RecordInstances;
+import com.cireda.ledger.core.service.records.versions.RecordVersions;
+import com.cireda.ledger.core.service.records.versions.Restatements;
+import com.cireda.ledger.core.service.records.versions.RevisionFinder;
+import com.cireda.ledger.core.service.records.versions.RevisionTies;
+import com.cireda.ledger.core.service.records.versions.TimeZoneChanges;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.Reissues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Tracks which patients each source record has named, so that a correction naming another patient
+ * withdraws the record from the first in the same entry.
+ */
+public final class RecordDirectory {
+  private RecordDirectory() {}
+
+  /** Returns when {@code revision} of a record was first saved, if it was. */
+  public static OptionalLong findSystemTime(Snapshot snapshot, RecordKey record, long revision) {
+    return new RecordEntries(snapshot, record.sourceId(), new Proposal())
+        .readRecords(List.of(record)).stream()
+            .filter(fact -> fact.getRevision() == revision)
+            .mapToLong(Fact::getSystemTime)
+            .min();
+  }
+
+  /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
+  public static List<Fact> trackRecords(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+    ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
+    var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
+    var recordIds = new ArrayList<String>(rows.size());
+    boolean hasFiling = false;
+    for (Fact row : rows) {
+      recordIds.add(row.getRecordId());
+      if (!row.getGroupPrefix().isEmpty()) {
+        recordIds.add(row.getGroupPrefix());
+      }
+      hasFiling |= row.hasFiling();
+    }
+    entries.loadEntries(recordIds);
+    var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
+    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
+    var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
+    List<Fact> events = List.of();
+    List<Fact> versions;
+    if (hasFiling) {
+      List<Fact> facts =
+          releases.adoptRecordIds(
+              releases.convertEarlierRevisions(EncodedEvents.addEvents(rows)), entries);
+      facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
+      events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
+      versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
+      versions = fileRows(snapshot, versions, entries, releases, zoneChanges, proposal);
+    } else {
+      versions = zoneChanges.compareWithStored(rows, proposal);
+    }
+    var result = new ArrayList<>(trackVersions(snapshot, versions, entries, releases, proposal));
+    if (!events.isEmpty()) {
+      result.addAll(RowLogs.addRows(snapshot, events, entries, proposal));
+    }
+    entries.proposeChanges();
+    return result;
+  }
+
+  /** Records {@code facts}, which have their final ids and revisions, in their entries. */
+  private static List<Fact> trackVersions(
+      Snapshot snapshot,
+      List<Fact> facts,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
+    List<Fact> sent = facts.stream().map(FactContents::removeFiling).toList();
+    var finder = new RevisionFinder(entries, sent);
+    var patientConflicts = new PatientConflicts(snapshot, proposal);
+    var accepted = new ArrayList<Fact>(facts.size());
+    var result = new ArrayList<Fact>(facts.size());
+    var derived = new ArrayList<Fact>();
+    for (int index = 0; index < sent.size(); index++) {
+      Fact fact = sent.get(index);
+      String violation = RecordLimits.findViolation(entries.getEntry(fact.getRecordId()), fact);
+      if (violation == null) {
+        accepted.add(facts.get(index));
+        AliasedRecords.trackRow(facts.get(index), entries);
+        result.add(fact);
+        Restatements.keepRestatement(fact, facts.get(index).getFiling(), entries);
+        trackFact(patientConflicts, finder, fact, entries, derived);
+      } else {
+        RecordLimits.proposeQuarantine(facts.get(index), violation, proposal);
+      }
+    }
+    for (Fact retraction : RecordGroups.trackGroups(accepted, entries)) {
+      // Not stored: the prefix already covers its own patient, and a row with the prefix's revision
+      // would contradict a record that arrives later with that revision.
+      trackFact(patientConflicts, finder, retraction, entries, derived);
+    }
+    for (Fact restatement : Restatements.listDue(entries)) {
+      result.add(restatement);
+      trackFact(patientConflicts, finder, restatement, entries, derived);
+    }
+    derived.addAll(AmbiguousReports.disputeReports(snapshot, entries, proposal));
+    AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
+    derived.removeIf(fact -> RestoredRecord.undoesRestoration(fact, entries));
+    result.addAll(derived);
+    return releases.replaceVariants(
+        accepted,
+        result,
+        keys -> entries.readRevisions(keys.stream().map(RecordKey::recordId).distinct().toList()));
+  }
+
+  /** Completes the record ids of {@code rows}, and then their revisions. */
+  private static List<Fact> fileRows(
+      Snapshot snapshot,
+      List<Fact> rows,
+      RecordEntries entries,
+      EarlierReleases releases,
+      TimeZoneChanges zoneChanges,
+      Proposal proposal) {
+    List<Fact> facts = zoneChanges.alignRows(releases.withdrawUnqualified(rows, entries));
+    facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
+    facts = zoneChanges.compareWithStored(facts, proposal);
+    facts = RevisionTies.breakTies(facts, entries, releases, proposal);
+    facts = GroupVersions.alignRevisions(facts, entries);
+    facts = new FutureVersions(snapshot, entries, proposal).disputeRecords(facts);
+    return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);
+  }
+
+  /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */
+  private static void trackFact(
+      PatientConflicts patientConflicts,
+      RevisionFinder finder,
+      Fact fact,
+      RecordEntries entries,
+      List<Fact> derived) {
+    RecordHolders known = entries.getEntry(fact.getRecordId());
+    int reissuedStart = derived.size();
+    RecordHolders updated =
+        Reissues.trackFact(
+            known, fact, derived, revision -> finder.findRevision(fact.getRecordId(), revision));
+    int reissuedEnd = derived.size();
+    updated = patientConflicts.trackPatient(updated, fact, derived);
+    for (int index = reissuedStart; index < reissuedEnd; index++) {
+      updated = patientConflicts.trackPatient(updated, derived.get(index), derived);
+    }
+    if (!updated.equals(known)) {
+      entries.putEntry(fact.getRecordId(), updated);
+    }
+    RecordLimits.checkDerivedRowCount(derived.size());
+  }
+}

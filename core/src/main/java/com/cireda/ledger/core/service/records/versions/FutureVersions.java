@@ -1,0 +1,170 @@
+package com.cireda.ledger.core.service.records.versions;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.UnorderedRows;
+import com.cireda.ledger.core.service.records.claims.ClaimMoves;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.FactContents;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the versions that lose only to one whose time had not come when it arrived. That time is
+ * wrong, so it orders nothing.
+ */
+public final class FutureVersions {
+  private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+  /**
+   * Readers refuse a time that is over a day ahead, so a greater lead is one of status, not of
+   * time.
+   */
+  private static final long MAX_LEAD_MICROS = TimeUnit.DAYS.toMicros(2);
+
+  /**
+   * A reader's revision is a multiple of this for its time, plus a rank that is higher for a
+   * change.
+   */
+  private static final int RANK_COUNT = 4;
+
+  private final long now;
+  private final RecordEntries entries;
+  private final Proposal proposal;
+
+  public FutureVersions(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
+    now = snapshot.asOf();
+    this.entries = entries;
+    this.proposal = proposal;
+  }
+
+  /** The entries of {@code rows} must be loaded. */
+  public List<Fact> disputeRecords(List<Fact> rows) {
+    return disputeRows(
+        rows,
+        Fact::getRecordId,
+        row -> {
+          if (row.getPrefix()) {
+            return row.getFiling().hasClock() ? entries.readPrefix(RecordKey.of(row)) : List.of();
+          }
+          long highestRevision =
+              RecordEntries.findHighestRevision(entries.getStoredEntry(row.getRecordId()))
+                  .orElse(-1);
+          return highestRevision > row.getRevision() || isFuture(row, row)
+              ? entries.readRevisions(
+                  row.getGroupPrefix().isEmpty()
+                      ? List.of(row.getRecordId())
+                      : List.of(row.getRecordId(), row.getGroupPrefix()))
+              : List.of();
+        });
+  }
+
+  public List<Fact> disputeClaims(List<Fact> rows) {
+    entries.loadEntries(
+        rows.stream().filter(FutureVersions::isDated).map(ClaimMoves::formatKey).toList());
+    Set<Fact> outranked =
+        rows.stream()
+            .filter(row -> isDated(row) && ClaimMoves.mayHaveLaterVersion(row, entries))
+            .collect(Collectors.toSet());
+    entries.selectRecords(
+        outranked.stream().map(Fact::getRecordId).toList(),
+        outranked.stream().filter(Fact::getPrefix).map(Fact::getRecordId).toList());
+    return disputeRows(
+        rows,
+        RecordKey::of,
+        row -> {
+          if (!outranked.contains(row)) {
+            return List.of();
+          }
+          return row.getPrefix()
+              ? entries.readPrefix(RecordKey.of(row))
+              : entries.readRecords(List.of(RecordKey.of(row)));
+        });
+  }
+
+  private <K> List<Fact> disputeRows(
+      List<Fact> rows, Function<Fact, K> getKey, Function<Fact, List<Fact>> readStored) {
+    var batchByKey = new HashMap<K, List<Fact>>();
+    rows.stream()
+        .filter(row -> isDated(row) && isFuture(row, row))
+        .forEach(row -> batchByKey.put(getKey.apply(row), new ArrayList<>()));
+    var result = new ArrayList<Fact>(rows.size());
+    for (Fact row : rows) {
+      if (!isDated(row)) {
+        result.add(row);
+        continue;
+      }
+      List<Fact> batch = batchByKey.getOrDefault(getKey.apply(row), new ArrayList<>());
+      var versions = new ArrayList<>(readStored.apply(row));
+      versions.addAll(batch);
+      entries.countComparedRevisions(batch.size());
+      if (!versions.isEmpty() && isUnordered(row, versions)) {
+        UnorderedRows.disputeOrder(row, versions, proposal).ifPresent(result::add);
+      } else {
+        result.add(row);
+        batch.add(row);
+      }
+    }
+    return result;
+  }
+
+  private boolean isUnordered(Fact row, List<Fact> versions) {
+    Fact latest = Collections.max(versions, Comparator.comparingLong(Fact::getRevision));
+    Fact content = FactContents.getContent(row);
+    if (versions.stream()
+        .anyMatch(version ->
+            !version.hasDerivation()
+                && (version.getRevision() == row.getRevision()
+                    || (version.getRevision() == latest.getRevision()
+                        && !version.getPrefix()
+                        && FactContents.getContent(version).equals(content))))) {
+      return false;
+    }
+    long rankLead = row.getRevision() % RANK_COUNT - latest.getRevision() % RANK_COUNT;
+    return row.getRevision() < latest.getRevision()
+        ? (rankLead >= 0 || !FactContents.isActive(latest))
+            && isFuture(latest, row)
+            && !isFuture(row, row)
+        : rankLead < 0
+            && FactContents.isActive(latest)
+            && isFuture(row, row)
+            && Math.abs(computeLeadMicros(latest, row)) < MAX_LEAD_MICROS
+            && !isFuture(latest, row);
+  }
+
+  private boolean isFuture(Fact version, Fact row) {
+    double leadMicros = computeLeadMicros(version, row);
+    return leadMicros > MAX_CLOCK_SKEW_MICROS && leadMicros < MAX_LEAD_MICROS;
+  }
+
+  /**
+   * Returns how far the time of {@code version}, on the scale of {@code row}, was ahead at its
+   * arrival.
+   */
+  private double computeLeadMicros(Fact version, Fact row) {
+    long tick = version.getRevision() / RANK_COUNT;
+    long second = row.getFiling().getClock().getSecond() + tick - row.getRevision() / RANK_COUNT;
+    double micros = row.getFiling().hasClock() ? second * 1e6 : tick * 1e3;
+    return micros - (version.getSystemTime() == 0 ? now : version.getSystemTime());
+  }
+
+  /**
+   * With a clock, a row's revision counts seconds. Without one, a dated row's counts milliseconds
+   * since the epoch.
+   */
+  private static boolean isDated(Fact row) {
+    Filing filing = row.getFiling();
+    return (filing.hasClock() || (filing.hasOrder() && filing.getOrder().getTo() == 0))
+        && filing.getRestatementRevision() == 0;
+  }
+}

@@ -1,0 +1,530 @@
+package com.cireda.ledger.core.service.records.versions;
+
+import static com.cireda.ledger.records.versions.InstanceMatcher.select;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.ReusedNumbers;
+import com.cireda.ledger.core.service.records.PatientConflicts;
+import com.cireda.ledger.core.service.records.RecordConflicts;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.RecordLimits;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.WithdrawalPolicy;
+import com.cireda.ledger.records.WithdrawalPolicy.Content;
+import com.cireda.ledger.records.WithdrawalPolicy.Decision;
+import com.cireda.ledger.records.WithdrawalPolicy.Evidence;
+import com.cireda.ledger.records.WithdrawalPolicy.Mark;
+import com.cireda.ledger.records.WithdrawalPolicy.Order;
+import com.cireda.ledger.records.WithdrawalPolicy.Patient;
+import com.cireda.ledger.records.versions.InstanceMatcher;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps apart the records to which one issuer gives the same id, such as the results of a reused
+ * accession number. The first keeps the id, so a record that was stored without an instance is
+ * still found. Another's is {@code ID~DIGEST}.
+ */
+public final class RecordInstances {
+  /** No source can send a control character, so no record has such an id. */
+  static final String SECOND_ID_PREFIX = "\u0002";
+
+  /** The types whose start, unlike that of a problem, is the same in every resend. */
+  private static final Set<Fact.Type> MOVABLE_TYPES =
+      Set.of(Fact.Type.LAB, Fact.Type.VITAL, Fact.Type.MEDICATION_ORDER, Fact.Type.ENCOUNTER);
+
+  private final Snapshot snapshot;
+  private final RecordEntries entries;
+  private final EarlierReleases releases;
+  private final Proposal proposal;
+  private final Map<String, String> holdersByPatientId = new HashMap<>();
+
+  /** The base ids of the batch's rows so far, by group. */
+  private final Map<String, Set<String>> batchBaseIds = new HashMap<>();
+
+  /** The records that a row reached under another id of its member. */
+  private final Set<String> joinedIds = new LinkedHashSet<>();
+
+  private final List<Fact> result = new ArrayList<>();
+
+  public RecordInstances(
+      Snapshot snapshot, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+    this.releases = releases;
+    this.snapshot = snapshot;
+    this.entries = entries;
+    this.proposal = proposal;
+  }
+
+  /** The entries of {@code rows} must be loaded, and those of the result will be. */
+  public List<Fact> assignRecordIds(List<Fact> rows) {
+    var relatedIds = new LinkedHashSet<String>();
+    var groupIds = new HashSet<String>();
+    for (Fact row : rows) {
+      if (row.getFiling().hasInstance()) {
+        relatedIds.add(getBaseId(row));
+        String groupId = row.getPrefix() ? row.getRecordId() : row.getGroupPrefix();
+        if (groupIds.add(groupId)) {
+          relatedIds.addAll(listGroupedIds(groupId));
+        }
+        if (!row.getFiling().getInstance().getId().isEmpty()) {
+          relatedIds.add(SECOND_ID_PREFIX + row.getFiling().getInstance().getId());
+        }
+      }
+    }
+    entries.loadEntries(List.copyOf(relatedIds));
+    for (Fact row : rows) {
+      if (!row.getFiling().hasInstance()) {
+        result.add(row);
+      } else if (row.getPrefix()) {
+        addPrefixRetraction(row);
+      } else {
+        addRow(row);
+      }
+    }
+    entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
+    joinedIds.forEach(id -> PatientConflicts.markJoined(id, entries));
+    return result;
+  }
+
+  private void addRow(Fact row) {
+    String baseId = getBaseId(row);
+    RecordInstance stated = row.getFiling().getInstance();
+    RecordInstance instance =
+        describeFact(stated.toBuilder().clearBaseId().clearRecurring(), row, baseId)
+            .setSentAt(row.getFiling().getOrder().getSentAt())
+            .build();
+    List<RecordInstance> known = listInstances(baseId, row);
+    if (known.size() >= RecordLimits.MAX_INSTANCE_COUNT) {
+      RecordLimits.proposeQuarantine(
+          row, "has " + RecordLimits.MAX_INSTANCE_COUNT + " instances", proposal);
+      return;
+    }
+    batchBaseIds.computeIfAbsent(row.getGroupPrefix(), _ -> new LinkedHashSet<>()).add(baseId);
+    for (String suffix :
+        known.isEmpty()
+            ? List.of(instance.getSentSuffix())
+            : chooseSuffixes(row, new InstanceMatcher(instance, stated.getRecurring()), known)) {
+      select(known, other -> other.getStoredSuffix().equals(suffix))
+          .forEach(other -> trackJoin(baseId, other, row));
+      Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
+      result.add(filed);
+      addInstance(baseId, instance.toBuilder().setStoredSuffix(suffix).build());
+      if (!stated.getId().isEmpty()) {
+        trackSecondId(filed);
+      }
+    }
+  }
+
+  private void trackJoin(String baseId, RecordInstance known, Fact row) {
+    if (!known.getPatientId().equals(row.getPatientId()) && isOwn(known, row)) {
+      joinedIds.add(baseId + known.getStoredSuffix());
+    }
+  }
+
+  /**
+   * Whether {@code row} may be a version of the record that {@code instances} describe. A second
+   * report with another value is one only if it has the same time and patient id.
+   */
+  private static boolean mayReplace(
+      Fact row, InstanceMatcher matcher, List<RecordInstance> instances) {
+    RecordInstance stated = matcher.row();
+    if (matcher.isChange()
+        || stated.getContentDigest() == 0
+        || !stated.hasTime()
+        || instances.stream()
+            .noneMatch(known ->
+                known.getRole() == Role.ORIGINAL
+                    && known.getSentAt() != 0
+                    && (stated.getRole() == Role.ORIGINAL
+                        || known.getSentAt() < stated.getSentAt()))) {
+      return true;
+    }
+    return instances.stream()
+        .anyMatch(known ->
+            known.getContentDigest()
+                    == FactContents.hashEssentials(
+                            row.toBuilder().setValidFrom(known.getTime()).build())
+                        .asInt()
+                || Decision.WITHDRAW
+                    == WithdrawalPolicy.decide(
+                        new Evidence(
+                            known.getPatientId().equals(row.getPatientId())
+                                ? Patient.SAME_ID
+                                : Patient.MERGED_ID,
+                            matcher.hasSameTime(known)
+                                ? WithdrawalPolicy.Key.SAME
+                                : WithdrawalPolicy.Key.UNCERTAIN,
+                            Mark.ORIGINAL,
+                            Content.DIFFERENT,
+                            Order.LATER)));
+  }
+
+  /** Keeps a change that may be meant for any record of {@code suffixes} beside them all. */
+  private void disputeChange(Fact row, List<String> suffixes) {
+    var recordIds =
+        new ArrayList<>(
+            suffixes.stream()
+                .limit(RecordLimits.MAX_REPORT_COUNT)
+                .map(getBaseId(row)::concat)
+                .toList());
+    if (FactContents.isActive(row)) {
+      recordIds.add(row.getRecordId() + formatSuffix(RecordConflicts.formatItemId(row)));
+      result.add(row.toBuilder().setRecordId(recordIds.getLast()).build());
+    }
+    RecordConflicts.proposeDispute(
+        row,
+        entries.readRevisions(List.of(getBaseId(row))),
+        recordIds,
+        "may be the id of several records of the patient, and the change does not say which one it is for, so all are effective. Withdraw the one that it replaces",
+        proposal);
+  }
+
+  private static String formatSuffix(String... parts) {
+    return "~" + Keys.computeDigest(String.join("\0", parts)).substring(0, 12);
+  }
+
+  /** Returns the suffix of each record that the row belongs to, or none if it is disputed. */
+  private List<String> chooseSuffixes(
+      Fact row, InstanceMatcher matcher, List<RecordInstance> known) {
+    RecordInstance instance = matcher.row();
+    boolean isActive = row.getStatus() == Fact.Status.ACTIVE;
+    List<RecordInstance> own = select(known, other -> isOwn(other, row));
+    Map<String, List<RecordInstance>> ownBySuffix =
+        own.stream().collect(Collectors.groupingBy(RecordInstance::getStoredSuffix));
+    List<RecordInstance> candidates = matcher.matchOwn(own);
+    Set<String> replaceable =
+        listSuffixes(candidates).stream()
+            .filter(candidate ->
+                mayReplace(row, matcher, ownBySuffix.getOrDefault(candidate, List.of())))
+            .collect(Collectors.toSet());
+    List<RecordInstance> matches =
+        InstanceMatcher.selectPreferred(
+            select(candidates, other -> replaceable.contains(other.getStoredSuffix())),
+            other -> other.getPatientId().equals(row.getPatientId()));
+    List<String> suffixes = listSuffixes(matches);
+    if (!suffixes.isEmpty()) {
+      if (!isActive && !instance.hasTime() && instance.getLabel().isEmpty()) {
+        return suffixes;
+      }
+      boolean omitsRows =
+          instance.getCount() > 0
+              && matches.stream().anyMatch(other -> other.getCount() > instance.getCount());
+      boolean withdrawsOtherLabel =
+          !isActive
+              && !instance.hasTime()
+              && instance.getId().isEmpty()
+              && matches.stream()
+                  .noneMatch(other ->
+                      other.getLabel().isEmpty()
+                          || other.getLabel().equalsIgnoreCase(instance.getLabel()));
+      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel)) {
+        disputeChange(row, suffixes);
+        return List.of();
+      }
+      if (isActive
+          && matches.stream().allMatch(ReusedNumbers::isOverwritten)
+          && !(matcher.isRecurring()
+              && entries.readRevisions(List.of(getBaseId(row))).stream()
+                  .noneMatch(ReusedNumbers::isChange))) {
+        RecordConflicts.proposeDispute(
+            row,
+            List.of(),
+            List.of(getBaseId(row) + suffixes.getFirst()),
+            "is effective again. An earlier release replaced it with a report of the same number for another patient or time. If that was its correction, or it was deleted, send its deletion; then resolve this item",
+            proposal);
+      }
+      return suffixes.subList(0, 1);
+    }
+    List<RecordInstance> others = select(known, other -> !isOwn(other, row));
+    // A withdrawal may precede the link or merge that joins two ids, so it needs no equal content.
+    suffixes =
+        listSuffixes(
+            isActive || instance.getRole() == Role.CORRECTION
+                ? select(matcher.matchOthers(others), other -> isActive || matcher.isNear(other))
+                : select(
+                    others,
+                    other ->
+                        !isLinked(other.getPatientId(), row)
+                            || !isLinked(row.getPatientId(), row)));
+    if (suffixes.size() == 1) {
+      return suffixes;
+    }
+    List<RecordInstance> doubtful = isActive ? List.of() : select(others, matcher::isNear);
+    if (!doubtful.isEmpty()) {
+      RecordConflicts.proposeDispute(
+          row,
+          doubtful.stream()
+              .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
+              .toList(),
+          listSuffixes(doubtful).stream()
+              .limit(RecordLimits.MAX_REPORT_COUNT)
+              .map(getBaseId(row)::concat)
+              .toList(),
+          "is withdrawn for a patient who does not have it, while another does. If it is meant for that one, send it with that patient's id, or withdraw it",
+          proposal);
+    }
+    String suffix = instance.getSentSuffix();
+    if (listSuffixes(known).contains(suffix)) {
+      suffix +=
+          formatSuffix(
+              instance.getPatientId(),
+              instance.getId(),
+              instance.getLabel(),
+              Long.toString(instance.getTime()));
+    }
+    if (isActive) {
+      checkReuse(row, suffix, matcher, own, others);
+    }
+    return List.of(suffix);
+  }
+
+  /**
+   * Flags a row that is stored as another record, but may be a change that its source did not mark.
+   */
+  private void checkReuse(
+      Fact row,
+      String suffix,
+      InstanceMatcher matcher,
+      List<RecordInstance> own,
+      List<RecordInstance> others) {
+    RecordInstance instance = matcher.row();
+    String cause = RecordConflicts.TWO_PATIENTS_CAUSE;
+    List<RecordInstance> doubtful =
+        select(
+            others,
+            other ->
+                matcher.isChange()
+                    || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)));
+    if (doubtful.isEmpty() && instance.hasTime() && matcher.isRecurring() == matcher.isChange()) {
+      cause =
+          "was sent with two times or patient ids, and is effective with both. If it is one record, delete or withdraw the wrong one";
+      doubtful =
+          select(
+              own,
+              other ->
+                  matcher.hasSameSentId(other)
+                      && (matcher.isChange()
+                          || matcher.mayBeRedated(other)
+                          || matcher.isStageOf(other, own)));
+    }
+    if (!doubtful.isEmpty()) {
+      RecordConflicts.proposeItem(
+          RecordConflicts.createDispute(
+                  RecordConflicts.formatItemId(row),
+                  row,
+                  doubtful.stream()
+                      .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
+                      .toList(),
+                  Stream.concat(Stream.of(suffix), listSuffixes(doubtful).reversed().stream())
+                      .limit(RecordLimits.MAX_REPORT_COUNT)
+                      .map(getBaseId(row)::concat)
+                      .toList(),
+                  cause)
+              .setDisputesDuplicates(true)
+              .build(),
+          row,
+          proposal);
+    }
+  }
+
+  /** Retracts records one by one if the prefix also covers another use of the number. */
+  private void addPrefixRetraction(Fact row) {
+    RecordInstance stated = row.getFiling().getInstance();
+    var matcher = new InstanceMatcher(stated, stated.getRecurring());
+    var baseIds = new LinkedHashSet<>(listGroupedIds(row.getRecordId()));
+    baseIds.addAll(batchBaseIds.getOrDefault(row.getRecordId(), Set.of()));
+    var allIds = new HashSet<String>();
+    var coveredIds = new LinkedHashSet<String>();
+    for (String baseId : baseIds) {
+      if (allIds.contains(baseId)) {
+        continue;
+      }
+      List<RecordInstance> known = listInstances(baseId, row);
+      List<RecordInstance> own = select(known, other -> isOwn(other, row));
+      boolean isReused =
+          stated.getRecurring()
+              || listSuffixes(own).size()
+                  > own.stream().map(RecordInstance::getSentSuffix).distinct().count();
+      for (RecordInstance other : known) {
+        allIds.add(baseId + other.getStoredSuffix());
+        if (isOwn(other, row)
+            ? !isReused || matcher.isNear(other)
+            : own.isEmpty() && matcher.isNear(other)) {
+          coveredIds.add(baseId + other.getStoredSuffix());
+          trackJoin(baseId, other, row);
+        }
+      }
+    }
+    entries.loadEntries(List.copyOf(allIds));
+    // Revisions of another scale can be compared only record by record.
+    if (coveredIds.equals(allIds)
+        && (allIds.isEmpty() || !row.getFiling().getEarlierReading().hasRevision())) {
+      result.add(row);
+      return;
+    }
+    coveredIds.forEach(id ->
+        result.add(
+            row.toBuilder()
+                .clearPrefix()
+                .setGroupPrefix(row.getRecordId())
+                .setRecordId(id)
+                .build()));
+  }
+
+  /**
+   * A change that gives a second id another record id retracts the record under the earlier one.
+   */
+  private void trackSecondId(Fact row) {
+    RecordInstance stated = row.getFiling().getInstance();
+    String entryId = SECOND_ID_PREFIX + stated.getId();
+    // In this entry a suffix is a whole record id, and the revision gives the order of sending.
+    RecordInstance use =
+        RecordInstance.newBuilder()
+            .setRole(stated.getRole())
+            .setPatientId(row.getPatientId())
+            .setStoredSuffix(row.getRecordId())
+            .setSentAt(row.getRevision())
+            .build();
+    var kept = new ArrayList<RecordInstance>();
+    boolean isLatest = true;
+    for (RecordInstance other : entries.getEntry(entryId).getInstancesList()) {
+      boolean isEarlier = other.getSentAt() < use.getSentAt();
+      RecordInstance earlier = isEarlier ? other : use;
+      RecordInstance later = isEarlier ? use : other;
+      if (other.getStoredSuffix().equals(use.getStoredSuffix())) {
+        if (other.getRole() == use.getRole()) {
+          isLatest = false;
+          kept.add(later);
+          continue;
+        }
+      } else if (later.getRoleValue() >= Role.UPDATE_VALUE
+          && earlier.getSentAt() < later.getSentAt()) {
+        result.add(
+            Fact.newBuilder()
+                .setSourceId(row.getSourceId())
+                .setPatientId(earlier.getPatientId())
+                .setRecordId(earlier.getStoredSuffix())
+                .setRevision(later.getSentAt())
+                .setStatus(Fact.Status.RETRACTED)
+                .build());
+      }
+      kept.add(other);
+    }
+    if (isLatest && kept.size() < RecordLimits.MAX_REPORT_COUNT) {
+      kept.add(use);
+    }
+    entries.putEntry(entryId, RecordHolders.newBuilder().addAllInstances(kept).build());
+    RecordLimits.checkDerivedRowCount(result.size());
+  }
+
+  /** The instances of a record that was stored without any are derived from its charts. */
+  private List<RecordInstance> listInstances(String baseId, Fact row) {
+    RecordHolders entry = entries.getEntry(baseId);
+    if (entry.getInstancesCount() == 0 && entry.getHoldersCount() > 0) {
+      var recordIds = new ArrayList<>(List.of(baseId));
+      if (row.getPrefix() || !row.getFiling().getInstance().getBaseId().isEmpty()) {
+        listGroupedIds(row.getPrefix() ? row.getRecordId() : row.getGroupPrefix()).stream()
+            .filter(id -> id.startsWith(baseId + "#"))
+            .forEach(recordIds::add);
+      }
+      var instances = new LinkedHashMap<Fact, RecordInstance>();
+      for (Fact stored : entries.readRevisions(recordIds)) {
+        if (stored.getStatus() == Fact.Status.ACTIVE
+            && instances.size() < RecordLimits.MAX_INSTANCE_COUNT) {
+          RecordInstance.Builder instance =
+              describeFact(RecordInstance.newBuilder(), stored, baseId);
+          if (row.getFiling().getInstance().hasTime() || stored.getType() == Fact.Type.LAB) {
+            instance.setTime(stored.getValidFrom());
+          }
+          instances.put(
+              stored,
+              instance
+                  .setRole(
+                      stored.getQualifiersList().contains("pending")
+                          ? Role.PROVISIONAL
+                          : Role.ORIGINAL)
+                  .setStoredSuffix(instance.getSentSuffix())
+                  .build());
+        }
+      }
+      new ReusedNumbers(releases, row.getFiling().getInstance().getRecurring(), this::isOwn)
+          .separateRecords(instances, entries.readRevisions(recordIds))
+          .forEach(instance -> addInstance(baseId, instance));
+    }
+    return entries.getEntry(baseId).getInstancesList();
+  }
+
+  /** Keeps the earliest sending of equal instances. */
+  private void addInstance(String baseId, RecordInstance instance) {
+    RecordHolders entry = entries.getEntry(baseId);
+    for (int index = 0; index < entry.getInstancesCount(); index++) {
+      RecordInstance known = entry.getInstances(index);
+      if (known.getContentDigest() == instance.getContentDigest()
+          && known.toBuilder().setSentAt(instance.getSentAt()).build().equals(instance)) {
+        if (instance.getSentAt() < known.getSentAt()) {
+          entries.putEntry(baseId, entry.toBuilder().setInstances(index, instance).build());
+        }
+        return;
+      }
+    }
+    entries.putEntry(baseId, entry.toBuilder().addInstances(instance).build());
+  }
+
+  private static RecordInstance.Builder describeFact(
+      RecordInstance.Builder instance, Fact fact, String baseId) {
+    // The instance's time is in the zone in which the record was first stored.
+    Fact content =
+        fact.getFiling().getClock().hasLocalRecordTime()
+            ? fact.toBuilder().setValidFrom(instance.getTime()).build()
+            : fact;
+    return instance
+        .setPatientId(fact.getPatientId())
+        .setSentSuffix(fact.getRecordId().substring(baseId.length()))
+        .setContentDigest(
+            fact.getStatus() == Fact.Status.ACTIVE && MOVABLE_TYPES.contains(fact.getType())
+                ? FactContents.hashEssentials(content).asInt()
+                : 0);
+  }
+
+  private List<String> listGroupedIds(String groupId) {
+    return groupId.isEmpty() ? List.of() : entries.getEntry(groupId).getGroupedRecordIdsList();
+  }
+
+  private boolean isOwn(RecordInstance instance, Fact row) {
+    return instance.getPatientId().equals(row.getPatientId())
+        || getHolder(instance.getPatientId(), row).equals(getHolder(row.getPatientId(), row));
+  }
+
+  private boolean isLinked(String patientId, Fact row) {
+    return Keys.isMember(getHolder(patientId, row));
+  }
+
+  private String getHolder(String patientId, Fact row) {
+    return holdersByPatientId.computeIfAbsent(
+        patientId, _ -> snapshot.getHolder(row.getSourceId(), patientId));
+  }
+
+  private static List<String> listSuffixes(List<RecordInstance> instances) {
+    return instances.stream().map(RecordInstance::getStoredSuffix).distinct().toList();
+  }
+
+  static String getBaseId(Fact row) {
+    String baseId = row.getFiling().getInstance().getBaseId();
+    return baseId.isEmpty() ? row.getRecordId() : baseId;
+  }
+}

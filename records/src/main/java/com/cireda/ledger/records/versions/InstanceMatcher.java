@@ -1,0 +1,142 @@
+package com.cireda.ledger.records.versions;
+
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RecordInstance.Role;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Finds, among the instances of one base id, those of the record that a row describes. */
+public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
+  /** A report may restate its time by this much, which also covers an error of the time zone. */
+  public static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
+
+  public boolean isChange() {
+    return row.getRole() == Role.UPDATE || row.getRole() == Role.CORRECTION;
+  }
+
+  /** Selects from {@code own}, the instances of the row's member. */
+  public List<RecordInstance> matchOwn(List<RecordInstance> own) {
+    List<RecordInstance> identified = selectCompatible(own, RecordInstance::getId);
+    if (!row.getId().isEmpty() && identified.stream().anyMatch(known -> !known.getId().isEmpty())) {
+      return identified;
+    }
+    List<RecordInstance> exact =
+        selectCompatible(select(identified, this::hasSameTime), RecordInstance::getLabel);
+    if (!exact.isEmpty()) {
+      return selectPreferred(exact, this::hasSameSentId);
+    }
+    List<RecordInstance> numbered = select(identified, this::hasSameSentId);
+    if (isChange()) {
+      return isRecurring ? select(numbered, this::isNear) : selectPreferred(numbered, this::isNear);
+    }
+    return select(
+        selectCompatible(numbered, RecordInstance::getLabel),
+        known ->
+            isRecurring
+                // An instance without sentAt was derived from a chart, possibly of another time
+                // zone.
+                ? !known.hasTime()
+                    || (isNear(known)
+                        && ((known.getSentAt() == 0 && row.getSentAt() != 0)
+                            || ((row.getRole() == Role.PROVISIONAL
+                                    || known.getRole() == Role.PROVISIONAL)
+                                && isStageOf(known, own))))
+                : isNear(known) || (mayBeRedated(known) && isStageOf(known, own)));
+  }
+
+  /**
+   * Selects from {@code others}, the instances of other members, a record that changes its patient.
+   */
+  public List<RecordInstance> matchOthers(List<RecordInstance> others) {
+    List<RecordInstance> numbered = select(others, this::hasSameSentId);
+    List<RecordInstance> equal =
+        select(
+            numbered,
+            known ->
+                row.getSentAt() != 0
+                    && row.getContentDigest() != 0
+                    && known.getContentDigest() == row.getContentDigest());
+    if (!equal.isEmpty()) {
+      return equal;
+    }
+    return row.getRole() == Role.CORRECTION
+        ? selectPreferred(select(numbered, this::mayBeRedated), this::isNear)
+        : select(
+            select(numbered, this::mayBeRedated),
+            known -> known.getRole() == Role.CORRECTION && isStageOf(known, others));
+  }
+
+  public boolean isNear(RecordInstance known) {
+    return isWithin(known, TIME_TOLERANCE_MICROS);
+  }
+
+  /** Whether the times are too close for a number that is used again. */
+  public boolean mayBeRedated(RecordInstance known) {
+    return isWithin(known, TimeUnit.DAYS.toMicros(7));
+  }
+
+  private boolean isWithin(RecordInstance known, long micros) {
+    return !row.hasTime()
+        || !known.hasTime()
+        || Math.abs(known.getTime() - row.getTime()) <= micros;
+  }
+
+  public boolean hasSameTime(RecordInstance known) {
+    return !row.hasTime() || (known.hasTime() && known.getTime() == row.getTime());
+  }
+
+  public boolean hasSameSentId(RecordInstance known) {
+    return known.getSentSuffix().equals(row.getSentSuffix());
+  }
+
+  /**
+   * Whether the roles of the record of {@code known}, with the row's, rise in the order of sending.
+   */
+  public boolean isStageOf(RecordInstance known, List<RecordInstance> instances) {
+    Predicate<RecordInstance> isInOrder =
+        other ->
+            other.getRole() == row.getRole()
+                ? row.getRole() == Role.PROVISIONAL
+                : other.getSentAt() == row.getSentAt()
+                    || (other.getRoleValue() < row.getRoleValue())
+                        == (other.getSentAt() <= row.getSentAt());
+    return isInOrder.test(known)
+        && instances.stream()
+            .filter(other -> other.getStoredSuffix().equals(known.getStoredSuffix()))
+            .allMatch(isInOrder);
+  }
+
+  /** Keeps the records with the row's value of {@code field}, or else those that have no value. */
+  private List<RecordInstance> selectCompatible(
+      List<RecordInstance> instances, Function<RecordInstance, String> field) {
+    if (field.apply(row).isEmpty()) {
+      return instances;
+    }
+    List<RecordInstance> equal =
+        select(instances, known -> field.apply(known).equalsIgnoreCase(field.apply(row)));
+    if (!equal.isEmpty()) {
+      return equal;
+    }
+    Set<String> excludedSuffixes =
+        instances.stream()
+            .filter(known -> !field.apply(known).isEmpty())
+            .map(RecordInstance::getStoredSuffix)
+            .collect(Collectors.toSet());
+    return select(instances, known -> !excludedSuffixes.contains(known.getStoredSuffix()));
+  }
+
+  public static List<RecordInstance> selectPreferred(
+      List<RecordInstance> instances, Predicate<RecordInstance> filter) {
+    List<RecordInstance> selected = select(instances, filter);
+    return selected.isEmpty() ? instances : selected;
+  }
+
+  public static List<RecordInstance> select(
+      List<RecordInstance> instances, Predicate<RecordInstance> filter) {
+    return instances.stream().filter(filter).toList();
+  }
+}
