@@ -84,7 +84,6 @@ final class ListSegments {
     boolean isEnded = isDeleted || clinicalStatus.equals("I");
     if (isAllergy
         && !isEnded
-        && context.getSegment("MSH").getCode(9).equals("ADT")
         && (hasAllergen(NO_KNOWN_ALLERGY) || hasAllergen(NO_KNOWN_DRUG_ALLERGY))) {
       addNoKnownAllergy();
       return;
@@ -168,11 +167,12 @@ final class ListSegments {
   }
 
   /**
-   * Only AL1 segments are a whole list, and a statement about other allergens says nothing of
-   * drugs.
+   * Only the AL1 segments of an ADT message are a whole list, and a statement about other allergens
+   * says nothing of drugs.
    */
   private void addNoKnownAllergy() {
     if (!segment.name().equals("AL1")
+        || !context.getSegment("MSH").getCode(9).equals("ADT")
         || !Set.of("", "DA", "DRUG").contains(segment.getCode(2))
         || segment.getText(3, 2).matches("(?i).*(food|environment|latex).*")) {
       context.translation.addUnsupported("no known allergy that does not replace the list");

@@ -112,9 +112,15 @@ final class MessageContext {
     Optional<String> sentAt = findSentTime();
     return getSegment("EVN")
         .findTime(2)
+        .filter(time -> !isPlaceholder(time))
         .filter(time ->
             sentAt.isEmpty() || !Times.isFarAfter(time, Times.toEndInstant(sentAt.get(), zone)))
         .map(time -> translation.requirePast(time, "EVN-2"));
+  }
+
+  /** An unset clock or field gives the epoch, or an earlier date such as 1900-01-01. */
+  private static boolean isPlaceholder(String time) {
+    return time.compareTo("1971") < 0;
   }
 
   /** Describes {@link #getRecordedTime}. */
@@ -198,6 +204,9 @@ final class MessageContext {
   /** Adds a row of a visit, an order or a list, which the ledger orders by its times. */
   void addEvent(Observation.Builder fact, Observation.Event event) {
     String recordedAt = getRecordedTime();
+    if (isPlaceholder(recordedAt)) {
+      throw new InvalidRecordException("MSH-7 " + recordedAt + " is a placeholder");
+    }
     Optional<String> sentAt = findSentTime();
     // A recorded date would put the event before the others of its day.
     Observation.Clock clock =

@@ -42,6 +42,10 @@ public final class RecordSeeds {
   private static final String LOCAL_SYSTEM_PREFIX = "urn:cireda:local:";
   private static final long MAX_CLOCK_LEAD_SECONDS = TimeUnit.HOURS.toSeconds(26);
 
+  /** Release 0.1.0 stored these as allergens, and later ones did outside ADT messages. */
+  private static final Pattern ALLERGY_DENIAL =
+      Pattern.compile("(?i)NKD?A|no known (drug )?allerg(y|ies)|716186003|160244002|409137002");
+
   /** The rows that stand for stored records, and the highest revision of each record. */
   public record Seeds(List<SentRow> rows, List<Fact> highestRevisions) {}
 
@@ -153,10 +157,16 @@ public final class RecordSeeds {
               ? RecordEvent.Action.MENTION
               : RecordEvent.Action.SEED;
       variants.stream()
-          .filter(variant -> !variant.getPrefix())
+          .filter(variant -> !variant.getPrefix() && !isAllergyDenial(variant))
           .forEach(variant -> rows.add(createSeed(logId, variant, action, offset, sample)));
     }
     return new Seeds(rows, List.copyOf(highestById.values()));
+  }
+
+  private static boolean isAllergyDenial(Fact stored) {
+    return stored.getType() == Fact.Type.ALLERGY
+        && Stream.of(stored.getCode(), stored.getDisplay())
+            .anyMatch(ALLERGY_DENIAL.asMatchPredicate());
   }
 
   /** Returns an effective variant of a loaded record, or else the revision that withdraws it. */

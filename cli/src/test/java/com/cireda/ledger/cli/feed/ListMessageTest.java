@@ -1,0 +1,41 @@
+package com.cireda.ledger.cli.feed;
+
+import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How the type and the times of an HL7 message affect its allergy list. */
+class ListMessageTest {
+  private static final String DENIAL = "01 ADT^A08 a AL1 3=NKDA";
+
+  @RegisterExtension final FeedFixture feed = new FeedFixture();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"19000101", "19691231180000", "19700101000100"})
+  void theMessageTimeReplacesAPlaceholderEventTime(String eventTime) throws IOException {
+    importRecords(feed, DENIAL, "02 ADT^A08 a EVN 2=" + eventTime + " / AL1 3=pen");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void aListWithAPlaceholderMessageTimeIsQuarantined() throws IOException {
+    importRecords(feed, DENIAL, "19700101000100+0000 ADT^A08 a AL1 3=pen");
+
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("MSH-7", "placeholder");
+  }
+
+  @Test
+  void aDenialInAnOrderMessageIsNeitherAnAllergyNorAList() throws IOException {
+    importRecords(feed, "01 ADT^A08 a AL1 3=pen", "02 RDE a AL1 3=NKDA / ORC 1=NW 2=% / RXE 2=met");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("pen", "met");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+}
