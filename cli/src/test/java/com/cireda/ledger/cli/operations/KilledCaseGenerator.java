@@ -25,12 +25,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Writes {@link ReleasedCase#KILLED_ARCHIVE}; docs/development.md has the command. Each case's own
- * release continues it under load, flushes its stores, evaluates every member again, imports files,
- * and gets SIGKILL with requests in flight.
+ * Writes one release's archive for {@link ReleasedCasesTest}; docs/development.md has the command.
+ * The release continues an earlier one's case under load, flushes its stores, evaluates every
+ * member again, imports files, and gets SIGKILL with requests in flight.
  */
 class KilledCaseGenerator {
-  private static final String CASE_PATTERN = System.getProperty("killed.cases", "[0-9.]+-C10-.*");
+  private static final String CASE_PATTERN = System.getProperty("killed.cases", "0.2.0-C10-.*");
+  private static final String RELEASE = requireProperty("killed.release");
+  private static final String COMMAND = requireProperty("killed.command");
   private static final int WRITER_COUNT = 4;
 
   /** Each member has a review, and 0.1.0 listed more than the 200 of a later page. */
@@ -44,13 +46,16 @@ class KilledCaseGenerator {
     for (ReleasedCase original :
         ReleasedCase.extractAll(ReleasedCase.LOG_ARCHIVE, directory.resolve("input"))) {
       if (original.getName().matches(CASE_PATTERN)) {
-        Path caseDirectory = outputDirectory.resolve(original.getName() + "-killed-under-load");
+        Path caseDirectory =
+            outputDirectory.resolve(RELEASE + "-killed-after-" + original.getName());
         try (var cluster = new EmbeddedCluster(directory.resolve(original.getName()))) {
           recordCase(original, new ReleasedCase(Files.createDirectory(caseDirectory)), cluster);
         }
       }
     }
-    ReleasedCase.archiveAll(outputDirectory, ReleasedCase.KILLED_ARCHIVE);
+    ReleasedCase.archiveAll(
+        outputDirectory,
+        Fixture.ROOT.resolve(ReleasedCase.KILLED_PREFIX + "-" + RELEASE + ".zip.zst"));
   }
 
   private static void recordCase(
@@ -59,7 +64,7 @@ class KilledCaseGenerator {
     ClusterFile clusterFile = ClusterFile.read(cluster.getDirectory());
     var client = new FixtureClient(cluster.getTransport(), clusterFile);
     AdminClient admin = client.getAdmin();
-    Process node = startNode(cluster, original);
+    Process node = startNode(cluster);
     try {
       Instant start = client.readSystemTime();
       String sourceToken = admin.putSource(ReleasedLoad.SOURCE_ID, Source.of("clinic"));
@@ -73,7 +78,7 @@ class KilledCaseGenerator {
         // Compaction flushes the stores.
         admin.post("/v1/admin/compact", Map.of());
         Instant activationTime = raiseRuleVersions(admin);
-        importFiles(cluster, admin, original);
+        importFiles(cluster, admin);
         do {
           waitForProgress(load, writers);
         } while (load.getFinishedCount() < MIN_MEMBER_COUNT);
@@ -83,7 +88,7 @@ class KilledCaseGenerator {
           Fixture.copyTree(dataDirectory.resolve(name), killed.directory().resolve(name));
         }
 
-        node = startNode(cluster, original);
+        node = startNode(cluster);
         var reads = new AsOfReads(client, readOpenApi(cluster));
         reads.recordAll(start, activationTime, load::isRecentOrUnrelated);
         assertThat(
@@ -101,19 +106,13 @@ class KilledCaseGenerator {
     }
   }
 
-  private static Process startNode(EmbeddedCluster cluster, ReleasedCase original)
-      throws IOException {
-    Process node = ImportUpgradeTest.startNode(cluster, getRelease(original), getCommand(original));
+  private static Process startNode(EmbeddedCluster cluster) throws IOException {
+    Process node = ImportUpgradeTest.startNode(cluster, RELEASE, COMMAND);
     cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
     return node;
   }
 
-  private static String getRelease(ReleasedCase original) {
-    return original.getName().split("-", 2)[0];
-  }
-
-  private static String getCommand(ReleasedCase original) {
-    String property = "killed.command." + getRelease(original);
+  private static String requireProperty(String property) {
     return Objects.requireNonNull(System.getProperty(property), "-D" + property);
   }
 
@@ -136,7 +135,7 @@ class KilledCaseGenerator {
     return Instant.parse(admin.post("/v1/rules/activate", raised).required("systemTime").asText());
   }
 
-  private static void importFiles(EmbeddedCluster cluster, AdminClient admin, ReleasedCase original)
+  private static void importFiles(EmbeddedCluster cluster, AdminClient admin)
       throws IOException, InterruptedException {
     var histories =
         new RecordHistories(
@@ -147,8 +146,7 @@ class KilledCaseGenerator {
                 .filter(history -> history.title().contains("across releases"))
                 .toList());
     assertThat(
-            ImportUpgradeTest.startRelease(
-                    getCommand(original), histories.prepareImport(histories.listSteps()))
+            ImportUpgradeTest.startRelease(COMMAND, histories.prepareImport(histories.listSteps()))
                 .waitFor())
         .isZero();
   }

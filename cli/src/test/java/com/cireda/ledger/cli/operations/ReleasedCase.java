@@ -20,8 +20,8 @@ record ReleasedCase(Path directory) {
   /** Has the whole log of each case. */
   static final Path LOG_ARCHIVE = Fixture.ROOT.resolve("cases.zip.zst");
 
-  /** Has the stores and the log of cases that {@link KilledCaseGenerator} continued. */
-  static final Path KILLED_ARCHIVE = Fixture.ROOT.resolve("killed-under-load.zip.zst");
+  /** Starts the name of each archive that {@link KilledCaseGenerator} wrote. */
+  static final String KILLED_PREFIX = "killed-under-load";
 
   static final List<String> DATA_DIRECTORY_NAMES = List.of("log", "stores");
 

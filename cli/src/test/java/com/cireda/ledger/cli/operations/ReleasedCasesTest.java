@@ -10,6 +10,7 @@ import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,14 @@ class ReleasedCasesTest {
   }
 
   static Stream<Named<ReleasedCase>> extractKilledCases() throws IOException {
-    return extractCases(ReleasedCase.KILLED_ARCHIVE);
+    Stream.Builder<Named<ReleasedCase>> cases = Stream.builder();
+    try (var archiveFiles =
+        Files.newDirectoryStream(Fixture.ROOT, ReleasedCase.KILLED_PREFIX + "*")) {
+      for (Path archiveFile : archiveFiles) {
+        extractCases(archiveFile).forEach(cases);
+      }
+    }
+    return cases.build();
   }
 
   private static Stream<Named<ReleasedCase>> extractCases(Path archiveFile) throws IOException {
