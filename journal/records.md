@@ -61,7 +61,7 @@ The disputes that were inspected are "no known allergy" after a seed without a f
 
 ## Size
 
-The code did not shrink. About 1,000 lines of special cases went, and the module, its gateway side and the seeds have about 3,200. The documented fields `instance`, `order`, `tie`,
+The code did not shrink. About 1,000 lines of special cases went, and the module, its gateway side and the seeds have about 3,600. The documented fields `instance`, `order`, `tie`,
 `reissueRevision` and `clock` still need their steps for results, fills, FHIR and CSV. Making results events too would remove the largest of them.
 
 ## Tests that changed
