@@ -62,20 +62,20 @@ public final class Controller {
     next = SecretAgreement.planSecret(next, voterIds, reports);
     if (!next.equals(topology)) {
       writer.submitTopology(next, null);
-    } else if (mayChangeVoters(topology, voterIds)) {
+    } else if (mayChangeVoters(topology, voterIds, reports)) {
       reconcileVoters(topology, plan.nextIds(), voterIds);
     }
   }
 
   /**
-   * Both changes load the old nodes, so voters wait for moving replicas unless one is dead or one
-   * zone has their majority.
+   * Both changes load the old nodes, so voters wait for moving replicas unless one is dead or the
+   * loss of one zone would leave no majority.
    */
-  private boolean mayChangeVoters(Topology topology, Set<String> voterIds) {
+  static boolean mayChangeVoters(Topology topology, Set<String> voterIds, Reports reports) {
     return topology.members().stream().allMatch(member -> reports.isKnown(member.id()))
         && (!topology.hasMoves()
             || voterIds.stream().anyMatch(reports::isDead)
-            || (topology.requiresTwoZones() && !topology.spreadsVoters(voterIds)));
+            || (topology.requiresTwoZones() && !topology.toleratesZoneLoss(voterIds)));
   }
 
   /** Whether the leader, with the same reports, would have nothing to start or to wait for. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -165,9 +166,17 @@ public record Topology(
 
   /** Whether every majority of {@code voterIds} includes two zones. */
   public boolean spreadsVoters(Collection<String> voterIds) {
-    return Zones.findMajorityZone(
-            members.stream().filter(member -> voterIds.contains(member.id())).map(Member::zone))
-        .isEmpty();
+    return Zones.findMajorityZone(listZones(voterIds)).isEmpty();
+  }
+
+  /** Whether a majority of {@code voterIds} remains after the loss of any one zone. */
+  public boolean toleratesZoneLoss(Collection<String> voterIds) {
+    List<String> zones = listZones(voterIds).toList();
+    return zones.stream().allMatch(zone -> 2 * Collections.frequency(zones, zone) < zones.size());
+  }
+
+  private Stream<String> listZones(Collection<String> nodeIds) {
+    return members.stream().filter(member -> nodeIds.contains(member.id())).map(Member::zone);
   }
 
   public boolean hasMoves() {

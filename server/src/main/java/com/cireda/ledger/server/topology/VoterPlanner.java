@@ -77,11 +77,17 @@ public final class VoterPlanner {
         .orElse(unchanged);
   }
 
-  /** Three voters in three zones survive any zone's loss, which no four voters do. */
+  /**
+   * Three voters in three zones survive any zone's loss, which no four voters do. Four live nodes
+   * keep a dead fifth voter: their quorum is three either way, and its return can complete one.
+   */
   private Stream<Set<String>> listSpreadTargets() {
-    return Stream.<Predicate<Member>>of(
-            member -> isActive(member) && !liveness.isDead(member.id()), VoterPlanner::isActive)
-        .flatMap(isEligible -> Stream.of(5, 3, 4).flatMap(count -> listChoices(isEligible, count)));
+    Predicate<Member> isLive = member -> isActive(member) && !liveness.isDead(member.id());
+    Stream<Integer> liveVoterCounts =
+        candidates.stream().filter(isLive).count() > 4 ? Stream.of(5, 3, 4) : Stream.of(3);
+    return Stream.concat(
+        liveVoterCounts.flatMap(count -> listChoices(isLive, count)),
+        Stream.of(5, 3, 4).flatMap(count -> listChoices(VoterPlanner::isActive, count)));
   }
 
   /**

@@ -114,6 +114,18 @@ class ReportDecisionsTest {
   }
 
   @Test
+  void returnedZoneGetsItsVoterBeforeItsReplicas() {
+    Topology initial = PlacementPlanner.planInitial(TestNodes.createAddresses(6, 3), Set.of(), 1);
+    var placement = new Topology.Placement(List.of("n1", "n4", "n2"), "n3", "n4");
+    var moving = new Topology(1, initial.members(), List.of(placement), null, List.of());
+    moving.members().forEach(member -> reports.recordReport(createReport(member.id(), 0).build()));
+
+    assertThat(Controller.mayChangeVoters(moving, Set.of("n1", "n2", "n4", "n5"), reports))
+        .isTrue();
+    assertThat(Controller.mayChangeVoters(moving, Set.of("n1", "n2", "n3"), reports)).isFalse();
+  }
+
+  @Test
   void partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated() {
     Topology large = PlacementPlanner.planInitial(TestNodes.createAddresses(5, 1), Set.of(), 1);
     List<String> stoppedIds = large.getPlacement(0).replicas().subList(0, 2);
