@@ -34,6 +34,11 @@ A, B and C then see exactly a power cut of a cluster that never changed, which m
 and neither kept its disk. The Rust model read A2 as covering only the current voters. The Java model has both readings, and checks the weaker one on four nodes,
 without the replacement of a dead voter.
 
+A second model disagreed that A2 excludes it. The lost entries were stored by the five later voters, of which three keep their disks, and A and B had kept theirs until
+every current voter had caught up. Only a reading in which a removed voter must still catch up excludes it. It is therefore the known issue TL3, with a test on real voters. 0.3.0 has the same rule for this case.
+
+**Cost (TL4).** After a power cut during D's catch-up, the voters wait for D or for a vouch. 0.3.0 waited for D only once the catch-up had ended.
+
 ## What failed
 
 - With the announcement, the real test was safe but never elected a leader. D had the only complete log, and Ratis refuses to vote for a node that its own

@@ -16,6 +16,7 @@ import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.voter.Voter;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two disks roll back, while a third voter of the same quorum keeps its disk and is down. */
 class TwoRolledBackDisksTest {
@@ -87,13 +90,7 @@ class TwoRolledBackDisksTest {
       cluster.startNodes(follower);
       cluster.waitUntilHealthy();
 
-      laggingIds.add("n3");
-      CompletableFuture<Boolean> addition =
-          Futures.runBlocking(() -> {
-            cluster.getLog(leader).setVoters(cluster.getPeers(0, 1, 2, 3));
-            return true;
-          });
-      TestCluster.waitUntil("n3 starts to copy the log", () -> droppedAppendCount.get() > 0);
+      CompletableFuture<Boolean> addition = startStalledAddition(cluster, leader);
       cluster.crashNodes(absent);
       laggingIds.clear();
       addition.join();
@@ -150,6 +147,56 @@ class TwoRolledBackDisksTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void coldStartDuringAnAdditionNeedsTheAddedNodeOrAVouch(boolean addedNodeReturns)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+      var _ = startStalledAddition(cluster, cluster.findLeader());
+      cluster.crashNodes(0, 1, 2, 3);
+      laggingIds.clear();
+      cluster.startNodes(0, 1, 2);
+      for (int node = 0; node < 3; node++) {
+        cluster.waitUntilWaitingFor(node, "a reply from log voters [n3]");
+      }
+
+      if (addedNodeReturns) {
+        cluster.startNodes(3);
+      } else {
+        cluster.getLog(0).vouchForDisk();
+        cluster.getLog(1).vouchForDisk();
+      }
+
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
+    }
+  }
+
+  /** The three disks are exactly those of a power cut in a cluster whose voters never changed. */
+  @Test
+  @KnownIssue("TL3")
+  void replacedVoterAndTwoOldDisksDoNotCommitWithoutTheCurrentMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 6, 3).startAll()) {
+      cluster.getLog(0).submitBarrier().join();
+      cluster.crashNodes(0, 1, 2);
+      cluster.copyDisk(0);
+      cluster.copyDisk(1);
+      cluster.startNodes(0, 1, 2);
+      cluster.waitUntilHealthy();
+      cluster.crashNodes(2);
+      cluster.getLog(0).submitBarrier().join();
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3, 4, 5));
+      var _ = writeEntries(cluster.getLog(0), "entry", 10);
+
+      cluster.crashNodes(0, 1, 3, 4, 5);
+      cluster.restoreDiskCopy(0);
+      cluster.restoreDiskCopy(1);
+      cluster.startNodes(0, 1, 2);
+
+      assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
+    }
+  }
+
   @Test
   void replyThatPredatesTheLeadersRestartDoesNotEndRecovery() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 5, 5).startAll();
@@ -186,6 +233,18 @@ class TwoRolledBackDisksTest {
       cluster.startNodes(holder);
       assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
     }
+  }
+
+  /** The addition of n3 continues once {@link #laggingIds} is cleared. */
+  private CompletableFuture<Boolean> startStalledAddition(TestCluster cluster, int leader) {
+    laggingIds.add("n3");
+    CompletableFuture<Boolean> addition =
+        Futures.runBlocking(() -> {
+          cluster.getLog(leader).setVoters(cluster.getPeers(0, 1, 2, 3));
+          return true;
+        });
+    TestCluster.waitUntil("n3 starts to copy the log", () -> droppedAppendCount.get() > 0);
+    return addition;
   }
 
   /** Starts over if the node renames a temporary file during the copy. */
