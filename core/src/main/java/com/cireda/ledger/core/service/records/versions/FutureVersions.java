@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.service.records.claims.ClaimMoves;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.records.FactContents;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Finds the versions that lose only to one whose time had not come when it arrived. That time is
@@ -70,12 +70,22 @@ public final class FutureVersions {
   }
 
   public List<Fact> disputeClaims(List<Fact> rows) {
-    entries.loadEntries(
-        rows.stream().filter(FutureVersions::isDated).map(ClaimMoves::formatKey).toList());
-    Set<Fact> outranked =
+    List<Fact> candidates =
         rows.stream()
-            .filter(row -> isDated(row) && ClaimMoves.mayHaveLaterVersion(row, entries))
-            .collect(Collectors.toSet());
+            .filter(row ->
+                isDated(row)
+                    && (ClaimMoves.mayBeCorrection(row)
+                        || !FactContents.isActive(row)
+                        || isFuture(row, row)))
+            .toList();
+    entries.loadEntries(candidates.stream().map(ClaimMoves::formatKey).toList());
+    Set<Fact> outranked = Sets.newIdentityHashSet();
+    candidates.stream()
+        .filter(row -> ClaimMoves.mayHaveLaterVersion(row, entries))
+        .forEach(outranked::add);
+    if (outranked.isEmpty() && candidates.stream().noneMatch(row -> isFuture(row, row))) {
+      return rows;
+    }
     entries.selectRecords(
         outranked.stream().map(Fact::getRecordId).toList(),
         outranked.stream().filter(Fact::getPrefix).map(Fact::getRecordId).toList());
