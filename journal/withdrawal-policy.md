@@ -17,8 +17,8 @@ Readings are read from the charts, not stored in the item, so the disputes of 0.
 
 Each kind of item had its own closing code, and most had none. Now the catalog indexes disputes by patient and record, and a batch that touches one
 evaluates it against the chart with the batch added. A source without an open item reads nothing. A dispute that its own batch decides is not opened.
-That hid a mistake once: a result that followed its order's cancellation in one batch was stored below it, and its item was dropped as decided.
-`RecordHistoriesTest` caught it.
+That hid two mistakes: a reading was stored below its batch's cancellation, or below a derived retraction, and its item was dropped as decided.
+`RecordHistoriesTest` and `ReissueTest` caught them.
 
 A retraction of one revision that two patients share withdraws it from both, and now closes its item. Release 0.3.0 kept the item open, but with no
 effective fact it flagged no rule.
@@ -32,7 +32,16 @@ another code used to replace the merged id's claim, and is now disputed.
 ## Claim ids of three patients (RA1)
 
 Such claims had no directory entry. They now have one per id and content, so a source that numbers claims per patient writes as many entries as one with
-unique ids, whose cost is unchanged. An entry keeps the last 100 equal claims.
+unique ids. An entry keeps the last 100 equal claims.
+
+Five alternating imports of 300,000 first-time claims with unique ids, on one node and four shared cores of a loaded machine, compare the whole of 0.3.0 with this build:
+
+| Build | Seconds | The node's CPU seconds |
+|---|---|---|
+| 0.3.0 | 14.7, 11.6, 11.8, 8.5, 9.4 | 12.3, 7.0, 7.6, 5.0, 5.6 |
+| This one | 17.2, 11.7, 12.1, 9.9, 10.3 | 15.2, 8.4, 7.9, 6.5, 8.1 |
+
+Skipping the check for future versions did not close that gap, so it was a wrong guess at the cause.
 
 ## Future times (V4, V5) and second draws (R10)
 
@@ -59,4 +68,4 @@ A retraction by "no known allergies" before 0.3.0 does not show its allergen typ
 because the list's reducer would not know the restored fact. A death before the birth is not detected.
 
 The reference model of the simulation now closes an item once fewer than two of its patients have the record. Tests that expected a dropped row with an item
-now expect that row beside the item.
+now expect that row beside the item, among them two assertions of the fault test `ReissueWorkload`.

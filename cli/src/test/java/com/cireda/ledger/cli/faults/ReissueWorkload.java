@@ -22,7 +22,7 @@ record ReissueWorkload(Feed lab) implements Workload {
     retractGroupOfAnotherPatient(round);
   }
 
-  /** After a retraction, a new report takes effect and a repeated one is quarantined. */
+  /** After a retraction, a new report takes effect and a repeated one is disputed. */
   private void sendReportsConcurrently(Round round) {
     String memberId = round.enrollMember("m", lab);
     Facts facts = lab.createFacts(memberId);
@@ -41,7 +41,7 @@ record ReissueWorkload(Feed lab) implements Workload {
         assertThat(round.readFacts(memberId))
             .as("effective values after a retraction")
             .extracting(fact -> fact.required("value").asInt())
-            .isEqualTo(hasNewReport ? List.of(NEW_VALUE) : List.of()));
+            .containsExactly(hasNewReport ? NEW_VALUE : RETRACTED_VALUE));
     round.checkNowAndFinally(() ->
         assertThat(readItems(round, memberId))
             .as("items of a repeated report")
@@ -70,7 +70,10 @@ record ReissueWorkload(Feed lab) implements Workload {
         .sendConcurrently(List.of(createReport(facts, RETRACTED_VALUE, 10), resend))
         .forEach(Outcome::requireBody);
     assertThat(readItems(round, memberId)).as("items after the original").hasSize(1);
-    assertThat(round.readFacts(memberId)).as("facts after the original").isEmpty();
+    assertThat(round.readFacts(memberId))
+        .as("facts after the original")
+        .extracting(fact -> fact.required("value").asInt())
+        .containsExactly(RETRACTED_VALUE);
 
     client
         .sendConcurrently(List.of(lab.createRequest(facts.createRetraction("egfr", 60)), resend))

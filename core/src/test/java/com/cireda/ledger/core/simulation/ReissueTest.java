@@ -28,25 +28,25 @@ class ReissueTest {
   @ParameterizedTest
   @CsvSource({
     "Fa1 Da0 Fa2, a2",
-    "Fa1 Da0 Fa1, ?",
-    "Da0 Fa1, ?",
-    "Da0 Fa1 Fa1, ?",
-    "Da0 Fa1 Fa2, ??",
+    "Fa1 Da0 Fa1, a1?",
+    "Da0 Fa1, a1?",
+    "Da0 Fa1 Fa1, a1?",
+    "Da0 Fa1 Fa2, a1a2??",
     "Da0 Fa1 Ca2, a2",
     "Da0 Fa1 Da0, ''",
     "Da0 Ca1 Fa2, a1?",
     "Wa0 Fb1, b1",
-    "Wc0 Fa1, ?",
+    "Wc0 Fa1, a1?",
     "Fa1 Xc0, ''",
     "Fa1 Xb0, ''",
     "Ca1 Xc0, ''",
     "Xc0 Ca1, a1",
-    "Xc0 Fa1, ?",
-    "Fa1 Xc0 Fa1, ?",
+    "Xc0 Fa1, a1?",
+    "Fa1 Xc0 Fa1, a1?",
     "Fa1 Xa0 Fa2, a2",
     "Fa1 Xc0 Fa2 Xa0, ''",
     "Pa1 Da0 Fa1, a1",
-    "Pa1 Fa2 Da0 Fa2, ?",
+    "Pa1 Fa2 Da0 Fa2, a2?",
     "Fa1 Da0 Fa2 Fa1, a2",
     "Fa1 Da0 Fa2 Fa3, a3",
     "Fa1 Da0 Fa2 Ca3, a3",
@@ -59,7 +59,7 @@ class ReissueTest {
     "Ca2 Fa1, a2?",
     "Fa1 Xa0 Ca2 Fa3, a3",
     "Fa1 Da0 Fa2 Da0, ''",
-    "Fa1 Da0 Fa2 Da0 Fa2, ?",
+    "Fa1 Da0 Fa2 Da0 Fa2, a2?",
     "Fa1 Da0 Fa2 Fa3 Fa2, a3",
     "Fa1 Da0 Fa2 Fb3 Fa2, b3",
     "Fa1 Fa3 Da0 Fa2 Fa3, a2",
@@ -67,7 +67,7 @@ class ReissueTest {
     "Ca1 Cb1 Wa0, b1",
     "Fa1 Wa0 Fb1, b1",
     "Fa1 Wa0 Fa2, a2",
-    "Fa1 Wa0 Fa1, ?",
+    "Fa1 Wa0 Fa1, a1?",
     "Fa1 Fb1 Wb0, ''",
     "Fa1 Wc0, ''",
     "Fa1 Fb1 Wc0, b1",
@@ -154,6 +154,7 @@ class ReissueTest {
         .items()
         .stream()
         .map(view -> view.fact().getValueText())
+        .sorted()
         .collect(Collectors.joining());
   }
 }

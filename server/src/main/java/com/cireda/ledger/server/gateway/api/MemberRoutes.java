@@ -106,7 +106,7 @@ public final class MemberRoutes {
         "facts",
         page,
         (json, view) -> {
-          FactJson.writeFact(json, view.fact());
+          FactJson.writeChartFact(json, view.fact());
           if (view.contradicted()) {
             json.put("contradicted", true);
           }

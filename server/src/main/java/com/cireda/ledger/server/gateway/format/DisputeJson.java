@@ -32,6 +32,6 @@ public final class DisputeJson {
   public static void writeReading(JsonWriter json, DisputedReading reading) throws IOException {
     json.put("readingId", reading.readingId());
     json.put("patientId", reading.getPatientId());
-    json.putObjects("facts", reading.facts(), FactJson::writeFact);
+    json.putObjects("facts", reading.facts(), FactJson::writeChartFact);
   }
 }

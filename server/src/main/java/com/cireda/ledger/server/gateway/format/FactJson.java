@@ -238,10 +238,15 @@ public final class FactJson {
       json.putStrings("qualifiers", fact.getQualifiersList());
     }
     writeValidPeriod(json, fact);
+    json.putSystemTime("systemTime", fact.getSystemTime());
+  }
+
+  /** Adds the derivation, which names another patient id and is therefore not part of evidence. */
+  public static void writeChartFact(JsonWriter json, Fact fact) throws IOException {
+    writeFact(json, fact);
     if (fact.hasDerivation()) {
       json.putObjectOrNull("derivation", fact.getDerivation(), FactJson::writeDerivation);
     }
-    json.putSystemTime("systemTime", fact.getSystemTime());
   }
 
   private static void writeDerivation(JsonWriter json, Derivation derivation) throws IOException {

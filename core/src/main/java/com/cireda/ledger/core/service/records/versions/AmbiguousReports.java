@@ -38,10 +38,15 @@ public final class AmbiguousReports {
       }
       Map<String, Fact> after = findWithdrawn(snapshot, entry);
       // The catalog ignores an id that it has, so an item that a steward resolved stays closed.
-      Fact latest = entry.getReissues().getLatestSent();
+      Fact latest = getLatest(entry);
       after.forEach((itemId, report) -> {
         RecordConflicts.proposeItem(createItem(itemId, report, latest), report, proposal);
-        if (!FactContents.isActive(latest)) {
+        if (!FactContents.isActive(latest)
+            && entries.readRevisions(List.of(recordId)).stream()
+                .noneMatch(stored ->
+                    stored.getRevision() == latest.getRevision()
+                        && FactContents.getContent(stored)
+                            .equals(FactContents.getContent(report)))) {
           readings.add(
               FactContents.removeFiling(UnorderedRows.createReading(report, latest.getRevision())));
         }
@@ -68,10 +73,7 @@ public final class AmbiguousReports {
             .forEach((itemId, report) -> {
               if (report.getReissueRevision() == row.getReissueRevision()) {
                 RecordConflicts.proposeItem(
-                    createItem(
-                        itemId,
-                        report,
-                        entries.getEntry(row.getRecordId()).getReissues().getLatestSent()),
+                    createItem(itemId, report, getLatest(entries.getEntry(row.getRecordId()))),
                     report,
                     proposal);
               }
@@ -97,6 +99,15 @@ public final class AmbiguousReports {
                 report -> report,
                 (first, _) -> first,
                 LinkedHashMap::new));
+  }
+
+  /** Returns the latest change, at the highest revision under which it is stored. */
+  private static Fact getLatest(RecordHolders entry) {
+    ReissueState state = entry.getReissues();
+    return state.getLatestSent().toBuilder()
+        .setRevision(
+            Math.max(state.getLatestSent().getRevision(), state.getLatestDerived().getRevision()))
+        .build();
   }
 
   private static String formatItemId(Fact report, ReissueState state) {

@@ -183,7 +183,14 @@ public final class RecordInstances {
                 .map(getBaseId(row)::concat)
                 .toList());
     if (FactContents.isActive(row)) {
-      recordIds.add(row.getRecordId() + formatSuffix(RecordConflicts.formatItemId(row)));
+      // A change of the source's time zone alters none of these.
+      recordIds.add(
+          row.getRecordId()
+              + formatSuffix(
+                  row.getPatientId(),
+                  Long.toString(row.getRevision()),
+                  Double.toString(row.getValue()),
+                  row.getValueText()));
       result.add(row.toBuilder().setRecordId(recordIds.getLast()).build());
     }
     RecordConflicts.proposeDispute(
