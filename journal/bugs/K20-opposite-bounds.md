@@ -15,9 +15,13 @@ evaluations of a rule, or 32 with a partial birth date. Instants between the ext
 
 | Option | Verdict |
 |---|---|
-| Try the boundaries of the rule's windows | Not built. They move with the clock, so the outcome would have no next change time. |
+| Try the boundaries of the rule's windows | Wrongly rejected at first, because they move with the clock. |
 | Try every day | Not built: 365 evaluations for each year and combination. |
-| **Every seventh day, and a day either side of the rule's other facts** | Fixed instants, so timers stay exact. |
+| Every seventh day, and a day either side of the rule's other facts | Built first. It was wrong in 5 of 8 custom cases: bands under a week, and two interior dates at once. |
+| **Also the edges that the evaluations report, and all dates together** | A clock window is whole days, so its edge is rounded to a fixed daily grid, and timers stay exact. |
 
-Only dates of the last two years are moved, one at a time, with the others at one extreme; more than four flag the rule. Counting older ones would flag any problem list
-with five onset years. A custom rule that needs a band under a week wide, or two interior dates at once, is still missed.
+Only dates of the last two years are moved; more than four flag the rule. Counting older ones would flag any problem list
+with five onset years. The search repeats if an interior reading reaches another partial date, which `&&` had skipped at the extremes.
+
+Dates that move together are placed only beside the facts that an evaluation used as a reference. All of the rule's facts would take about 26 instants
+for each date, and flag a list of three diagnoses of this year. The search is tested, not proved complete (`CustomRuleUncertaintyTest`).

@@ -264,11 +264,7 @@ final class CompiledBundle implements RuleBundle {
       RuleInput input,
       Function<DateReading, EvaluationContext> contextFactory) {
     FactIndex facts = indexFacts(input.facts());
-    List<IndexedFact> recent =
-        facts.getImpreciseFacts().stream()
-            .filter(fact ->
-                input.now() < InteriorDates.getExpiryTime(fact) && rule.hasRead(fact, boundSetBits))
-            .toList();
+    List<IndexedFact> recent = listRecentFacts(rule, boundSetBits, facts, input.now());
     long nextChangeAt =
         recent.stream().mapToLong(InteriorDates::getExpiryTime).min().orElse(Long.MAX_VALUE);
     RuleOutcome outcome = atBounds;
@@ -285,16 +281,38 @@ final class CompiledBundle implements RuleBundle {
               .filter(time -> time != Long.MAX_VALUE)
               .distinct()
               .toList();
-      for (DateReading dates :
-          recent.stream()
-              .flatMap(fact -> InteriorDates.streamReadings(fact, otherTimes))
-              .toList()) {
-        EvaluationContext context = contextFactory.apply(dates);
-        outcome = combineOutcomes(outcome, rule.evaluate(input, context));
-        nextChangeAt = Math.min(nextChangeAt, context.getNextChangeAt());
+      var search =
+          new Object() {
+            RuleOutcome combined = atBounds;
+            long changesAt = Long.MAX_VALUE;
+            long setBits = boundSetBits;
+
+            boolean addReading(DateReading dates) {
+              EvaluationContext context = contextFactory.apply(dates);
+              combined = combineOutcomes(combined, rule.evaluate(input, context));
+              setBits |= context.drainReadSetBits();
+              changesAt = Math.min(changesAt, context.getNextChangeAt());
+              return !(combined instanceof RuleOutcome.Unknown unknown && unknown.indeterminate());
+            }
+          };
+      boolean isComplete =
+          new InteriorDates(recent, otherTimes, input.now()).testAllReadings(search::addReading);
+      // An interior reading can reach operands that were short-circuited at the bounds.
+      if (isComplete
+          && listRecentFacts(rule, search.setBits, facts, input.now()).size() > recent.size()) {
+        return evaluateInteriorDates(rule, atBounds, search.setBits, input, contextFactory);
       }
+      outcome = isComplete ? search.combined : search.combined.toIndeterminate();
+      nextChangeAt = Math.min(nextChangeAt, search.changesAt);
     }
     return new Assessment(List.of(outcome), nextChangeAt, ImmutableLongArray.of(readSetBits));
+  }
+
+  private static List<IndexedFact> listRecentFacts(
+      CompiledRule rule, long readSetBits, FactIndex facts, long now) {
+    return facts.getImpreciseFacts().stream()
+        .filter(fact -> now < InteriorDates.getExpiryTime(fact) && rule.hasRead(fact, readSetBits))
+        .toList();
   }
 
   private List<DateReading> listMixedReadings(

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bound that of the birth date
  * @param narrowedFacts selects by arrival order; null if all facts have {@code bound}
- * @param movedFact replaces the fact of its arrival order, with a date between the bounds
+ * @param interior moves some dates between their bounds
  */
 record DateReading(
-    DateBound bound, @Nullable LongPredicate narrowedFacts, @Nullable IndexedFact movedFact) {
+    DateBound bound, @Nullable LongPredicate narrowedFacts, @Nullable InteriorDates interior) {
   static final DateReading WIDEST = new DateReading(DateBound.WIDEST, null, null);
   static final DateReading NARROWEST = new DateReading(DateBound.NARROWEST, null, null);
 

@@ -85,14 +85,8 @@ final class EvaluationContext {
 
   private List<IndexedFact> readIndexes(Function<FactIndex, List<IndexedFact>> reader) {
     List<IndexedFact> facts = readAtBounds(reader);
-    IndexedFact moved = dates.movedFact();
-    if (moved != null
-        && facts.stream().anyMatch(fact -> fact.arrivalOrder() == moved.arrivalOrder())) {
-      facts =
-          facts.stream()
-              .map(fact -> fact.arrivalOrder() == moved.arrivalOrder() ? moved : fact)
-              .sorted()
-              .toList();
+    if (dates.interior() != null) {
+      facts = dates.interior().moveFacts(facts);
     }
     return omittedFacts.isEmpty()
         ? facts
@@ -134,7 +128,11 @@ final class EvaluationContext {
   /** Returns the value of {@code isEmpty()} for a list with only {@code candidates}. */
   Object evaluateEmptiness(List<Candidate> candidates) {
     hasIgnoredCandidates = true;
-    return strictBindingValues == null ? true : createUnknown(candidates);
+    // Archived readings are known to exist, so their absence is no reading of the facts in hand.
+    return strictBindingValues == null
+            && candidates.stream().noneMatch(item -> item.fact().isArchive())
+        ? true
+        : createUnknown(candidates);
   }
 
   /**
@@ -201,11 +199,19 @@ final class EvaluationContext {
 
   /** Returns whether the system time is before {@code deadline}, and if so schedules it. */
   boolean isBefore(long deadline) {
+    if (dates.interior() != null) {
+      dates.interior().recordDeadline(deadline);
+    }
     if (input.now() >= deadline) {
       return false;
     }
     nextChangeAt = Math.min(nextChangeAt, deadline);
     return true;
+  }
+
+  /** Returns null unless this evaluation moves partial dates between their bounds. */
+  @Nullable InteriorDates getInteriorDates() {
+    return dates.interior();
   }
 
   /** Returns the facts in {@code valueSet} that have started. */

@@ -29,7 +29,7 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
   private final List<IndexedFact> facts = new ArrayList<>();
   private final @Nullable SortedFacts[] factsBySet;
 
-  /** The facts that may belong to any value set. */
+  /** The facts that may belong to any value set, and the archives. */
   private final SortedSet<IndexedFact> unknownFacts = new TreeSet<>(ARRIVAL_ORDER);
 
   private final SortedSet<IndexedFact> impreciseFacts = new TreeSet<>(ARRIVAL_ORDER);
@@ -126,7 +126,7 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
 
   private void updateIndexes(IndexedFact indexed, boolean isAdded) {
     Fact fact = indexed.fact();
-    BitSet sets = indexed.classification().sets();
+    BitSet sets = indexed.isArchive() ? new BitSet() : indexed.classification().sets();
     for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
       updateSet(index, indexed, isAdded);
     }
@@ -134,7 +134,7 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
         && indexed.classification().status() != Classification.Status.IGNORED) {
       updateSet(ValueSet.DRUGS_AND_ALLERGIES_INDEX, indexed, isAdded);
     }
-    if (indexed.hasUnknownCode()) {
+    if (indexed.hasUnknownCode() || indexed.isArchive()) {
       var _ = isAdded ? unknownFacts.add(indexed) : unknownFacts.remove(indexed);
     }
     int change = isAdded ? 1 : -1;

@@ -123,7 +123,7 @@ record FactList(
   FactList filterByStart(long from, long to) {
     return withFacts(
             facts.subList(SortedFacts.countBefore(facts, from), SortedFacts.countBefore(facts, to)))
-        .filterCandidates(fact -> fact.start() >= from && fact.start() < to);
+        .filterCandidates(fact -> fact.start() >= from && fact.getEarliestStart() < to);
   }
 
   FactList filterFacts(Predicate<IndexedFact> predicate) {

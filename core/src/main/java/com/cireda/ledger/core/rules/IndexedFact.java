@@ -88,7 +88,20 @@ record IndexedFact(
 
   /** Returns whether this stands for a record that could not be read. */
   boolean isMarker() {
-    return !fact.getQuarantineId().isEmpty() && !ArchivePointer.isPointer(fact);
+    return !fact.getQuarantineId().isEmpty() && !isArchive();
+  }
+
+  /** Returns whether this stands for archived results, the newest of which has {@code start}. */
+  boolean isArchive() {
+    return ArchivePointer.isPointer(fact);
+  }
+
+  boolean isArchiveOf(ValueSet valueSet) {
+    return isArchive() && classification.sets().get(valueSet.index());
+  }
+
+  long getEarliestStart() {
+    return isArchive() ? ArchivePointer.of(fact).oldestValidFrom() : start;
   }
 
   boolean hasUnknownCode() {
@@ -107,8 +120,11 @@ record IndexedFact(
         : typeFilter.test(fact.getType());
   }
 
-  /** Returns whether this fact, whose code is unknown, may belong to {@code valueSet}. */
+  /** Returns whether this archive or fact with an unknown code may belong to {@code valueSet}. */
   boolean mayBelongTo(ValueSet valueSet) {
+    if (!hasUnknownCode()) {
+      return isArchiveOf(valueSet);
+    }
     if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
       // Only a marker's membership in the predefined set is uncertain.
       return isMarker();
@@ -119,6 +135,9 @@ record IndexedFact(
   }
 
   Candidate toCandidate() {
+    if (isArchive() && !hasUnknownCode()) {
+      return new Candidate(this, Reason.NO_USABLE_RESULT, Candidate.Mode.FILTERED);
+    }
     return isMarker()
         ? new Candidate(this, Reason.QUARANTINED, Candidate.Mode.WILDCARD)
         : new Candidate(

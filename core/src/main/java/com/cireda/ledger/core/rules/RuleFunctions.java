@@ -93,7 +93,8 @@ final class RuleFunctions {
               "withQualifier",
               FACTS,
               STRING_ARG,
-              (list, qualifier) -> list.filter(fact -> fact.hasQualifier(qualifier))),
+              (list, qualifier) ->
+                  list.filter(fact -> fact.isArchive() || fact.hasQualifier(qualifier))),
           defineFunction(FACTS, "except", FACTS, FACTS_ARG, FactList::except),
           defineFunction(FACTS, "union", FACTS, FACTS_ARG, FactList::union),
           defineFunction(FACTS, "isEmpty", BOOL, FactList::evaluateEmptiness),

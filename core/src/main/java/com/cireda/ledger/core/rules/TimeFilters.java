@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -28,7 +30,7 @@ final class TimeFilters {
     long window = convertDaysToMicros(days);
     Predicate<IndexedFact> isRecent =
         fact -> list.context().isUnexpired(fact, fact.start() + window);
-    if (list.context().hasNonExpiringFacts()) {
+    if (list.context().hasNonExpiringFacts() || list.context().getInteriorDates() != null) {
       return list.filter(isRecent);
     }
     FactList recent =
@@ -55,6 +57,7 @@ final class TimeFilters {
 
   private static FactList selectStartingFrom(FactList list, IndexedFact first) {
     long time = first.start();
+    recordComparison(list, first, time, 0);
     return list.context().getEngineVersion() < 3
         ? list.filterByStart(time, Long.MAX_VALUE)
         : list.filterByStart(time - DAY_MICROS, Long.MAX_VALUE)
@@ -67,6 +70,7 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long time = reference.facts().getLast().start();
+    recordComparison(list, reference.facts().getLast(), time, window);
     FactList preceding = list.filterByStart(time - window, time);
     if (list.context().getEngineVersion() < 3) {
       return preceding.addDependencyOn(reference);
@@ -89,7 +93,7 @@ final class TimeFilters {
   }
 
   private static boolean mayPrecede(IndexedFact earlier, IndexedFact later, long window) {
-    return earlier.start() < getLastStart(later, earlier)
+    return earlier.getEarliestStart() < getLastStart(later, earlier)
         && getLastStart(earlier, later) >= later.start() - window;
   }
 
@@ -137,10 +141,24 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long lastEnd = findLastEnd(reference);
+    recordComparison(
+        list,
+        Collections.max(
+            reference.facts(), Comparator.comparingLong(IndexedFact::getFirstInstantOfEnd)),
+        lastEnd,
+        0);
     // A candidate may end later than all of these facts start.
     return list.filter(
             fact -> reference.candidates().isEmpty() && fact.getLastInstantOfStart() >= lastEnd)
         .addDependencyOn(reference);
+  }
+
+  private static void recordComparison(
+      FactList list, IndexedFact reference, long time, long window) {
+    InteriorDates interior = list.context().getInteriorDates();
+    if (interior != null) {
+      interior.recordComparison(reference, time, window);
+    }
   }
 
   private static long findLastEnd(FactList list) {

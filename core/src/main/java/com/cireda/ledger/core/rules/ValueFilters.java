@@ -32,9 +32,12 @@ final class ValueFilters {
         SortedFacts.selectMemoized(tests.facts(), () -> "lacksValue", hasValue.negate())) {
       candidates.add(new Candidate(test, Reason.NO_USABLE_RESULT, Mode.NO_VALUE));
     }
-    for (Candidate test : tests.filterCandidates(fact -> mayBelongTo(fact, tests)).candidates()) {
+    for (Candidate test :
+        tests
+            .filterCandidates(fact -> fact.isArchiveOf(valueSet) || mayBelongTo(fact, tests))
+            .candidates()) {
       candidates.add(
-          test.isWildcard() || Interval.hasNumber(test.fact())
+          test.isWildcard() || test.fact().isArchive() || Interval.hasNumber(test.fact())
               ? test
               : test.withMode(Mode.NO_VALUE));
     }

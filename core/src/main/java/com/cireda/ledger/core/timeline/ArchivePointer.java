@@ -10,8 +10,8 @@ import java.util.List;
 
 /**
  * Locates readings of one test that a {@link ChartRollover} archived. It is stored as a fact of
- * their identifier, so a merge or split moves it and no reading. Rules see it as a result without a
- * value at the newest reading's time, so one that looks back that far cannot be assessed.
+ * their identifier, so a merge or split moves it and no reading. To rules it may be any results of
+ * the readings' period, so one that depends on them cannot be assessed.
  *
  * @param holder the one under which the segments are stored
  * @param endSegment exclusive
@@ -25,7 +25,7 @@ public record ArchivePointer(
         && fact.getQuarantineId().equals(QUARANTINE_ID);
   }
 
-  static ArchivePointer of(Fact pointer) {
+  public static ArchivePointer of(Fact pointer) {
     List<String> fields = Splitter.on('/').limit(5).splitToList(pointer.getRecordId());
     return new ArchivePointer(
         fields.get(4),
@@ -35,7 +35,7 @@ public record ArchivePointer(
   }
 
   /** No source can send a control character, so none can replace or retract the result. */
-  Fact toFact(Fact newestReading) {
+  public Fact toFact(Fact newestReading) {
     return Fact.newBuilder()
         .setSourceId(newestReading.getSourceId())
         .setPatientId(newestReading.getPatientId())

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,8 +21,9 @@ import java.util.concurrent.TimeUnit;
 final class ArchivePolicy {
   // A series keeps twice the week that the bundled rules compare, within these counts.
   private static final long KEPT_MICROS = TimeUnit.DAYS.toMicros(15);
-  private static final int MIN_KEPT_COUNT = 2500;
+  static final int MIN_KEPT_COUNT = 2500;
   private static final int MAX_KEPT_COUNT = 25_000;
+  private static final int DATE_LENGTH = "2000-01-01".length();
 
   private static final Comparator<RecordKey> KEY_ORDER =
       Comparator.comparing(RecordKey::sourceId)
@@ -30,7 +32,13 @@ final class ArchivePolicy {
 
   /** One identifier's results of one test. */
   record Series(
-      String sourceId, String patientId, Fact.Type type, String system, String code, String unit) {
+      String sourceId,
+      String patientId,
+      Fact.Type type,
+      String system,
+      String code,
+      List<Coding> otherCodings,
+      String unit) {
     static Series of(Fact fact) {
       return new Series(
           fact.getSourceId(),
@@ -38,6 +46,7 @@ final class ArchivePolicy {
           fact.getType(),
           fact.getSystem(),
           fact.getCode(),
+          fact.getOtherCodingsList(),
           fact.getUnit());
     }
   }
@@ -76,6 +85,7 @@ final class ArchivePolicy {
     var readingsBySeries = new LinkedHashMap<Series, List<Fact>>();
     for (Fact fact : facts) {
       if (fact.getStatus() == Fact.Status.ACTIVE
+          && (fact.getValidFromDate().isEmpty() || fact.getValidFromDate().length() == DATE_LENGTH)
           && (fact.getType() == Fact.Type.LAB || fact.getType() == Fact.Type.VITAL)) {
         readingsBySeries.computeIfAbsent(Series.of(fact), _ -> new ArrayList<>()).add(fact);
       }
@@ -96,14 +106,17 @@ final class ArchivePolicy {
     return selected;
   }
 
-  /** A report's prefix retraction is archived once all the records that it covers are. */
+  /** A report's prefix retraction is archived once all its records are, unless it withdraws one. */
   private static void addPrefixRetraction(
       RecordKey prefix, NavigableMap<RecordKey, Fact> records, Map<RecordKey, Series> selected) {
+    long revision = Objects.requireNonNull(records.get(prefix)).getRevision();
     var end =
         new RecordKey(
             prefix.sourceId(), prefix.patientId(), prefix.recordId() + Character.MAX_VALUE);
     NavigableMap<RecordKey, Fact> covered = records.subMap(prefix, false, end, false);
-    if (!covered.isEmpty() && selected.keySet().containsAll(covered.keySet())) {
+    if (!covered.isEmpty()
+        && selected.keySet().containsAll(covered.keySet())
+        && covered.values().stream().allMatch(fact -> fact.getRevision() >= revision)) {
       selected.put(prefix, Objects.requireNonNull(selected.get(covered.firstKey())));
     }
   }

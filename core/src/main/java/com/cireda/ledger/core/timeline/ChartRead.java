@@ -49,6 +49,12 @@ public record ChartRead(int partition, String holder, long maxHeapBytes, long as
         StoredChart.ofRows(answer.subList(0, answer.size() - 1)).segments());
   }
 
+  /** {@code answer} must be that of a read whose {@code maxHeapBytes} is zero. */
+  public static boolean mayHaveArchives(List<Row> answer) {
+    return getOmittedHeapBytes(answer)
+        >= ChartMemory.estimateHeapBytes(ArchivePolicy.MIN_KEPT_COUNT, 0);
+  }
+
   /** Returns the estimate that {@code answer} holds instead of the chart, or else zero. */
   public static long getOmittedHeapBytes(List<Row> answer) {
     return Arrays.equals(answer.getFirst().key(), ESTIMATE_KEY)

@@ -16,7 +16,6 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Advice;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -25,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Long texts bring the limits in bytes within reach of a few thousand five-minute readings. */
 class LongLivedChartTest {
@@ -88,13 +89,7 @@ class LongLivedChartTest {
   @Test
   void aRuleThatLooksBackToArchivedReadingsCannotBeAssessed() {
     sendReadings("e lab loinc:33914-3 1 value=24", 0, 10_000);
-    List<Fact> retractions =
-        IntStream.range(3000, 10_000)
-            .mapToObj(
-                index -> createRow("e lab loinc:33914-3 1 retracted revision=2", index).build())
-            .toList();
-    scenario.ingestBatch("home", retractions, OptionalLong.empty());
-    scenario.syncDevice("tablet", List.of(), 0);
+    retractReadings(3000, 10_000);
 
     assertThat(scenario.readAdvice("m").cannotAssess())
         .map(Advice.CannotAssess::ruleId)
@@ -129,7 +124,6 @@ class LongLivedChartTest {
   }
 
   @Test
-  @KnownIssue("NEW18")
   void aLateLowerRevisionOfAnArchivedReadingFiresNoRule() {
     scenario.ingestFacts(
         "m", "late vital loinc:29463-7 300 value=170 unit=lb source=home revision=2");
@@ -138,6 +132,61 @@ class LongLivedChartTest {
     scenario.ingestFacts("m", "late vital loinc:29463-7 0.5 value=176 unit=lb source=home");
 
     assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"report/, false", "'', true"})
+  void aLateRowOfAReplacedReportFiresNoRule(String groupPrefix, boolean isRedelivery) {
+    Fact.Builder row = createRow("w vital loinc:29463-7 300 value=170 unit=lb", 0);
+    row.setGroupPrefix(groupPrefix);
+    Fact omitted = row.setRecordId("report/omitted").setRevision(1).build();
+    Fact kept = row.setRecordId("report/kept").setRevision(2).build();
+    Fact retraction =
+        createRow(WEIGHT + " retracted revision=2", 0)
+            .setRecordId("report/")
+            .setPrefix(true)
+            .build();
+    scenario.ingestBatch(
+        "home", List.of(retraction, kept, isRedelivery ? omitted : kept), OptionalLong.empty());
+    sendReadings(WEIGHT, READING_COUNT - 10_000, READING_COUNT);
+
+    Fact late = omitted.toBuilder().setValue(176).setValidFrom(FactNotation.NOW - 1).build();
+    scenario.ingestBatch("home", List.of(late), OptionalLong.empty());
+
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
+  }
+
+  @Test
+  void aTestIsNotOverdueWhileItsArchivedResultsAreRecent() {
+    scenario.ingestFacts("m", "o order rx:855332 200");
+    sendReadings("i lab loinc:6301-6 1 value=2.5", READING_COUNT - 10_000, READING_COUNT);
+    retractReadings(READING_COUNT - 7000, READING_COUNT);
+
+    assertThat(scenario.formatStanding("m", "inr-overdue")).isEqualTo("none");
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .map(Advice.CannotAssess::ruleId)
+        .containsExactly("inr-overdue");
+  }
+
+  @Test
+  void aReadingWithAPartialDateIsNotArchived() {
+    scenario.ingestFacts("m", "year vital loinc:29463-7 @2026 value=150 unit=lb source=home");
+    sendReadings(WEIGHT, READING_COUNT - 10_000, READING_COUNT);
+    scenario.syncDevice("tablet", List.of(), 0);
+
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .map(Advice.CannotAssess::ruleId)
+        .containsExactly("heart-failure-weight");
+  }
+
+  private void retractReadings(int fromIndex, int toIndex) {
+    List<Fact> retractions =
+        IntStream.range(fromIndex, toIndex)
+            .mapToObj(
+                index -> createRow("e lab loinc:33914-3 1 retracted revision=2", index).build())
+            .toList();
+    scenario.ingestBatch("home", retractions, OptionalLong.empty());
+    scenario.syncDevice("tablet", List.of(), 0);
   }
 
   private void sendReadings(String notation, int fromIndex, int toIndex) {

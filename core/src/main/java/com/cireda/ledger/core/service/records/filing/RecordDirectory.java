@@ -123,10 +123,16 @@ public final class RecordDirectory {
     AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
     derived.removeIf(fact -> RestoredRecord.undoesRestoration(fact, entries));
     result.addAll(derived);
-    return releases.replaceVariants(
-        accepted,
-        result,
-        keys -> entries.readRevisions(keys.stream().map(RecordKey::recordId).distinct().toList()));
+    var appended =
+        new ArrayList<>(
+            releases.replaceVariants(
+                accepted,
+                result,
+                keys ->
+                    entries.readRevisions(
+                        keys.stream().map(RecordKey::recordId).distinct().toList())));
+    appended.addAll(SupersededRows.listSupersedingFacts(snapshot, accepted, entries));
+    return appended;
   }
 
   /** Completes the record ids of {@code rows}, and then their revisions. */

@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -49,7 +48,6 @@ public final class AliasedRecords {
   private final ListMultimap<String, SourcePatient> separatedAliases = ArrayListMultimap.create();
 
   private final Map<RecordKey, String> targetIdsByRecord = new LinkedHashMap<>();
-  private final List<RecordSummary> movedRecords = new ArrayList<>();
   private final ListMultimap<List<String>, RecordSummary> ambiguousByPatients =
       LinkedListMultimap.create();
 
@@ -101,9 +99,8 @@ public final class AliasedRecords {
       if (isMovable
           && !sentNumbers.isEmpty()
           && ownerIds.size() == 1
-          && movedRecords.size() < MAX_MOVED_RECORD_COUNT) {
+          && targetIdsByRecord.size() < MAX_MOVED_RECORD_COUNT) {
         targetIdsByRecord.put(record.key(), ownerId);
-        movedRecords.add(record);
       } else {
         ambiguousByPatients.put(List.of(patientId, ownerId), record);
       }
@@ -153,15 +150,9 @@ public final class AliasedRecords {
         targetIdsByRecord.keySet().stream()
             .flatMap(record -> listBaseIds(record.recordId()).stream())
             .toList());
-    for (RecordSummary record : movedRecords) {
-      // The directory does not read archived readings.
-      if (entries.readRecords(List.of(record.key())).isEmpty()) {
-        ambiguousByPatients.put(
-            List.of(
-                record.key().patientId(),
-                Objects.requireNonNull(targetIdsByRecord.remove(record.key()))),
-            record);
-      }
+    if (!separatedAliases.isEmpty()) {
+      // Archived readings are too many to look up and move in one entry.
+      sides.summarizeArchives().forEach(readings -> checkRecord(readings, List.of(), false));
     }
     ambiguousByPatients
         .asMap()

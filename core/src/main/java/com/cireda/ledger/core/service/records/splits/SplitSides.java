@@ -1,16 +1,23 @@
 package com.cireda.ledger.core.service.records.splits;
 
+import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.ArchivePointer;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -59,6 +66,32 @@ public record SplitSides(
     return snapshot
         .addArchivedReadings(chart)
         .narrowToFacts(fact -> recordIds.contains(fact.getRecordId()));
+  }
+
+  /** Returns one summary for the archived readings of each patient id and type. */
+  Collection<RecordSummary> summarizeArchives() {
+    return snapshot.readChart(
+        change.getFromMemberId(),
+        chart -> {
+          StoredChart pointers =
+              chart.selectFacts(
+                  fact -> fact.getSourceId().equals(sourceId) && ArchivePointer.isPointer(fact));
+          var summaries = new LinkedHashMap<List<Object>, RecordSummary>();
+          for (ChartBlock block :
+              snapshot.addArchivedReadings(pointers).parseBlocks(snapshot.asOf())) {
+            for (Fact fact : block.getFactsList()) {
+              summaries.merge(
+                  List.of(fact.getPatientId(), fact.getType()),
+                  new RecordSummary(
+                      RecordKey.of(fact),
+                      fact.getType(),
+                      fact.getSystemTime(),
+                      /* isEffective= */ false),
+                  BinaryOperator.maxBy(Comparator.comparingLong(RecordSummary::lastSystemTime)));
+            }
+          }
+          return summaries.values();
+        });
   }
 
   /** Passes the source's part of the shared chart to {@code reader}, which must not keep it. */
