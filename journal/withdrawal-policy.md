@@ -42,6 +42,7 @@ Five alternating imports of 300,000 first-time claims with unique ids, on one no
 | This one | 17.2, 11.7, 12.1, 9.9, 10.3 | 15.2, 8.4, 7.9, 6.5, 8.1 |
 
 Skipping the check for future versions did not close that gap, so it was a wrong guess at the cause.
+In one profile of each, filing claims rose from 361 to 391 samples, and routing facts, which now looks for probable matches, from 13 to 52.
 
 ## Future times (V4, V5) and second draws (R10)
 
