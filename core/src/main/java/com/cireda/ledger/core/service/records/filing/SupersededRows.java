@@ -1,7 +1,8 @@
-package com.cireda.ledger.core.service.records;
+package com.cireda.ledger.core.service.records.filing;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.LinkedHashMultimap;
@@ -29,7 +30,7 @@ final class SupersededRows {
       for (var patient : entries.getEntry(row.getRecordId()).getHoldersList()) {
         if (patient.getHighestRevision() > row.getRevision()
             && patient.getPatientId().equals(row.getPatientId())
-            && RecordContents.isActive(row)) {
+            && row.getStatus() == Fact.Status.ACTIVE) {
           for (String recordId : List.of(row.getRecordId(), row.getGroupPrefix())) {
             if (!recordId.isEmpty() && entries.getStoredEntry(recordId).getHoldersCount() > 0) {
               var key = new RecordKey(row.getSourceId(), row.getPatientId(), recordId);
