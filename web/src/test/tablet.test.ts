@@ -18,6 +18,7 @@ import {
 } from "../main/tablet/outbox";
 import { verifyPackage } from "../main/tablet/packages";
 import { SyncScheduler } from "../main/tablet/scheduler";
+import { createState, isActive, openSession } from "../main/tablet/state";
 
 const HOUR_MS = 3_600_000;
 
@@ -75,6 +76,36 @@ test("a rewind makes a sealed action pending and unread for the clinician who re
     [entry.clinicianId, entry.isRead, entry.result, entry.action.note],
     ["author", false, undefined, "first"],
   );
+});
+
+test("a session under another storage key leaves a sealed action intact", () => {
+  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
+  appendNote(outbox, "first");
+  const entry = outbox.entries[0] ?? assert.fail();
+  const storageKey = Buffer.alloc(32, 1).toString("base64");
+  const otherKey = Buffer.alloc(32, 2).toString("base64");
+  sealEntry(entry, storageKey);
+
+  unsealEntry(entry, otherKey);
+  sealEntry(entry, otherKey);
+  unsealEntry(entry, storageKey);
+  assert.deepEqual([entry.action.note, entry.memberName], ["first", "Member"]);
+});
+
+test("a sign-in under another device id requests every unread notice", () => {
+  const state = createState({ status: "signedOut" });
+  const key = {
+    clinicianId: "author",
+    storageKey: Buffer.alloc(32).toString("base64"),
+    relayGrant: "",
+  };
+  const getData = () => (isActive(state) ? state.session.data : assert.fail());
+  const recalls = [{ packageId: "p-1", memberName: "Member" }];
+  openSession(state, { deviceId: "d-1", token: "first" }, key);
+  Object.assign(getData(), { noticesAfter: "2027-01-01T00:00:00Z", recalls });
+
+  openSession(state, { deviceId: "d-2", token: "second" }, key);
+  assert.deepEqual([getData().noticesAfter, getData().recalls], [undefined, recalls]);
 });
 
 test("a reused sequence drops a placeholder, and renumbers from a decision on", () => {

@@ -74,7 +74,7 @@ export function sealEntry(entry: OutboxEntry, storageKey?: string): void {
   if (isPlaceholder(entry)) {
     return;
   }
-  if (storageKey) {
+  if (storageKey && !entry.sealedDetails) {
     entry.sealedAction = sealValue(content, storageKey, `action:${entry.deviceId}`);
     entry.sealedDetails = sealValue<Details>(
       { memberName, summary, result },
@@ -98,9 +98,12 @@ export function unsealEntry(entry: OutboxEntry, storageKey: string): void {
     return;
   }
   const content = unsealValue(sealedAction, storageKey, `action:${entry.deviceId}`);
-  // Only the key of another cluster fails.
-  const details: Details =
-    unsealValue(sealedDetails, storageKey, DETAILS_PURPOSE) ?? describeLostAction(action.sequence);
+  const details = unsealValue(sealedDetails, storageKey, DETAILS_PURPOSE);
+  if (!details) {
+    // Another cluster's key sealed it. It stays sealed, in case that cluster is restored.
+    Object.assign(entry, describeLostAction(action.sequence));
+    return;
+  }
   Object.assign(entry, details, {
     action: { ...content, ...action },
     // A verdict may have arrived, or been lost in a restore, while the entry was sealed.

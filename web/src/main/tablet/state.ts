@@ -129,10 +129,12 @@ export function closeSession(state: TabletState, next: InactiveSession): void {
     for (const entry of listOwnEntries(state)) {
       sealEntry(entry, storageKey);
     }
+    // The cursor is valid only on its device id, under which the cluster indexes further pages.
+    const retained = { ...data, selection: undefined, noticesAfter: undefined };
     state.vaults.set(
       clinicianId,
       storageKey
-        ? sealValue<ClinicianData>({ ...data, selection: undefined }, storageKey, VAULT_PURPOSE)
+        ? sealValue<ClinicianData>(retained, storageKey, VAULT_PURPOSE)
         : // The cluster repeats unread notices, but no recall.
           { ...createClinicianData(), recalls: data.recalls, unsentReads: data.unsentReads },
     );

@@ -17,6 +17,7 @@ import { isTokenRefused, LinkError } from "./transport";
 import { drainOutbox, findCredentials, rewindIfBehind, type Upload } from "./upload";
 
 const MAX_READ_COUNT = 500;
+const NOTICE_PAGE_SIZE = 500;
 /** The cursor that asks for every unread notice. */
 const FIRST_TIME = "1970-01-01T00:00:00Z";
 
@@ -191,5 +192,9 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
     );
   });
   // A recall is confirmed by a further sync that no longer holds the package.
-  return isLast && !reply.recalls.some((recall) => held.some((item) => isDeletedBy(recall, item)));
+  return (
+    isLast &&
+    reply.notices.length < NOTICE_PAGE_SIZE &&
+    !reply.recalls.some((recall) => held.some((item) => isDeletedBy(recall, item)))
+  );
 }
