@@ -21,7 +21,7 @@ Retained actions exist for a restore, so their key must survive one.
 The first version also derived relay grants from that value, so a backup and any device token could have forged another device's actions. Grants now need `adminToken` too.
 Deriving the keys from `adminToken` alone would keep everything out of backups, but changing that token would destroy unsent decisions.
 
-Costs: a backup together with a tablet reveals what 0.3.0 left in plain text, and a clinician's key cannot be rotated. A 0.3.0 backup that is restored under another `adminToken` gets another secret; sealed actions then become rejected placeholders.
+Costs: a backup together with a tablet reveals what 0.3.0 left in plain text, and a clinician's key cannot be rotated. The derivation from `adminToken` lost decisions, and was [replaced](storage-secret-after-upgrade.md).
 
 WebCrypto could not be used: awaiting it ends an IndexedDB transaction, and a transition must be one write. `@noble/ciphers` is synchronous.
 

@@ -115,6 +115,27 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
       callApi("/v1/visits", {
         visits: [{ visitId: `${id}/2`, clinicianId: id, memberId: id, start: getTime(-13) }],
       }),
+    /** Enrols Al Roe as `memberId`, and wrongly merges the caseload's member into him. */
+    async mergeIntoStranger(memberId: string) {
+      const identifiers = [{ sourceId: `lab-${id}`, patientId: memberId }];
+      await callApi("/v1/members", {
+        members: [{ memberId, name: "Al Roe", birthDate: "1960-01-01", sex: "male", identifiers }],
+      });
+      await callApi("/v1/identity/merges", {
+        changeId: `${id}-merge`,
+        fromMemberId: id,
+        intoMemberId: memberId,
+        reason: "The same person",
+      });
+    },
+    undoMerge: (memberId: string, intoMemberId = id) =>
+      callApi("/v1/identity/splits", {
+        changeId: id,
+        memberId,
+        identifiers: caseload.identifiers,
+        intoMemberId,
+        reason: "Another person",
+      }),
     splitMember: (kind: string) =>
       callApi("/v1/identity/splits", {
         changeId: id,

@@ -22,41 +22,19 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     ["a new id", "-b"],
   ]) {
     test(`lead to the visited person after a merge is undone into ${target}`, async (context) => {
-      const { tablet, card, callApi, endVisit, identifiers, id } = await openCaseload(
+      const { tablet, card, endVisit, mergeIntoStranger, undoMerge, id } = await openCaseload(
         context,
         browser,
       );
       const memberId = `${id}-a`;
       const visits = tablet.getByRole("navigation");
-      await callApi("/v1/members", {
-        members: [
-          {
-            memberId,
-            name: "Al Roe",
-            birthDate: "1960-01-01",
-            sex: "male",
-            identifiers: [{ sourceId: `lab-${id}`, patientId: memberId }],
-          },
-        ],
-      });
-      await callApi("/v1/identity/merges", {
-        changeId: `${id}-merge`,
-        fromMemberId: id,
-        intoMemberId: memberId,
-        reason: "The same person",
-      });
+      await mergeIntoStranger(memberId);
       await clickButton(tablet, "Sync now");
       await clickButton(visits, "Al Roe");
       await clickButton(card, "Accept");
       await clickButton(card, "Confirm");
       await waitForText(card, "Last accepted");
-      await callApi("/v1/identity/splits", {
-        changeId: id,
-        memberId,
-        identifiers,
-        intoMemberId: id + suffix,
-        reason: "Another person",
-      });
+      await undoMerge(memberId, id + suffix);
       await clickButton(tablet, "Sync now");
       await waitForText(visits, "Ruth Berger");
       await endVisit();
@@ -70,6 +48,32 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
       await saveScreenshot(tablet, "tablet-undone-merge");
     });
   }
+
+  test("ask for the visit if an undone merge had combined two people's visits", async (context) => {
+    const { tablet, card, callApi, getTime, mergeIntoStranger, undoMerge, id } = await openCaseload(
+      context,
+      browser,
+    );
+    const memberId = `${id}-a`;
+    await mergeIntoStranger(memberId);
+    await callApi("/v1/visits", {
+      visits: [{ visitId: memberId, clinicianId: id, memberId, start: getTime(1) }],
+    });
+    await clickButton(tablet, "Sync now");
+    await tablet.getByRole("navigation").getByRole("button", { name: "Al Roe" }).nth(1).click();
+    await clickButton(card, "Accept");
+    await clickButton(card, "Confirm");
+    await waitForText(card, "Last accepted");
+    await undoMerge(memberId);
+    const download = tablet.getByRole("button", { name: "Download the current advice" });
+    await syncUntilVisible(download);
+    await download.click();
+    const laterVisit = tablet.getByRole("button", { name: "Visit of" }).nth(1);
+    await laterVisit.waitFor();
+    await saveScreenshot(tablet, "tablet-visit-choice");
+    await laterVisit.click();
+    await tablet.getByRole("heading", { name: "Ruth Berger" }).waitFor();
+  });
 
   test("a split erases a conflict's advice and its replacement", async (context) => {
     const { tablet, sendEgfr, endVisit, splitMember } = await openDecided(context, browser, true);

@@ -1781,11 +1781,16 @@ components:
           description: >-
             An earlier package of memberId that the clinician received. The access is then to the person whom its visit was for,
             under whichever member id they have after merges and splits. Nothing is recorded if that member is in the caseload.
+        visitId: {type: string, description: "Selects one of the visits of packageId."}
     AccessReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
       properties:
         memberId: {$ref: "#/components/schemas/Id", description: "With packageId, the member whose package the next sync carries."}
+        visits:
+          type: array
+          items: {$ref: "#/components/schemas/ScheduledVisit"}
+          description: Replaces memberId if the package's visits were to different people. Nothing is recorded; repeat the request with a visitId.
     NoticeKey:
       type: object
       required: [deviceId, sequence, systemTime]

@@ -1,4 +1,5 @@
-import { Form } from "../shared/components";
+import { useState } from "preact/hooks";
+import { Form, Time } from "../shared/components";
 import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import type { DecisionNotice } from "./notices";
@@ -30,6 +31,7 @@ export function AdviceRequest({
 }: NoticeProps & { notice: DecisionNotice }) {
   const { cause, verdict, summary } = notice;
   const { memberId, packageId } = notice.action;
+  const [visits, setVisits] = useState<Schemas["ScheduledVisit"][]>();
   if (!memberId || !packageId || verdict?.outcome === "rejected") {
     return null;
   }
@@ -44,22 +46,38 @@ export function AdviceRequest({
     );
   }
 
-  async function downloadAdvice() {
+  async function downloadAdvice(visitId?: string) {
     if (session.worksOffline) {
       throw new Error("Not downloaded, because you are working offline. Go online first.");
     }
     const reason = "A decision needed a recheck after the visit";
-    const access = await postJson<Required<Schemas["AccessReply"]>>(session, "access", {
+    const access = await postJson<Schemas["AccessReply"]>(session, "access", {
       memberId,
       packageId,
+      visitId,
       reason,
     }).catch(explainRefusal);
+    if (!access.memberId) {
+      return setVisits(access.visits);
+    }
     await syncTablet().catch(explainRefusal);
     onOpenMember(access.memberId);
   }
 
+  if (visits) {
+    return (
+      <Form layout="stack" onSubmit={({ getAll }) => downloadAdvice(getAll("visitId")[0])}>
+        <p>This record combined your visits to different people. At which visit did you decide?</p>
+        {visits.map(({ visitId, start }) => (
+          <button key={visitId} type="submit" name="visitId" value={visitId}>
+            Visit of <Time value={start} />
+          </button>
+        ))}
+      </Form>
+    );
+  }
   return (
-    <Form onSubmit={downloadAdvice}>
+    <Form onSubmit={() => downloadAdvice()}>
       <button type="submit" class="primary">
         {isSamePerson && verdict?.reason === "superseded"
           ? "Download the new version"

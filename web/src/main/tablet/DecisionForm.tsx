@@ -2,6 +2,7 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { ActionNotes, Field, Form, Notice } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
+import { ERASED_SUMMARY } from "./recalls";
 import type { Draft } from "./state";
 
 export type Decision = Pick<Schemas["Action"], "kind" | "overrideReason" | "note" | "deferUntil">;
@@ -119,7 +120,10 @@ export function OrphanedDraft({ draft, onDiscard }: { draft: Draft; onDiscard():
   return (
     <Notice tone="warning">
       <strong>Not saved: your decision for {draft.memberName}</strong>
-      <p>“{draft.summary}” was removed by a sync before you confirmed.</p>
+      <p>
+        {draft.summary === ERASED_SUMMARY ? "The advice" : `“${draft.summary}”`} was removed by a
+        sync before you confirmed.
+      </p>
       <ActionNotes action={{ ...draft, sequence: 0 }} />
       <button type="button" onClick={onDiscard}>
         Discard

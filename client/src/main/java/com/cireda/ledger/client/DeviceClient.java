@@ -1,5 +1,6 @@
 package com.cireda.ledger.client;
 
+import com.cireda.ledger.client.api.AccessReply;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.SyncReply;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
@@ -92,15 +94,13 @@ public final class DeviceClient {
 
   /**
    * Has the next sync carry the person whom {@code cited} was downloaded for, as an audited access
-   * if they have no visit. Returns their member id, which a merge or split may have changed.
+   * if they have no visit. {@code visitId} is null, or one of an earlier reply's {@code visits}.
    */
-  public String requestAccess(SyncRequest.Held cited, String reason) {
-    return postJson(
-            "access",
-            Map.of("memberId", cited.memberId(), "packageId", cited.packageId(), "reason", reason))
-        .parseBody(JsonNode.class)
-        .required("memberId")
-        .asText();
+  public AccessReply requestAccess(
+      SyncRequest.Held cited, @Nullable String visitId, String reason) {
+    record Body(String memberId, String packageId, @Nullable String visitId, String reason) {}
+    return postJson("access", new Body(cited.memberId(), cited.packageId(), visitId, reason))
+        .parseBody(AccessReply.class);
   }
 
   private Reply postJson(String operation, Object body) {

@@ -107,14 +107,19 @@ final class RestoreCommand implements Callable<Integer> {
       throws IOException, GeneralSecurityException {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
-    ClusterDefinition definition = createDefinition(nodes, manifest);
+    ClusterDefinition generated = ClusterDefinition.create(nodes, Map.of());
+    ClusterDefinition old =
+        oldDefinitionFile == null
+            ? generated
+            : PrivateFiles.readJson(oldDefinitionFile, ClusterDefinition.class);
+    ClusterDefinition definition = createDefinition(generated, old, manifest);
     PrivateFiles.writeText(directory.getRestoreMarker(), "");
     directory.createCluster(definition);
     PrintWriter output = command.commandLine().getOut();
     for (NodeAddress node : nodes) {
       directory.writeNodeFiles(definition, node);
       NodeConfig config = NodeConfig.read(directory.getConfigFile(node.id()));
-      Restore.restoreNode(backup, config);
+      Restore.restoreNode(backup, config, old.clusterSecret());
 
       output.printf("%s  %s  restored%n", node.id(), node.toUrl());
     }
@@ -154,13 +159,8 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterDefinition createDefinition(List<NodeAddress> nodes, BackupManifest manifest)
-      throws IOException {
-    ClusterDefinition generated = ClusterDefinition.create(nodes, Map.of());
-    ClusterDefinition old =
-        oldDefinitionFile == null
-            ? generated
-            : PrivateFiles.readJson(oldDefinitionFile, ClusterDefinition.class);
+  private ClusterDefinition createDefinition(
+      ClusterDefinition generated, ClusterDefinition old, BackupManifest manifest) {
     var overrides = new TreeMap<>(old.overrides());
     overrides.put("clusterId", "restored-" + UUID.randomUUID());
     overrides.put(ClusterDefinition.HISTORY_ID_FIELD, HistoryId.generate().value());
@@ -170,6 +170,10 @@ final class RestoreCommand implements Callable<Integer> {
     // The backup lacks later revocations, and all tokens and signing keys derive from this secret.
     String clusterSecret = (keepsTokens ? old : generated).clusterSecret();
     return new ClusterDefinition(
-        nodes, generated.initialVoters(), clusterSecret, old.adminToken(), overrides);
+        generated.initialNodes(),
+        generated.initialVoters(),
+        clusterSecret,
+        old.adminToken(),
+        overrides);
   }
 }

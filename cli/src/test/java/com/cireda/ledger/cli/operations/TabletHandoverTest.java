@@ -135,8 +135,9 @@ class TabletHandoverTest {
   void onlyItsClinicianCanOpenAMemberThroughAPackage() {
     var cited = new SyncRequest.Held(id, tablet.getPackages().getFirst().payload().packageId());
 
-    assertThat(registerDevice(id + "-2", id).requestAccess(cited, "Recheck")).isEqualTo(id);
-    assertThatThrownBy(() -> registerDevice(id, "successor").requestAccess(cited, "Recheck"))
+    assertThat(registerDevice(id + "-2", id).requestAccess(cited, null, "Recheck").memberId())
+        .isEqualTo(id);
+    assertThatThrownBy(() -> registerDevice(id, "successor").requestAccess(cited, null, "Recheck"))
         .hasMessageContaining("404");
   }
 

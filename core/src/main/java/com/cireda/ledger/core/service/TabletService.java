@@ -9,13 +9,13 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.legacy.UpgradedStorageSecret;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 
 /** What a tablet needs beside the sync, so that its data and notices belong to clinicians. */
 public final class TabletService {
@@ -30,9 +30,17 @@ public final class TabletService {
   /**
    * Records the secret from which tablets' storage keys derive, unless there is one. It is in the
    * catalog because those keys must outlive a restore and a change of the cluster's other secrets.
+   *
+   * @param firstFingerprint that of the first {@code clusterSecret} in the cluster's history
    */
-  public void bootstrapStorageSecret(String secret) {
+  public void bootstrapStorageSecret(long firstFingerprint) {
     if (getStorageSecret().isEmpty()) {
+      // A new cluster records the secret before its first rules.
+      boolean isUpgraded = readLatest().getEnvironment().rulesActivatedAt() != 0;
+      String secret =
+          isUpgraded
+              ? UpgradedStorageSecret.deriveSecret(firstFingerprint)
+              : UUID.randomUUID().toString();
       var _ =
           transactions.commitPlan(
               Principal.ROOT,
@@ -41,7 +49,7 @@ public final class TabletService {
                 proposal.editCatalog().setStorageSecret(secret);
                 return proposal;
               });
-      var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      var _ = readLatest();
     }
   }
 
@@ -73,17 +81,19 @@ public final class TabletService {
   }
 
   /**
-   * The person whom a clinician visited with a package.
+   * A person whom a clinician visited with a package.
    *
-   * @param scheduledId the member id that the visit named
+   * @param visit as it was scheduled, with the member id that it named
    * @param memberId the member that has that person's record now
    * @param isInCaseload whether the clinician's next sync has a package of {@code memberId}
    */
-  public record VisitedMember(
-      String scheduledId, String memberId, boolean isInCaseload, long asOf) {}
+  public record VisitedMember(Visit visit, String memberId, boolean isInCaseload, long asOf) {}
 
-  /** Finds whom {@code cited} was downloaded for. After a merge, it names the survivor instead. */
-  public VisitedMember findVisitedMember(Principal device, HeldPackage cited) {
+  /**
+   * Lists the person of each visit of {@code cited}. They can differ if a merge has been undone,
+   * because the package had the visits of both people.
+   */
+  public List<VisitedMember> listVisitedMembers(Principal device, HeldPackage cited) {
     Snapshot latest = readLatest();
     String clinicianId = latest.authenticatePrincipal(device).getClinicianId();
     long issuedAt = PackageIds.parseSystemTime(cited.packageId());
@@ -95,19 +105,16 @@ public final class TabletService {
           Code.NOT_FOUND,
           "packageId '" + cited.packageId() + "' of this member was not issued to this clinician");
     }
-    Visit nearest =
-        Collections.min(
-            event.getIssuedPackage().getVisitsList(),
-            Comparator.comparingLong(visit -> Math.abs(visit.getStart() - issuedAt)));
     var schedule = latest.catalog().getSchedule();
-    String scheduledId =
-        Objects.requireNonNull(schedule.getVisit(nearest.getVisitId(), issuedAt)).getMemberId();
-    String memberId = latest.catalog().getDirectory().resolveMerges(scheduledId, latest.asOf());
-    return new VisitedMember(
-        scheduledId,
-        memberId,
-        schedule.listCaseload(clinicianId, latest.asOf()).containsKey(memberId),
-        latest.asOf());
+    var caseload = schedule.listCaseload(clinicianId, latest.asOf());
+    return event.getIssuedPackage().getVisitsList().stream()
+        .map(issued -> Objects.requireNonNull(schedule.getVisit(issued.getVisitId(), issuedAt)))
+        .map(visit -> {
+          String memberId =
+              latest.catalog().getDirectory().resolveMerges(visit.getMemberId(), latest.asOf());
+          return new VisitedMember(visit, memberId, caseload.containsKey(memberId), latest.asOf());
+        })
+        .toList();
   }
 
   /** An action whose encryption proves that {@code clinicianId} recorded it. */

@@ -23,8 +23,13 @@ import java.util.Set;
 public final class Restore {
   private Restore() {}
 
-  /** Leaves {@code backup} unchanged. The node cannot start from a restore that did not finish. */
-  public static void restoreNode(Path backup, NodeConfig config) throws IOException {
+  /**
+   * Leaves {@code backup} unchanged. The node cannot start from a restore that did not finish.
+   *
+   * @param oldSecret the {@code clusterSecret} of the backup's cluster, or the new one if unknown
+   */
+  public static void restoreNode(Path backup, NodeConfig config, String oldSecret)
+      throws IOException {
     BackupManifest manifest = BackupManifest.read(backup);
     checkConfig(manifest, config);
     try (var data = DataDirectory.lock(config.dataDir())) {
@@ -34,6 +39,7 @@ public final class Restore {
             backup,
             manifest.logState(),
             config,
+            oldSecret,
             new StoreDirectory(RestoredData.getPendingStores(config.dataDir()), engine));
       }
       manifest.write(RestoredData.getPendingDirectory(config.dataDir()));
@@ -70,7 +76,8 @@ public final class Restore {
   }
 
   private static void restoreStores(
-      Path backup, LogState state, NodeConfig config, StoreDirectory stores) throws IOException {
+      Path backup, LogState state, NodeConfig config, String oldSecret, StoreDirectory stores)
+      throws IOException {
     Topology topology =
         PlacementPlanner.planInitial(
             config.initialNodes(), Set.copyOf(config.initialVoters()), config.partitionCount());
@@ -88,7 +95,9 @@ public final class Restore {
                   saved.version(),
                   topology.members(),
                   topology.placements(),
-                  saved.secretFingerprint(),
+                  // Releases before 0.3.0 recorded none.
+                  Objects.requireNonNullElse(
+                      saved.secretFingerprint(), new ClusterSecret(oldSecret).computeFingerprint()),
                   saved.replacedFingerprints())
               .withSecretFingerprint(fingerprint)
               .encode());

@@ -33,7 +33,6 @@ import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
-import com.cireda.ledger.server.gateway.auth.StorageKeys;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -275,7 +274,8 @@ final class NodeServices implements NodeRuntime {
       NodeHistory.deleteOrigin(config);
       ledger
           .getTablets()
-          .bootstrapStorageSecret(StorageKeys.deriveInitialSecret(config.adminToken()));
+          .bootstrapStorageSecret(
+              replicas.getTopology().streamFingerprints().findFirst().orElse(secretFingerprint));
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
       new IndexBuilder(cluster).indexUnlinkedCharts();

@@ -215,11 +215,13 @@ public record Topology(
     return new Topology(newVersion, members, placements, secretFingerprint, replacedFingerprints);
   }
 
+  /** Oldest first. Never publish them: an upgraded cluster's storage keys derive from the first. */
+  public Stream<Long> streamFingerprints() {
+    return Stream.concat(replacedFingerprints.stream(), Stream.ofNullable(secretFingerprint));
+  }
+
   public Topology withSecretFingerprint(long fingerprint) {
-    List<Long> replaced =
-        Stream.concat(replacedFingerprints.stream(), Stream.ofNullable(secretFingerprint))
-            .filter(earlier -> earlier != fingerprint)
-            .toList();
+    List<Long> replaced = streamFingerprints().filter(earlier -> earlier != fingerprint).toList();
     return new Topology(version, members, placements, fingerprint, replaced);
   }
 

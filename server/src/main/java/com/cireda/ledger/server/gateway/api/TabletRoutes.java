@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import com.cireda.ledger.core.model.ReadNotice;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.TabletService.AuthoredAction;
+import com.cireda.ledger.core.service.TabletService.VisitedMember;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
@@ -11,6 +12,7 @@ import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.auth.StorageKeys;
 import com.cireda.ledger.server.gateway.format.ActionJson;
+import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.format.SyncJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
@@ -19,6 +21,7 @@ import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.server.gateway.problem.Problem;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -52,23 +55,43 @@ public final class TabletRoutes {
   }
 
   private Reply grantAccess(Request request) {
-    record Body(String memberId, String reason, Optional<String> packageId) {}
+    record Body(
+        String memberId, String reason, Optional<String> packageId, Optional<String> visitId) {}
     Body body =
         request.decodeBody(fields ->
             new Body(
                 fields.getIdentifier("memberId"),
                 fields.get("reason", Texts::checkReason),
-                fields.find("packageId", ActionJson::checkReference)));
+                fields.find("packageId", ActionJson::checkReference),
+                fields.find("visitId", ActionJson::checkReference)));
     if (body.packageId().isEmpty()) {
       return Replies.ofCommit(recordAccess(request, body.memberId(), body.reason()));
     }
-    TabletService.VisitedMember visited =
-        tablets.findVisitedMember(
-            request.getCaller(), new HeldPackage(body.memberId(), body.packageId().get()));
+    List<VisitedMember> candidates =
+        tablets
+            .listVisitedMembers(
+                request.getCaller(), new HeldPackage(body.memberId(), body.packageId().get()))
+            .stream()
+            .filter(candidate ->
+                body.visitId().map(candidate.visit().getVisitId()::equals).orElse(true))
+            .toList();
+    if (candidates.isEmpty()) {
+      throw Problem.NOT_FOUND.toException("visitId is not a visit of packageId");
+    }
+    VisitedMember visited = candidates.getFirst();
+    if (candidates.stream().anyMatch(other -> !other.memberId().equals(visited.memberId()))) {
+      return Replies.ofCommit(
+          visited.asOf(),
+          json ->
+              json.putObjects(
+                  "visits",
+                  candidates.stream().map(VisitedMember::visit).toList(),
+                  MemberJson::writeVisit));
+    }
     return Replies.ofCommit(
         visited.isInCaseload()
             ? visited.asOf()
-            : recordAccess(request, visited.scheduledId(), body.reason()),
+            : recordAccess(request, visited.visit().getMemberId(), body.reason()),
         json -> json.put("memberId", visited.memberId()));
   }
 

@@ -7,7 +7,6 @@ import com.google.common.primitives.Bytes;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.Optional;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -29,14 +28,6 @@ public final class StorageKeys {
   public StorageKeys(String storageSecret, String adminToken) {
     adminSecret = new ClusterSecret(adminToken);
     secret = new ClusterSecret(storageSecret);
-  }
-
-  /**
-   * Returns the storage secret of a cluster that has none. A restore keeps {@code adminToken}, so a
-   * backup from before the secret was recorded gets the same one.
-   */
-  public static String deriveInitialSecret(String adminToken) {
-    return HexFormat.of().formatHex(new ClusterSecret(adminToken).deriveBytes("storageSecret", ""));
   }
 
   public byte[] deriveStorageKey(String clinicianId) {
