@@ -16,12 +16,12 @@ The index only grows. A candidate's link, demographics and distinction are read 
 `MatchPolicy` has both the comparison and the blocking keys; changing either takes an engine version.
 
 The catalog did not know which unlinked patients have facts, and a roster without facts must not flag anyone. A batch now names each unlinked holder once.
-A patient whose facts are all retracted still counts.
+A patient whose facts are all retracted still counts. A merge into a member with another name at first ended the flag (found by a model tester), so the whole merge tree is compared.
 
 Earlier releases' charts are listed before a node first serves. In the background, members would read as clear meanwhile. That scan visits every identifier
 that ever had an unlinked chart; its time at 8 million members was not measured.
 
 ## Cost
 
-Nothing, until a cluster has an unlinked patient with facts and a birth date. Then a member's package costs a lookup per identifier and name word, on the sync's thread.
+Nothing, until a cluster has an unlinked patient with facts and a birth date. Then a member's package costs a lookup per identifier and name word, which is read ahead for caseloads and otherwise runs on a virtual thread.
 Members without a match are cached until they, or a patient with their birth date, change. This was not measured under load.

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
@@ -15,6 +16,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Streams;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
  */
 public final class ProbableMatches {
   private static final int MAX_MATCH_COUNT = 100;
+  private static final int MAX_MERGED_MEMBER_COUNT = 1000;
 
   /** {@code chartCreatedAt} is the system time at which the patient was known to have facts. */
   public record Match(Identifier identifier, MatchPolicy.Basis basis, long chartCreatedAt) {}
@@ -44,24 +47,45 @@ public final class ProbableMatches {
     isEmpty = reader.scan(Table.MATCH_CANDIDATES, Keys.FIRST, Keys.LAST, 1, false).isEmpty();
   }
 
+  /** Returns whether {@link #listMatches} would read the store for this member. */
+  public boolean needsReads(String memberId, long asOf) {
+    Member member = isEmpty ? null : directory.getMember(memberId, asOf);
+    return member != null && !unmatchedMembers.contains(member, asOf);
+  }
+
+  /** Caches the absence of matches ahead of the member's syncs. */
+  public void prefetchMatches(String memberId, long asOf) {
+    if (needsReads(memberId, asOf)) {
+      var _ = listMatches(Objects.requireNonNull(directory.getMember(memberId, asOf)), asOf);
+    }
+  }
+
   public List<Match> listMatches(Member member, long asOf) {
     if (isEmpty || unmatchedMembers.contains(member, asOf)) {
       return List.of();
     }
-    var person =
-        Person.of(
-            member.getDemographics(),
-            directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf).stream()
-                .flatMap(patient -> patient.getStrongIdsList().stream())
-                .toList());
-    List<Match> matches =
-        MatchPolicy.listBlockingKeys(person).stream()
-            .flatMap(blockingKey -> streamCandidates(blockingKey, asOf))
+    List<String> strongIds =
+        directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf).stream()
+            .flatMap(patient -> patient.getStrongIdsList().stream())
+            .toList();
+    // A source may know the person by the name or birth date of a merged member.
+    List<Demographics> identities =
+        Streams.stream(directory.iterateMergeTree(member, asOf))
+            .limit(MAX_MERGED_MEMBER_COUNT)
+            .map(Member::getDemographics)
             .distinct()
-            .flatMap(id -> findMatch(member.getMemberId(), person, id, asOf).stream())
+            .toList();
+    var matchedIds = new HashSet<Identifier>();
+    List<Match> matches =
+        identities.stream()
+            .flatMap(identity ->
+                streamMatches(member.getMemberId(), Person.of(identity, strongIds), asOf))
+            .filter(match -> matchedIds.add(match.identifier()))
             .limit(MAX_MATCH_COUNT)
             .toList();
-    if (matches.isEmpty()) {
+    // The cache is invalidated only by the member's own birth date.
+    if (matches.isEmpty()
+        && identities.stream().map(Demographics::getBirthDate).distinct().count() == 1) {
       unmatchedMembers.add(member, asOf);
     }
     return matches;
@@ -95,6 +119,13 @@ public final class ProbableMatches {
   public boolean isDistinct(String memberId, Identifier identifier, long asOf) {
     byte[] statedAt = reader.get(Table.DISTINCT_PATIENTS, encodePair(memberId, identifier));
     return statedAt != null && Keys.decodeNumber(statedAt) <= asOf;
+  }
+
+  private Stream<Match> streamMatches(String memberId, Person person, long asOf) {
+    return MatchPolicy.listBlockingKeys(person).stream()
+        .flatMap(blockingKey -> streamCandidates(blockingKey, asOf))
+        .distinct()
+        .flatMap(id -> findMatch(memberId, person, id, asOf).stream());
   }
 
   private Stream<Identifier> streamCandidates(String blockingKey, long asOf) {

@@ -110,12 +110,22 @@ final class SyncAssembly {
         plan.hasNewActions() ? request.actions().getLast().getSequence() : findCursor(pushedRows);
   }
 
-  /** Whether {@link #buildReply} reads a partition. */
+  /** Whether {@link #buildReply} reads a partition, or searches for probable matches. */
   boolean needsReads() {
     return !unreadVersionIds.isEmpty()
         || !outdatedResults.isEmpty()
         || noticeReader.needsReads()
-        || recalls.needsReads();
+        || recalls.needsReads()
+        || needsMatchSearch();
+  }
+
+  private boolean needsMatchSearch() {
+    for (String memberId : events.keySet()) {
+      if (snapshot.catalog().getProbableMatches().needsReads(memberId, snapshot.asOf())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   SyncReply buildReply() {

@@ -16,6 +16,7 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -154,6 +155,12 @@ class LongLivedChartTest {
     scenario.ingestBatch("home", List.of(late), OptionalLong.empty());
 
     assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
+  }
+
+  @Test
+  @KnownIssue("NEW18")
+  void aNewRowWithoutAGroupPrefixIsWithdrawnByAnArchivedPrefix() {
+    aLateRowOfAReplacedReportFiresNoRule("", /* isRedelivery= */ false);
   }
 
   @Test

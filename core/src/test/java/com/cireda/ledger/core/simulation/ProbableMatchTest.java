@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
 import com.cireda.ledger.core.view.Advice;
@@ -167,6 +170,48 @@ class ProbableMatchTest {
                 .listUnlinkedPatients(ROOT, "lab", ScenarioLedger.FIRST_PAGE)
                 .items())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Ruth Miller, 1941-11-23", "Ruth Ann Okafor, 1941-11-24"})
+  void aSurvivorHasTheMatchesOfItsMergedMember(String name, String birthDate) {
+    putMember(name, birthDate);
+    var duplicate =
+        Member.newBuilder()
+            .setMemberId("duplicate")
+            .setDemographics(toDemographics(NAME, BIRTH_DATE));
+    scenario.ledger.getSetup().enrollMembers(ROOT, List.of(duplicate.build()));
+    var merge =
+        IdentityChange.newBuilder()
+            .setChangeId("merge")
+            .setFromMemberId("duplicate")
+            .setIntoMemberId("ruth");
+    scenario.ledger.getIdentity().commitChange(ROOT, merge.build());
+    sendStatement("other", "Ann Bauer", "1950-03-04", "");
+    sendResult("other");
+    assertFlag(false);
+
+    sendStatement("p", NAME, BIRTH_DATE, "");
+    sendResult("p");
+
+    assertFlag(true);
+  }
+
+  @Test
+  void aPrefetchedMemberWithoutAMatchNeedsNoReads() {
+    putMember(NAME, BIRTH_DATE);
+    sendStatement("p", "Ann Bauer", BIRTH_DATE, "");
+    sendResult("p");
+    Snapshot snapshot =
+        new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+            .beginRead(ROOT, OptionalLong.empty());
+    var matches = snapshot.catalog().getProbableMatches();
+    long asOf = snapshot.asOf();
+    assertThat(matches.needsReads("ruth", asOf)).isTrue();
+
+    matches.prefetchMatches("ruth", asOf);
+
+    assertThat(matches.needsReads("ruth", asOf)).isFalse();
   }
 
   private void createMatch() {

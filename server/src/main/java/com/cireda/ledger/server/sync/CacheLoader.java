@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ahead what syncs need: every device's credential and caseload, and its members' profiles
- * and heads. Also fills the index of links. For one thread.
+ * Reads ahead what syncs need: every device's credential and caseload, and its members' profiles,
+ * probable matches and heads. Also fills the index of links. For one thread.
  */
 public final class CacheLoader {
   private static final int DEVICES_PER_STEP = 100;
@@ -63,6 +63,7 @@ public final class CacheLoader {
   private void loadCaseload(Catalog catalog, String clinicianId) {
     long systemTime = catalog.getPosition().systemTime();
     for (String memberId : catalog.getSchedule().listCaseload(clinicianId, systemTime).keySet()) {
+      catalog.getProbableMatches().prefetchMatches(memberId, systemTime);
       PartitionReplica replica = replicas.findPartition(catalog.getPartition(memberId));
       if (replica != null && replica.isCaughtUp()) {
         replica.getPartition().loadHead(memberId, replica.getProgress().systemTime());
