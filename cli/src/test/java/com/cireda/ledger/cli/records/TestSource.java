@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,13 +53,17 @@ final class TestSource {
   }
 
   void mergeMembers(String retiredId, String survivorId) {
-    admin.mergeMembers(new Merge("merge-" + retiredId, retiredId, survivorId, "duplicate"));
+    admin.mergeMembers(new Merge("merge-" + UUID.randomUUID(), retiredId, survivorId, "duplicate"));
   }
 
   void splitMembers(String retiredId, String survivorId) {
     admin.splitMember(
         new Split(
-            "split-" + retiredId, survivorId, listIdentifiers(retiredId), retiredId, "two people"));
+            "split-" + UUID.randomUUID(),
+            survivorId,
+            listIdentifiers(retiredId),
+            retiredId,
+            "two people"));
   }
 
   /** Imports a new file. Exit status 1 is accepted, because it reports quarantined input. */
