@@ -112,6 +112,41 @@ class SplitAfterUpgradeTest {
         .contains("member 'a' is 'Mary Jones', but may be 'Mary Clark'");
   }
 
+  /** The earlier release's split left the correction of patient b with member a. */
+  @Test
+  void splitFlagsANameThatChangesAlthoughItsAuthorDoesNotMove() {
+    Identifier otherId = createIdentifier("c");
+    ledger
+        .getSetup()
+        .enrollMembers(
+            ROOT, List.of(createMember("a").toBuilder().addIdentifiers(otherId).build()));
+    renamePatient("b", "Mary Clark");
+    new IdentityService(
+            new Transactions(gateway, null),
+            (_, proposal) ->
+                proposal
+                    .editCatalog()
+                    .getMembersBuilderList()
+                    .forEach(member -> member.getDemographicsBuilder().setName("Mary Clark")))
+        .commitChange(ROOT, createSplit());
+    BundleUpgradeTest.upgradeCluster(scenario);
+
+    ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            createSplit().toBuilder()
+                .setChangeId("unrelated")
+                .setIntoMemberId("c")
+                .setIdentifiers(0, otherId)
+                .build());
+
+    assertThat(listCauses())
+        .singleElement()
+        .asString()
+        .contains("'unrelated'", "member 'a' is 'Mary Jones', but may be 'Mary Clark'");
+  }
+
   @Test
   void splitGivesEachPatientItsLastCorrectionInEverySequenceOfFour() throws IOException {
     for (int bits = 0; bits < 16; bits++) {
@@ -151,7 +186,7 @@ class SplitAfterUpgradeTest {
     assertThat(IdentityLedger.listEffective(readSnapshot(), "b")).isEmpty();
 
     for (int restartCount = 0; restartCount < 2; restartCount++) {
-      new EarlierSplits(gateway).repairNextSplits();
+      new EarlierSplits(gateway).repairSplits();
       assertRestoredAllergy();
     }
   }

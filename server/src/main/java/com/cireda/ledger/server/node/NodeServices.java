@@ -201,11 +201,6 @@ final class NodeServices implements NodeRuntime {
         "earlier-losses",
         Duration.ofMillis(250),
         () -> runOnOneMember(earlierLosses::flagNextMembers));
-    var earlierSplits = new EarlierSplits(cluster);
-    tasks.schedulePeriodicTask(
-        "earlier-splits",
-        Duration.ofMillis(250),
-        () -> runOnOneMember(earlierSplits::repairNextSplits));
     tasks.schedulePeriodicTask(
         "rules", Duration.ofMillis(100), rulePreparation::prepareStagedRules);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
@@ -279,6 +274,7 @@ final class NodeServices implements NodeRuntime {
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
       new IndexBuilder(cluster).indexUnlinkedCharts();
+      new EarlierSplits(cluster).repairSplits();
       health.markStarted();
     }
   }

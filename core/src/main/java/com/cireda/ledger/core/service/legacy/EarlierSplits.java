@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.service.legacy;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
@@ -15,7 +17,7 @@ import java.util.List;
 
 /**
  * Restores and disputes, once per cluster, the records that splits before release 0.4.0 left
- * withdrawn. Each step is idempotent, so any node may start again. Not thread-safe.
+ * withdrawn. Each step is idempotent, so several nodes may run it at once. Not thread-safe.
  */
 public final class EarlierSplits {
   /** Its applied request marks the end of the work. */
@@ -27,26 +29,27 @@ public final class EarlierSplits {
   private final Cluster cluster;
   private final Transactions transactions;
   private String lastChangeId = "";
-  private boolean isComplete;
 
   public EarlierSplits(Cluster cluster) {
     this.cluster = cluster;
     transactions = new Transactions(cluster, null);
   }
 
-  /** Does nothing before the upgrade's first entry, and after the last split. */
-  public void repairNextSplits() {
-    Snapshot snapshot = transactions.getLocalSnapshot();
-    if (isComplete || snapshot.getEnvironment().engineVersion() < 4) {
-      return;
-    }
-    isComplete =
-        snapshot
-                .catalog()
-                .getAppliedRequests()
-                .findSystemTime(REQUEST_ID, snapshot.asOf())
-                .isPresent()
-            || repairPage(snapshot);
+  /**
+   * Must follow the upgrade's first entry, and return before a node serves, because no answer flags
+   * a record that is not restored yet.
+   */
+  public void repairSplits() {
+    Snapshot snapshot;
+    do {
+      snapshot = transactions.getLocalSnapshot();
+      checkState(snapshot.getEnvironment().engineVersion() >= 4, "engineVersion is below 4");
+    } while (snapshot
+            .catalog()
+            .getAppliedRequests()
+            .findSystemTime(REQUEST_ID, snapshot.asOf())
+            .isEmpty()
+        && !repairPage(snapshot));
   }
 
   /** Returns whether no change remains. */
