@@ -30,7 +30,8 @@ Visits, orders and lists from HL7 keep their rows, so the split reduces them aga
 
 On three nodes, 18 histories that 0.3.0 wrote (a list, an order and a claim; split before or after the upgrade) all regained their alert,
 and kept it through a repeated import and the other person's later rows. The patient's own withdrawal then ended it in 15. In three, that
-reversal had the very revision of the other person's, so the restored variant still prevails, and its dispute stays open.
+reversal had the very revision of the other person's, so the restored variant still prevailed. A source that counts 1, 2, 3 hits this
+every time, so a later row without a derivation now replaces a restored variant of its revision.
 
 ## One entry
 
@@ -43,10 +44,18 @@ them open (HF7), and the same design would have left restored records behind too
 | Split first, with a flag, and continue in later entries | Needs a resend or a background task to finish. |
 | **One entry with the items of several sources** | Chosen. It deletes the loop of preliminary entries. |
 
-The entry stays bounded because past 10,000 items or 8 MiB, 1,000 records share an item. That also explains the marker that a tester
+Past 10,000 items or 8 MiB, 1,000 records share an item. That also explains the marker that a tester
 saw in `quarantined-facts` after a split with 55,000 shared records: each item adds a marker, and 110,000 revisions exceed one
 identifier's limit. The split claims the resolution of each item that it relies on (HG5), and a batch with a derived fact claims its
 member, so either sees the other. An A37 used to skip the disputes altogether; it now takes the same path.
+
+That bounded the items, but not the facts. On three nodes a split passed with 55,000 and 95,000 shared records and with 40,000
+restored ones, but 48,000 restored results with 240-character displays made an entry of 36.9 MB, so every attempt got 413.
+Limits on each count were rejected, because facts, ids, row logs and directory entries all vary in size. Each source's plan is now
+measured, and past 24 MiB it is rolled back and replaced by one item that flags both people. The other sources are still restored.
+
+A split is optimistic. It passed in 0.5 s while one client sent the same record ids for both people without pause. With four such
+clients, it was voided 32 times and got 503.
 
 ## Aliases
 
@@ -60,5 +69,7 @@ enrolment takes the same path. It costs one scan per new identifier, only in sou
 
 ## Earlier splits
 
-After the upgrade one node repeats the comparison for each earlier split, on the chart as it was before it, and restores what is
+After the upgrade each node repeats the comparison for each earlier split, on the chart as it was before it, and restores what is
 still missing. Doing so while applying the upgrade's entry was rejected: it would read every such chart in one apply step.
+At first one node did it in the background, and those members read as clear meanwhile. It now precedes a node's first request.
+Flagging them instead would have needed a second path through reads, packages and syncs.

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.ByteSpan;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -22,6 +23,13 @@ public final class Proposal {
 
   /** Sets the register to {@code value}, or to the entry's own index when that is empty. */
   public record Update(String register, OptionalLong value) {}
+
+  public interface Savepoint {
+    /**
+     * Discards later claims and edits, and invalidates every builder that the proposal returned.
+     */
+    void rollBack();
+  }
 
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Update> updates = new ArrayList<>();
@@ -97,6 +105,30 @@ public final class Proposal {
   public long addItemBytes(int byteCount) {
     itemBytes += byteCount;
     return itemBytes;
+  }
+
+  public Savepoint createSavepoint() {
+    CatalogChange savedChange = buildCatalogChange();
+    int exclusiveKeyCount = exclusiveKeys.keyCount;
+    int sharedKeyCount = sharedKeys.keyCount;
+    long savedItemBytes = itemBytes;
+    Map<Integer, Slice> savedSlices =
+        Map.copyOf(Maps.transformValues(slices, Slice.Builder::build));
+    return () -> {
+      catalogChange = savedChange == null ? null : savedChange.toBuilder();
+      exclusiveKeys.keyCount = exclusiveKeyCount;
+      sharedKeys.keyCount = sharedKeyCount;
+      itemBytes = savedItemBytes;
+      slices.clear();
+      slices.putAll(Maps.transformValues(savedSlices, Slice::toBuilder));
+    };
+  }
+
+  /** Returns the size of the edited slices, the catalog change and the claims. */
+  public long countBytes() {
+    return streamSlices().mapToLong(slice -> slice.build().getSerializedSize()).sum()
+        + (catalogChange == null ? 0 : catalogChange.build().getSerializedSize())
+        + (long) Long.BYTES * (exclusiveKeys.keyCount + sharedKeys.keyCount);
   }
 
   public List<Condition> getConditions() {

@@ -54,6 +54,9 @@ public final class RecordHistory {
   /** The variants that a steward withdrew. */
   private @Nullable Set<Reading> withdrawnReadings;
 
+  /** By revision that a split restored, the system time at which the source stated it, or 0. */
+  private @Nullable Map<Long, Long> restatementTimes;
+
   private record Reading(long revision, long digest) {}
 
   private record Value(String comparator, @Nullable Double number, String text, String unit) {
@@ -108,6 +111,12 @@ public final class RecordHistory {
       withdrawnReadings = Objects.requireNonNullElseGet(withdrawnReadings, HashSet::new);
       withdrawnReadings.add(
           new Reading(fact.getRevision(), fact.getDerivation().getReadingDigest()));
+    }
+    if (isRestoration(fact)) {
+      restatementTimes = Objects.requireNonNullElseGet(restatementTimes, HashMap::new);
+      restatementTimes.putIfAbsent(fact.getRevision(), 0L);
+    } else if (restatementTimes != null && !fact.hasDerivation()) {
+      restatementTimes.replace(fact.getRevision(), fact.getSystemTime());
     }
     highestRevision = Math.max(highestRevision, fact.getRevision());
     if (fact.getPrefix()) {
@@ -204,6 +213,9 @@ public final class RecordHistory {
   /** Whether another fact of the same revision replaces or withdraws {@code fact}. */
   private boolean isReplacedVariant(Fact fact) {
     return (recodedContents != null && recodedContents.contains(getContent(fact)))
+        || (restatementTimes != null
+            && isRestoration(fact)
+            && fact.getSystemTime() < restatementTimes.getOrDefault(fact.getRevision(), 0L))
         || (withdrawnReadings != null
             && withdrawnReadings.contains(
                 new Reading(fact.getRevision(), FormerReadings.computeDigest(fact))))
@@ -230,6 +242,12 @@ public final class RecordHistory {
   /** Returns whether {@code fact} is a steward's withdrawal of one variant of its revision. */
   public static boolean isResolution(Fact fact) {
     return fact.getDerivation().getKind() == Derivation.Kind.RESOLUTION;
+  }
+
+  /** A split restores a variant at the revision of the other person's row that withdrew it. */
+  private static boolean isRestoration(Fact fact) {
+    return fact.getDerivation().getKind() == Derivation.Kind.SPLIT
+        && fact.getStatus() == Fact.Status.ACTIVE;
   }
 
   private static boolean isStatement(Fact fact) {

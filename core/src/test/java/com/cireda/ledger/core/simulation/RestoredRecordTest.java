@@ -8,11 +8,13 @@ import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.ingestion.Resolution;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row under patient a withdraws a record of patient b while they are one member. */
@@ -69,6 +71,26 @@ class RestoredRecordTest {
     assertThat(listDisputes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ACTIVE", "RETRACTED", "REASSIGNED"})
+  void patientsOwnRowReplacesARestoredVariantOfItsRevision(Fact.Status status) {
+    ledger.sendRows(createRow("b", 1).setValue(1).build());
+    sendEvent(IdentityEvent.Kind.MERGE, NOW);
+    ledger.sendRows(createRow("a", 2).setStatus(Fact.Status.REASSIGNED).build());
+    ledger.restoreMember("b");
+    Snapshot restored = ledger.readSnapshot();
+
+    ledger.sendRows(createRow("b", 2).setValue(2).setStatus(status).build());
+
+    assertThat(listEffective("b"))
+        .extracting(Fact::getValue)
+        .isEqualTo(status == Fact.Status.ACTIVE ? List.of(2.0) : List.of());
+    assertThat(listDisputes()).isEmpty();
+    assertThat(IdentityLedger.listEffective(ledger.readSnapshot().rewindTo(restored.asOf()), "b"))
+        .extracting(Fact::getValue)
+        .containsExactly(1.0);
+  }
+
   @Test
   void correctionOfThePatientDuringAStewardsMergeStands() {
     ledger.sendRows(createRow("b", 1).build());
@@ -112,6 +134,34 @@ class RestoredRecordTest {
     ledger.restoreMember("b", withdrawRecord);
 
     assertThat(listEffective("b")).extracting(Fact::getRevision).containsExactly(2L);
+  }
+
+  @Test
+  void splitFlagsBothPatientsOfASourceWhoseRestorationsExceedOneEntry() {
+    for (String sourceId : IdentityLedger.SOURCE_IDS) {
+      ledger
+          .ledger
+          .getPatients()
+          .applyEvent(
+              ROOT,
+              sourceId,
+              new IdentityEvent(IdentityEvent.Kind.MERGE, "a", "b", NOW, ""),
+              false);
+      String text = "x".repeat(sourceId.equals("lab") ? 25 << 20 : 1);
+      ledger.sendRows(createRow("b", 1).setSourceId(sourceId).setDisplay(text).build());
+      ledger.sendRows(createRow("a", 2).setSourceId(sourceId).build());
+    }
+
+    ledger.restoreMember("b");
+
+    assertThat(listEffective("b")).extracting(Fact::getSourceId).containsExactly("ehr");
+    assertThat(IdentityLedger.listOpenItems(ledger.readSnapshot(), "ehr")).hasSize(1);
+    assertThat(IdentityLedger.listOpenItems(ledger.readSnapshot(), "lab"))
+        .singleElement()
+        .satisfies(item -> {
+          assertThat(item.getCause()).contains("affects more records than an entry");
+          assertThat(item.getPatientIdsList()).containsExactly("a", "b");
+        });
   }
 
   private void withdrawDisputedRecord() {

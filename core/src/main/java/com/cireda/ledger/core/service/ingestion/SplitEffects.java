@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
@@ -13,19 +14,25 @@ import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.service.records.splits.SeparatedRecords;
 import com.cireda.ledger.core.service.records.splits.SplitSides;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Adds the facts and items that a split derives to its own entry, so no system time lacks them. */
 public final class SplitEffects {
+  /** Three quarters of the limit of a log entry. */
+  private static final int MAX_ENTRY_BYTES = 24 << 20;
+
   private SplitEffects() {}
 
   /** {@code proposal} must have the member updates of {@code plan}. */
@@ -51,19 +58,24 @@ public final class SplitEffects {
       ListMultimap<String, QuarantineItem> stewardItems,
       Proposal proposal) {
     ListMultimap<String, SplitSides> splitsBySource = Multimaps.index(splits, SplitSides::sourceId);
-    Map<Identifier, MemberUpdate.Builder> updates = indexUpdates(snapshot, proposal);
     var otherFacts = new ArrayList<Fact>();
     for (String sourceId : Sets.union(splitsBySource.keySet(), stewardItems.keySet())) {
       // The planners of items write to the progress of a single source.
-      CatalogChange.Builder catalog = proposal.editCatalog();
-      catalog
+      proposal
+          .editCatalog()
           .getProgressBuilder()
           .setSourceId(sourceId)
           .addAllQuarantined(stewardItems.get(sourceId));
+      List<SplitSides> sourceSplits = splitsBySource.get(sourceId);
       List<Fact> facts =
-          SeparatedRecords.separateRecords(
-              snapshot, sourceId, splitsBySource.get(sourceId), proposal);
-      for (Fact fact : QuarantineMarkers.addMarkers(snapshot, facts, proposal)) {
+          planWithinLimit(
+              snapshot,
+              sourceSplits,
+              () -> SeparatedRecords.separateRecords(snapshot, sourceId, sourceSplits, proposal),
+              MAX_ENTRY_BYTES - countBytes(otherFacts),
+              proposal);
+      Map<Identifier, MemberUpdate.Builder> updates = indexUpdates(snapshot, proposal);
+      for (Fact fact : facts) {
         MemberUpdate.Builder update =
             updates.get(
                 Identifier.newBuilder()
@@ -74,21 +86,72 @@ public final class SplitEffects {
           update.addAddedFacts(fact);
         } else {
           otherFacts.add(fact);
-          proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
         }
       }
+      CatalogChange.Builder catalog = proposal.editCatalog();
       if (QuarantineMarkers.changesQuarantine(catalog.getProgress())) {
         catalog.addSplitProgress(catalog.getProgress());
       }
       catalog.clearProgress();
     }
     if (!otherFacts.isEmpty()) {
+      otherFacts.stream()
+          .map(Fact::getSourceId)
+          .distinct()
+          .forEach(id -> proposal.requireUnchanged(Registers.formatLinks(id), snapshot.index()));
       IngestionService.addRoutedFacts(
           snapshot,
           otherFacts.getFirst().getSourceId(),
           IngestionService.routeFacts(snapshot, otherFacts),
           proposal);
     }
+  }
+
+  /**
+   * Returns the facts of {@code planner}, with markers. If the entry would exceed {@code maxBytes},
+   * flags the patients of {@code splits} instead, so that no chart is too large to split.
+   */
+  private static List<Fact> planWithinLimit(
+      Snapshot snapshot,
+      List<SplitSides> splits,
+      Supplier<List<Fact>> planner,
+      long maxBytes,
+      Proposal proposal) {
+    Proposal.Savepoint savepoint = proposal.createSavepoint();
+    try {
+      List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, planner.get(), proposal);
+      if (proposal.countBytes() + countBytes(facts) <= maxBytes) {
+        return facts;
+      }
+    } catch (LedgerException e) {
+      if (e.getCode() != LedgerException.Code.REQUEST_TOO_LARGE) {
+        throw e;
+      }
+    }
+    savepoint.rollBack();
+    splits.forEach(sides ->
+        proposal
+            .editCatalog()
+            .getProgressBuilder()
+            .setSourceId(sides.sourceId())
+            .addQuarantined(createOverflowItem(sides)));
+    return QuarantineMarkers.addMarkers(snapshot, List.of(), proposal);
+  }
+
+  private static long countBytes(List<Fact> facts) {
+    return facts.stream().mapToLong(Fact::getSerializedSize).sum();
+  }
+
+  private static QuarantineItem createOverflowItem(SplitSides sides) {
+    String changeId = sides.change().getChangeId();
+    return QuarantineItem.newBuilder()
+        .setQuarantineId("split-overflow-" + Keys.computeDigest(changeId))
+        .setCause(
+            "split '%s' affects more records than an entry of %d bytes can restore, move or dispute, so either person may lack records or have the other's. Send each person's records again with higher revisions; then resolve this item"
+                .formatted(changeId, MAX_ENTRY_BYTES))
+        .addAllPatientIds(sides.nextHolders().keySet())
+        .addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM))
+        .build();
   }
 
   /** Plans those {@code records} of an earlier split that their patients still lack. */
@@ -117,9 +180,11 @@ public final class SplitEffects {
       }
     }
     List<Fact> facts =
-        QuarantineMarkers.addMarkers(
+        planWithinLimit(
             snapshot,
-            SeparatedRecords.restoreRecords(snapshot, sides, missing, proposal),
+            List.of(sides),
+            () -> SeparatedRecords.restoreRecords(snapshot, sides, missing, proposal),
+            MAX_ENTRY_BYTES,
             proposal);
     IngestionService.addRoutedFacts(
         snapshot, sourceId, IngestionService.routeFacts(snapshot, facts), proposal);
