@@ -11,6 +11,7 @@ import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.Reconciliation;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.FirstReleaseMember;
+import com.cireda.ledger.core.service.legacy.UnversionedDeaths;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -221,12 +222,10 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
           || ((isEnrolment || !changed.isEmpty())
               && linked.stream().anyMatch(statesDeath.and(DeathReports::isEffective)));
     }
-    // Earlier releases kept no versions of a patient.
-    return patients.listStored(written.getIdentifiersList(), snapshot.asOf()).stream()
-        .anyMatch(patient ->
-            patient.getDeathReversedAt() >= writtenAt
-                || (patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT
-                    && (statesDeath.test(patient) || patient.getDeathChangedAt() >= writtenAt)));
+    return UnversionedDeaths.isReported(
+        patients.listStored(written.getIdentifiersList(), snapshot.asOf()),
+        written.getDemographics(),
+        writtenAt);
   }
 
   @Override

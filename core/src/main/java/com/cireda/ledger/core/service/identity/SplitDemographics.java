@@ -11,6 +11,7 @@ import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
+import com.cireda.ledger.core.service.legacy.UnversionedDeaths;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.SetMultimap;
@@ -80,7 +81,7 @@ final class SplitDemographics {
    * member.
    */
   List<Demographics> listKeptAlternatives() {
-    var alternatives = new ArrayList<>(listOtherDeaths(keptDemographics, kept));
+    var alternatives = new ArrayList<>(UnversionedDeaths.listAlternatives(keptDemographics, kept));
     var lineage = new Lineage(snapshot, from);
     if (Iterators.getLast(lineage.iterateVersions()).systemTime()
         >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
@@ -104,21 +105,7 @@ final class SplitDemographics {
   List<Demographics> listTargetAlternatives() {
     return change.getDemographics().hasDeceasedAt()
         ? List.of()
-        : listOtherDeaths(targetDemographics, moved);
-  }
-
-  /** Releases before 0.3.0 did not record which of several reports came first. */
-  private static List<Demographics> listOtherDeaths(
-      Demographics person, List<SourcePatient> patients) {
-    List<SourcePatient> reports = patients.stream().filter(DeathReports::isStanding).toList();
-    return reports.stream().anyMatch(report -> report.getDeathChangedAt() == 0)
-            && reports.stream()
-                .anyMatch(report -> DeathReports.hasEqualDeaths(report.getCurrent(), person))
-        ? reports.stream()
-            .map(report ->
-                person.toBuilder().setDeceasedAt(report.getCurrent().getDeceasedAt()).build())
-            .toList()
-        : List.of();
+        : UnversionedDeaths.listAlternatives(targetDemographics, moved);
   }
 
   /** Returns the {@code originMemberId} of a new target. */
