@@ -55,7 +55,6 @@ final class ReferenceModel {
   RuleBundle bundle;
   long rulesActivatedAt;
 
-  /** Counts the entries that only opened the disputes of a split, which needs a further one. */
   private final Map<List<Object>, String> packageIds;
 
   /** What each merged-away member brought to its merge, in the order of the merges. */

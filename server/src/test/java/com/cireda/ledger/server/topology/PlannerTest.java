@@ -157,7 +157,8 @@ class PlannerTest {
     Topology topology = withState(createTopology(5, 2), createAddresses(1, 2), State.DRAINING);
     nodes.unreachableIds.addAll(Set.of("n3", "n5"));
 
-    assertThat(planVoters(topology, "n1", "n2", "n3", "n4", "n5")).hasSize(3).contains("n2", "n4");
+    assertThat(planVoters(topology, "n1", "n2", "n3", "n4", "n5"))
+        .containsExactlyInAnyOrder("n2", "n3", "n4");
   }
 
   @Test
