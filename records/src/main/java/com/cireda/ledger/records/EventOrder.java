@@ -34,10 +34,16 @@ final class EventOrder {
             .mapToLong(event -> event.key().second() - event.key().readSecond())
             .summaryStatistics();
     var startIndexes = new ArrayList<Integer>();
+    long dateEndSecond = Long.MIN_VALUE;
     for (int index = 0; index < sorted.size(); index++) {
       OrderingKey key = sorted.get(index).key();
+      if (key.isDate()) {
+        dateEndSecond = key.second() + TimeUnit.DAYS.toSeconds(1);
+      }
       long uncertaintySeconds =
-          key.isFutureDated() ? MAX_CLOCK_ERROR_SECONDS : shifts.getMax() - shifts.getMin();
+          key.isFutureDated() || (!key.isDate() && key.second() < dateEndSecond)
+              ? MAX_CLOCK_ERROR_SECONDS
+              : shifts.getMax() - shifts.getMin();
       startIndexes.add(index);
       for (int earlier = index - 1;
           earlier >= 0 && sorted.get(earlier).key().second() >= key.second() - uncertaintySeconds;

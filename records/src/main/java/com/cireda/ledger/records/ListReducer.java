@@ -78,12 +78,11 @@ final class ListReducer extends Reducer {
   private void applyStatement(RowEvent event, List<RecordState> reachable) {
     boolean isUpdate =
         event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.UPDATE;
-    List<RecordState> identified =
-        isUpdate ? selectRecords(reachable, item -> hasSameItemId(item, event)) : List.of();
+    List<RecordState> identified = isUpdate ? resolveItemId(reachable, event) : List.of();
     List<RecordState> sameCode =
         selectSameCode(selectRecords(reachable, item -> isOwn(item, event)), event);
-    List<RecordState> matches =
-        selectRecords(matchItems(sameCode, event), item -> !isOtherEntry(item, event));
+    List<RecordState> compatible = matchItems(sameCode, event);
+    List<RecordState> matches = selectRecords(compatible, item -> !isOtherEntry(item, event));
     if (event.getAction() == RecordEvent.Action.START) {
       List<RecordState> seeds = listUnidentifiedSeeds(matches, event);
       matches =
@@ -110,6 +109,8 @@ final class ListReducer extends Reducer {
               ? renamed
               : renamed.isEmpty() ? listUnidentifiedSeeds(reachable, event) : List.of();
     }
+    String sender = event.getDetails().getSender();
+    matches = preferRecords(matches, item -> item.senders.contains(sender));
     matches =
         preferRecords(
             matches, item -> item.streamEffective().anyMatch(version -> isRepeat(version, event)));
@@ -125,10 +126,31 @@ final class ListReducer extends Reducer {
             .map(previous -> restateItem(previous, event))
             .orElse(event.fact());
     target.applyChange(event, _ -> version);
-    if (!event.getDetails().getSender().isEmpty()) {
-      target.senders.add(event.getDetails().getSender());
+    if (!sender.isEmpty()) {
+      // A facility that corrects a shared entry leaves it to the others.
+      selectRecords(
+              compatible,
+              item -> item.senders.size() > 1 && !item.latest.key().sharesMessage(event.key()))
+          .forEach(item -> item.senders.remove(sender));
+      target.senders.add(sender);
     }
     doubtful.forEach(item -> item.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event));
+  }
+
+  /**
+   * Returns the items that the identifier of {@code event} names. If the source has added several
+   * codes under it, the event's code selects one, and the others are disputed.
+   */
+  private static List<RecordState> resolveItemId(List<RecordState> reachable, RowEvent event) {
+    List<RecordState> identified = selectRecords(reachable, item -> hasSameItemId(item, event));
+    List<RecordState> sameCode = selectSameCode(identified, event);
+    if (sameCode.stream().noneMatch(RecordState::isEffective)
+        && (sameCode.isEmpty() || identified.stream().allMatch(item -> item.doubt == null))) {
+      return identified;
+    }
+    selectRecords(identified, item -> isOpen(item) && !sameCode.contains(item))
+        .forEach(item -> item.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event));
+    return sameCode;
   }
 
   /**
@@ -180,7 +202,7 @@ final class ListReducer extends Reducer {
   /** Applies a deletion, or an item that is no longer active. */
   private void applyEnding(RowEvent event, List<RecordState> reachable) {
     List<RecordState> sameCode = selectSameCode(reachable, event);
-    var targets = new LinkedHashSet<>(selectRecords(reachable, item -> hasSameItemId(item, event)));
+    var targets = new LinkedHashSet<>(resolveItemId(reachable, event));
     sameCode.stream()
         .collect(
             Collectors.groupingBy(

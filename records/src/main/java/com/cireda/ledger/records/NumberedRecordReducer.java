@@ -96,6 +96,11 @@ abstract class NumberedRecordReducer extends Reducer {
 
   /** Whether {@code event} identifies this use of the number. A change may state a new code. */
   private static boolean namesUse(RecordState record, RowEvent event) {
+    if (!event.hasContent()) {
+      return hasStart(record, event)
+          || record.statements.stream()
+              .anyMatch(earlier -> earlier.fact().getCode().equals(event.fact().getCode()));
+    }
     if (event.isOriginal()) {
       return isRepeat(record, event);
     }
@@ -116,6 +121,12 @@ abstract class NumberedRecordReducer extends Reducer {
   }
 
   private boolean mayChange(RecordState record, RowEvent event) {
+    boolean describesTarget =
+        !event.hasContent()
+            && (!event.fact().getCode().isEmpty() || event.fact().getValidFrom() != 0);
+    if (describesTarget && !hasSameIssuer(record, event) && !namesUse(record, event)) {
+      return false;
+    }
     Patient patient = relatePatients(record, event);
     boolean isRepeat = patient != Patient.SAME_ID && isRepeat(record, event);
     if (event.isOriginal() && isRepeat && patient != Patient.OTHER_MEMBER) {
@@ -170,7 +181,7 @@ abstract class NumberedRecordReducer extends Reducer {
    * Of the records that were sent for several patients, the only one left is no longer disputed.
    */
   @Override
-  final void finishFold() {
+  void finishFold() {
     List<RecordState> effective = selectRecords(records, RecordState::isEffective);
     if (effective.stream().map(RecordState::getPatientId).distinct().count() == 1) {
       for (RecordState record : effective) {

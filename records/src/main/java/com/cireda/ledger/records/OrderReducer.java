@@ -2,13 +2,34 @@ package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Folds new medication orders, their changes, and their ends. */
 final class OrderReducer extends NumberedRecordReducer {
   OrderReducer(ReductionContext context) {
     super(context);
+  }
+
+  /**
+   * Releases before 0.3.0 stored an ending without a drug as a retraction. Its row replaces that.
+   */
+  static List<RowEvent> removeReplacedSeeds(List<RowEvent> events) {
+    Set<Long> endingSeconds =
+        events.stream()
+            .filter(event -> event.getAction() == RecordEvent.Action.END && !event.hasContent())
+            .map(event -> event.key().second())
+            .collect(Collectors.toSet());
+    return events.stream()
+        .filter(event ->
+            event.getAction() != RecordEvent.Action.SEED
+                || event.hasContent()
+                || !event.getDetails().getReadingKey().isEmpty()
+                || !endingSeconds.contains(event.key().second()))
+        .toList();
   }
 
   @Override
@@ -80,8 +101,15 @@ final class OrderReducer extends NumberedRecordReducer {
 
   private static Fact changeOrder(Fact order, RowEvent event) {
     Fact row = event.fact();
-    return event.isOriginal() && !order.getCode().equals(row.getCode())
-        ? row
+    if (event.isOriginal() && !order.getCode().equals(row.getCode())) {
+      return row;
+    }
+    // A renewal that is sent in advance continues the current course.
+    long recordedAt = TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond());
+    return event.isOriginal()
+            && order.getValidFrom() < recordedAt
+            && recordedAt < row.getValidFrom()
+        ? PartialFacts.inheritStart(row, order)
         : completeStart(event, order);
   }
 

@@ -3,6 +3,7 @@ package com.cireda.ledger.records;
 import com.cireda.ledger.core.model.Sending;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
  * @param readSecond the recorded time in the zone that the source had at {@code arrivedAt}
  * @param sentAt in microseconds; 0 if unknown
  * @param resendDelay from {@code sentAt} to the last sending, which may have been a new event
+ * @param isDate whether the recorded time is local midnight, which is how a date is read
  */
 record OrderingKey(
     long second,
@@ -24,6 +26,7 @@ record OrderingKey(
     long arrivedAt,
     long sentAt,
     long resendDelay,
+    boolean isDate,
     List<Sending.Position> positions) {
   static final Comparator<OrderingKey> TIME_ORDER =
       Comparator.comparingLong(OrderingKey::second).thenComparingLong(OrderingKey::sentAt);
@@ -39,6 +42,7 @@ record OrderingKey(
           sending.getSystemTime(),
           sending.getSentAt(),
           sending.getResendDelay(),
+          /* isDate= */ false,
           sending.getPositionsList());
     }
     ZoneId zone = ZoneId.of(sending.getTimeZone());
@@ -55,6 +59,7 @@ record OrderingKey(
         sending.getSystemTime(),
         sentAt,
         sending.getResendDelay(),
+        LocalTime.ofInstant(Instant.ofEpochSecond(second), zone).equals(LocalTime.MIDNIGHT),
         sending.getPositionsList());
   }
 
@@ -73,7 +78,7 @@ record OrderingKey(
         ? isDeliveredBefore(other)
         : comparison < 0
             && !mayFollowClockChange(other)
-            && !mayFollowFutureTime(other)
+            && !mayFollowByArrival(other)
             && (second < other.second || sentAt + resendDelay <= other.sentAt + other.resendDelay);
   }
 
@@ -83,9 +88,11 @@ record OrderingKey(
         && readSecond > TimeUnit.MICROSECONDS.toSeconds(arrivedAt) + MAX_CLOCK_SKEW_SECONDS;
   }
 
-  private boolean mayFollowFutureTime(OrderingKey other) {
-    return other.isFutureDated()
-        && !isFutureDated()
+  /** A time does not overrule the order of arrival if it is in the future, or only a date. */
+  private boolean mayFollowByArrival(OrderingKey other) {
+    boolean isSameDay =
+        isDate && !other.isDate && other.second < second + TimeUnit.DAYS.toSeconds(1);
+    return (isSameDay || (other.isFutureDated() && !isFutureDated()))
         && (arrivedAt > other.arrivedAt || other.isDeliveredBefore(this));
   }
 

@@ -24,6 +24,6 @@ public record Reduction(List<Reading> readings, List<Dispute> disputes) {
           case KIND_UNSPECIFIED, UNRECOGNIZED ->
               throw new IllegalArgumentException("rows must have an event kind");
         };
-    return reducer.reduceEvents(events);
+    return reducer.reduceEvents(OrderReducer.removeReplacedSeeds(events));
   }
 }

@@ -46,7 +46,9 @@ final class VisitReducer extends NumberedRecordReducer {
         && record
             .streamEffective()
             .anyMatch(visit ->
-                !hasSameIssuer(record, event) || endsBefore(visit, row) || endsBefore(row, visit));
+                !hasSameIssuer(record, event)
+                    || (!event.inheritsStart()
+                        && (endsBefore(visit, row) || endsBefore(row, visit))));
   }
 
   private static boolean endsBefore(Fact first, Fact second) {
@@ -69,8 +71,18 @@ final class VisitReducer extends NumberedRecordReducer {
     record.applyChange(event, visit -> changeVisit(visit, record, event));
   }
 
+  @Override
+  void finishFold() {
+    super.finishFold();
+    for (RecordState record : records) {
+      if (record.doubt == null && record.statements.stream().allMatch(RowEvent::inheritsStart)) {
+        record.addDoubt(Dispute.Cause.UNKNOWN_START, record.origin);
+      }
+    }
+  }
+
   private static Fact changeVisit(Fact visit, RecordState record, RowEvent event) {
-    Fact row = event.fact();
+    Fact row = completeStart(event, FactContents.isActive(visit) ? visit : record.origin.fact());
     if (event.getAction() == RecordEvent.Action.REOPEN) {
       return row;
     }
@@ -81,7 +93,11 @@ final class VisitReducer extends NumberedRecordReducer {
     Fact.Builder changed = row.toBuilder();
     if (visit.hasValidTo() && !row.hasValidTo()) {
       if (event.isOriginal() || isResend(record, event)) {
-        return row.getValidFrom() > visit.getValidFrom() && !isRepeat(record, event) ? row : visit;
+        // An emergency department may discharge the visit that a ward then admits.
+        boolean isAdmitted = event.isOriginal() && row.getCode().equals(INPATIENT_CLASS);
+        return (isAdmitted || row.getValidFrom() > visit.getValidFrom()) && !isRepeat(record, event)
+            ? row
+            : visit;
       }
       if (row.getValidFrom() > visit.getValidTo()) {
         return row;

@@ -47,15 +47,12 @@ final class EventRows {
     filing.setNamespace(fields.getOrDefault("sender", "east"));
     row.setDisplay(fields.getOrDefault("display", ""))
         .setSystemTime(fields.containsKey("arrived") ? getMicros.applyAsLong("arrived") : 0);
-    switch (action == RecordEvent.Action.END && !code.isEmpty()
-        ? RecordEvent.Action.CHANGE
-        : action) {
-      case END, CANCEL, CLEAR -> row.setStatus(Fact.Status.RETRACTED);
-      default -> {
-        row.setCode(code).setValidFrom(getMicros.applyAsLong("start"));
-        filing.setInherits(
-            fields.containsKey("start") ? Inheritance.INHERITANCE_UNSPECIFIED : Inheritance.START);
-      }
+    if (code.isEmpty() || action == RecordEvent.Action.CANCEL) {
+      row.setStatus(Fact.Status.RETRACTED);
+    } else {
+      row.setCode(code).setValidFrom(getMicros.applyAsLong("start"));
+      filing.setInherits(
+          fields.containsKey("start") ? Inheritance.INHERITANCE_UNSPECIFIED : Inheritance.START);
     }
     if (action == RecordEvent.Action.END || fields.containsKey("end")) {
       row.setValidTo(getMicros.applyAsLong("end"));

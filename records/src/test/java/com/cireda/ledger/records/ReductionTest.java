@@ -21,6 +21,9 @@ class ReductionTest {
           1 START I start=1; 2 CHANGE I start=1; 3 CANCEL; 4 START I start=1 | a I 1 RESEND
           2 CHANGE I start=1 end=2; 6 CHANGE E start=5 end=6 | a E 5..6 AMBIGUOUS_TARGET; a I 1..2 AMBIGUOUS_TARGET
           1 START E start=1; 99999 START E start=99999 | a E 1; a E 99999
+          1 START E start=1; 2 CHANGE E start=1 end=2; 3 START IMP start=1 | a IMP 1
+          1 START I start=1; 2 CHANGE I end=2; 3 REOPEN I; 4 CHANGE I end=4; 5 CHANGE I end=5 | a I 1..5
+          2 CHANGE I end=2; 3 CHANGE I end=3 | a I 2..3 UNKNOWN_START
           1 CANCEL; 2 START I start=1 | a I 1 RESEND
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 CHANGE I start=1 | a I 1..2
           1 START E start=1; 2 CHANGE I start=1 end=2; 3 START E start=1 | a I 1..2
@@ -57,6 +60,8 @@ class ReductionTest {
           2 START met start=2; 3 CHANGE lis start=1 | a lis 1 AMBIGUOUS_TARGET; a met 2 AMBIGUOUS_TARGET
           1 START met end=3; 9 END met | a met 1..3
           1 START met; 9 END met | a met 1..9
+          1 START met start=1 end=9; 5 START met start=9 end=20 | a met 1..20
+          1 START met start=8; 5 START met start=9 | a met 9
           1 START met; 1 END | a met 1..1
           1 START met; 2 END; 2 CHANGE met | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
           1 START met label=1; 2 START lis label=2; 3 END label=1 | a lis 2; a met 1..3
@@ -87,6 +92,9 @@ class ReductionTest {
           1 START 7980 display=pen; 2 START 7980 label=fish | a 7980 1; a 7980 2
           3 SNAPSHOT pen start=1; 4 SNAPSHOT pen start=2 sender=west; 5 SNAPSHOT pen start=1 | a pen 1; a pen 2
           1 START pen id=1; 2 CHANGE pen id=1; 3 CHANGE pen id=1 end=3 | a pen 1..3
+          1 START pen id=1; 2 START mor id=1; 3 CANCEL mor id=1; 4 CANCEL mor id=1 | a pen 1 AMBIGUOUS_TARGET
+          1 START pen id=1; 2 START mor id=1; 3 CHANGE mor id=1 | a mor 2; a pen 1 AMBIGUOUS_TARGET
+          1 SNAPSHOT pen start=1; 2 SNAPSHOT pen start=1 sender=west; 3 SNAPSHOT pen start=3; 4 SNAPSHOT pen start=3 sender=west | a pen 3; a pen 3
           1 START pen id=1; 2 CLEAR | ''
           1 START pen id=1; 2 CLEAR sender=west | a pen 1 OTHER_SENDER
           1 SNAPSHOT pen; 2 CANCEL pen sender=west | a pen 1 OTHER_SENDER
@@ -120,6 +128,8 @@ class ReductionTest {
           9000 CLEAR arrived=10; 20 SNAPSHOT pen arrived=20 | a pen 20 UNKNOWN_ORDER
           5 SNAPSHOT pen arrived=5; 9000 CLEAR arrived=10 | ''
           9000 CLEAR arrived=10; 8990 SNAPSHOT pen arrived=20 | ''
+          21600 SNAPSHOT pen arrived=50000; 30000 CLEAR arrived=30000 | a pen 21600 UNKNOWN_ORDER
+          21600 SNAPSHOT pen arrived=25000; 30000 CLEAR arrived=30000 | ''
           1 START pen sent=9; 2 CANCEL pen | ''
           1793513400 START pen start=1; 1793515800 CANCEL pen | a pen 1 UNKNOWN_ORDER
           """)
@@ -135,6 +145,8 @@ class ReductionTest {
           1 SEED met start=1 role=ORIGINAL; 1 START met start=1 end=6 | a met 1..6
           1 START met start=1; 2 SEED met start=1; 2 CHANGE met start=1 end=32 | a met 1..32
           1 START met start=1; 2 CHANGE lis start=1; 3 SEED war start=1 | a war 1
+          1 START met; 2 SEED; 2 END | a met 1..2
+          1 START met; 2 SEED; 3 END | ''
           2 SEED met start=1 end=2; 2 CHANGE met start=1 | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
           """)
   void onlyItsOwnRowOrALaterOneReplacesASeed(String history, String expected) {

@@ -48,12 +48,18 @@ final class PharmacySegments {
             .orElse(revisedAt);
     boolean ended = control == OrderControl.STOPPED || control == OrderControl.COMPLETED;
     boolean hasDrug = encoded.segment() != null || requested.segment() != null;
+    Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
+    int drugField = drug.name().equals("RXO") ? 1 : 2;
     long revision = context.getEventRevision();
     String action;
     Observation.Builder fact;
     if (control == OrderControl.CANCELLED) {
       action = "cancel";
       fact = Observation.builder(context.getPatientId(), recordId, revision).status("retracted");
+      if (!(drug.getText(drugField) + drug.getText(drugField, 2)).isEmpty()) {
+        Coding coding = drug.getCoding(drugField);
+        fact.code(coding.system(), coding.code());
+      }
     } else if (ended && !hasDrug) {
       action = "end";
       fact =
@@ -66,11 +72,10 @@ final class PharmacySegments {
                       : Course.addSupply(effectiveAt, null));
     } else {
       action = control == OrderControl.NEW ? "start" : ended ? "end" : "change";
-      Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
       fact =
           startFact(
               "medicationOrder",
-              drug.getCoding(drug.name().equals("RXO") ? 1 : 2),
+              drug.getCoding(drugField),
               listComponents(listGroup(following)),
               recordId,
               revision,

@@ -6,6 +6,7 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -51,17 +52,15 @@ final class VisitSegments {
       context.addEvent(
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
+              .validFrom(visit.findTime(44).orElse(null))
               .namespace(namespace)
               .instance(instance),
           new Observation.Event("visit", "cancel", null, null, null));
       return;
     }
     String occurredAt = context.getSegment("EVN").findTime(6).orElse(recordedAt);
-    String admittedAt =
-        visit
-            .findTime(44)
-            .or(() -> Optional.of(occurredAt).filter(_ -> isAdmission))
-            .orElseThrow(() -> new InvalidRecordException("PV1-44 (admit time) is blank"));
+    Optional<String> admittedAt =
+        visit.findTime(44).or(() -> Optional.of(occurredAt).filter(_ -> isAdmission));
     String dischargedAt =
         event.equals("A13")
             ? null
@@ -75,7 +74,8 @@ final class VisitSegments {
         coding
             .startObservation("encounter", context.getPatientId(), recordId, revision)
             .namespace(namespace)
-            .validFrom(admittedAt)
+            .validFrom(admittedAt.orElse(Objects.requireNonNullElse(dischargedAt, occurredAt)))
+            .inherits(admittedAt.isEmpty() ? "start" : null)
             .validTo(dischargedAt)
             .instance(instance);
     boolean reopens = event.equals("A13") || deletesEnd;
