@@ -9,6 +9,7 @@ A model that had not written the reducers sent about 80 directed histories, and 
 | A renewal under the same number, sent before its start | The current course vanished | It keeps the start | Two records: a discontinuation would end only one |
 | CA or A11 that names the earlier use of a number | Cancelled the later use | The row carries its drug or admit time | |
 | An emergency discharge, then A01 with the same number and admit time | Ignored | An open inpatient stay | |
+| A readmission on the date of the discharge, under the same number | Replaced the first stay | Another stay | |
 | Two allergens added under one IAM-7, and one deleted | Both deleted | The other is disputed | Keeping it unflagged: the second addition may have replaced it |
 | EVN-2 or MSH-7 of 1900 or 1970 | Sorted before every denial | MSH-7 replaces EVN-2; without a usable time, quarantine | |
 | A date as MSH-7, after a timed denial of that day | Sorted at midnight, and lost | No order if it arrived later. Local midnight counts as a date. | A precision field in the API |

@@ -27,8 +27,12 @@ final class VisitReducer extends NumberedRecordReducer {
         && (event.isOriginal() || !event.fact().hasValidTo())
         && !isRepeat(record, event)
         && record.versions.stream()
-            .allMatch(
-                visit -> visit.hasValidTo() && visit.getValidTo() <= event.fact().getValidFrom());
+            .allMatch(visit ->
+                endsBefore(visit, event.fact())
+                    || (event.isOriginal()
+                        && visit.hasValidTo()
+                        && visit.getValidFrom() < event.fact().getValidFrom()
+                        && !hasStart(record, event)));
   }
 
   /** Only inpatients are always discharged, so the same class on a later day is another visit. */
@@ -95,9 +99,7 @@ final class VisitReducer extends NumberedRecordReducer {
       if (event.isOriginal() || isResend(record, event)) {
         // An emergency department may discharge the visit that a ward then admits.
         boolean isAdmitted = event.isOriginal() && row.getCode().equals(INPATIENT_CLASS);
-        return (isAdmitted || row.getValidFrom() > visit.getValidFrom()) && !isRepeat(record, event)
-            ? row
-            : visit;
+        return isAdmitted && !isRepeat(record, event) ? row : visit;
       }
       if (row.getValidFrom() > visit.getValidTo()) {
         return row;

@@ -24,6 +24,7 @@ class ReductionTest {
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 START IMP start=1 | a IMP 1
           1 START I start=1; 2 CHANGE I end=2; 3 REOPEN I; 4 CHANGE I end=4; 5 CHANGE I end=5 | a I 1..5
           2 CHANGE I end=2; 3 CHANGE I end=3 | a I 2..3 UNKNOWN_START
+          1 START I start=1; 2 CHANGE I start=1 end=4; 3 START I start=3 | a I 1..4; a I 3
           1 CANCEL; 2 START I start=1 | a I 1 RESEND
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 CHANGE I start=1 | a I 1..2
           1 START E start=1; 2 CHANGE I start=1 end=2; 3 START E start=1 | a I 1..2
