@@ -67,6 +67,8 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     await undoMerge(memberId);
     const download = tablet.getByRole("button", { name: "Download the current advice" });
     await syncUntilVisible(download);
+    // The open visit was Ruth's, so the other person's advice must not take its place.
+    assert.equal(await tablet.getByRole("heading", { name: "Al Roe" }).count(), 0);
     await download.click();
     const laterVisit = tablet.getByRole("button", { name: "Visit of" }).nth(1);
     await laterVisit.waitFor();

@@ -52,9 +52,13 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
   const ownEntries = listOwnEntries(state);
   const visits = listVisits(packages);
   const ofMember = visits.filter(({ payload }) => payload.memberId === selection?.memberId);
+  // After a split, the selected visit can be listed under another member.
+  const isVisitListed = visits.some(({ visitId }) => visitId && visitId === selection?.visitId);
   const selected =
     ofMember.find(({ visitId }) => visitId === selection?.visitId) ??
-    findCurrentVisit(selection ? ofMember : visits, clock?.systemTimeMs ?? 0);
+    (isVisitListed
+      ? undefined
+      : findCurrentVisit(selection ? ofMember : visits, clock?.systemTimeMs ?? 0));
   const pendingCount = countUnsent(state);
   const heldIds = packages.flatMap(({ recommendations }) =>
     recommendations.map((item) => item.recommendationId),

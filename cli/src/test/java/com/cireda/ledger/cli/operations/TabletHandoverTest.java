@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
 import static com.cireda.ledger.cli.operations.RestoredClientTest.recordDecision;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,20 +9,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.tablet.TabletStorage;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,6 +162,62 @@ class TabletHandoverTest {
                 path + "relay",
                 Map.of("originDeviceId", id, "relayGrant", ownGrant, "actions", List.of())))
         .hasMessageContaining("403");
+  }
+
+  @Test
+  void aRelayRefusesAnActionOnAnotherCliniciansPackage() throws Exception {
+    var successor = connectDevice("successor");
+    JsonNode key = successor.post("/v1/devices/" + id + "/storage-key", Map.of());
+    byte[] sealed = sealPendingAction(key);
+
+    assertThatThrownBy(() -> relayAction(successor, key, 1, sealed))
+        .hasMessageContaining("was not issued to its clinicianId");
+  }
+
+  @Test
+  @KnownIssue("TT7")
+  void aSealedActionIsAppliedOnlyOnce() throws Exception {
+    JsonNode key = connectDevice(id).post("/v1/devices/" + id + "/storage-key", Map.of());
+    byte[] sealed = sealPendingAction(key);
+    var successor = connectDevice("successor");
+
+    assertThat(
+            List.of(relayAction(successor, key, 1, sealed), relayAction(successor, key, 2, sealed)))
+        .containsOnlyOnce("applied");
+  }
+
+  private AdminClient connectDevice(String clinicianId) {
+    return new AdminClient(
+        cluster.getTransport(), cluster.getAdmin().registerDevice(id, clinicianId));
+  }
+
+  private byte[] sealPendingAction(JsonNode key) throws IOException, GeneralSecurityException {
+    ObjectNode action = Json.MAPPER.valueToTree(tablet.getPendingActions().getFirst());
+    action.remove(List.of("sequence", "wasConflict"));
+    Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
+    cipher.init(
+        Cipher.ENCRYPT_MODE,
+        new SecretKeySpec(key.required("storageKey").binaryValue(), "ChaCha20"));
+    cipher.updateAAD(("action:" + id).getBytes(UTF_8));
+    return Bytes.concat(cipher.getIV(), cipher.doFinal(Json.MAPPER.writeValueAsBytes(action)));
+  }
+
+  /** Returns the outcome. */
+  private String relayAction(AdminClient carrier, JsonNode key, int sequence, byte[] sealed) {
+    var action =
+        Map.of("sequence", sequence, "clinicianId", key.required("clinicianId"), "sealed", sealed);
+    var body =
+        Map.of(
+            "originDeviceId",
+            id,
+            "relayGrant",
+            key.required("relayGrant"),
+            "actions",
+            List.of(action));
+    return carrier
+        .post("/v1/devices/" + id + "/relay", body)
+        .requiredAt("/results/0/outcome")
+        .asText();
   }
 
   private static DeviceClient registerDevice(String deviceId, String clinicianId) {
