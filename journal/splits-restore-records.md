@@ -73,3 +73,6 @@ After the upgrade each node repeats the comparison for each earlier split, on th
 still missing. Doing so while applying the upgrade's entry was rejected: it would read every such chart in one apply step.
 At first one node did it in the background, and those members read as clear meanwhile. It now precedes a node's first request.
 Flagging them instead would have needed a second path through reads, packages and syncs.
+
+The cost is a longer first start. Three nodes on an overloaded machine repaired 150 splits of 0.2.0 in about 18 s. Five nodes restored
+the allergies of 200 splits of 0.3.0, with one item each.
