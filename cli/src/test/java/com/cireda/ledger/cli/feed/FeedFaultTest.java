@@ -105,6 +105,16 @@ class FeedFaultTest {
     try (Socket socket = startListener()) {
       sendUntilSaved(socket, List.of(FeedFixture.createMessage("NMD^N02", 0, "ZWM|202603060000")));
     }
+    // The ledger cannot know that a kill left no unread message. Nothing is resent here.
+    assertThat(feed.readWatermark()).isEqualTo("none");
+    List<String> itemIds =
+        feed.readQuarantine().stream().map(item -> item.required("quarantineId").asText()).toList();
+    assertThat(itemIds)
+        .hasSizeGreaterThanOrEqualTo(2 * KILL_COUNT)
+        .allMatch(id -> id.startsWith("mllp-"));
+    for (String itemId : itemIds) {
+      feed.runCommand("quarantine resolve", "--reason=nothing was lost", itemId).requireSuccess();
+    }
     checkState();
   }
 
