@@ -42,11 +42,13 @@ class StalledImportStatusTest {
         });
 
     POLLING.waitUntil("the import has ended", () -> !readProblems(node).contains(STALL));
-    assertThat(
-            node.get("/v1/members/stalled-target/facts?limit=10000", ADMIN)
-                .json()
-                .required("facts"))
-        .hasSize(5004);
+    // The status clears when the import gets its memory. Reads get 503 until it has been applied.
+    TestNode.Response facts =
+        POLLING.waitForValue(
+            "the partition serves",
+            () -> node.send("GET", "/v1/members/stalled-target/facts?limit=10000", ADMIN, null),
+            response -> response.status() != 503);
+    assertThat(facts.json().required("facts")).hasSize(5004);
   }
 
   private static String readProblems(TestNode node) {
