@@ -433,3 +433,22 @@ The overload had only 2,000 devices, which bounds its backlog.
 The runs of 236c5d3 shared a machine that ran out of memory, at a load average of up to 300, so few faults fitted. `LongFaultTest` is therefore weak evidence.
 
 Not run: a destroyed machine, more than five nodes, the standard population, `ReleasedChartTest`, and `rules upgrade` under faults.
+
+## Recorded histories for 0.4.0
+
+[verifier-0.4.0.patch](verifier-0.4.0.patch) adapts the 0.3.0 verifier to four documented changes, and to a dispute's new message: a survivor's lists include its merged members' items,
+`noticesAfter` confirms a recall, a retraction closes a dispute, and a disputed record lowers no severity.
+
+| Commit | Run | Faults | Answered syncs | Violations |
+|---|---|---|---|---|
+| 33844bfb | Three nodes without faults | 0 | 1,147 | 0 |
+| 33844bfb | Three nodes: crashes, an old log and an empty disk | 5 | 4,240 | 0 |
+| d5b51054 | Five nodes in three zones, with a dead node timeout of 5 s | 8 | 5,409 | 0 |
+| 84e8b68a | Three nodes: short faults, and frequent merges and splits | 14 | 2,347 | See below |
+
+In the last run, the checker put one death on the other side of a split, after 15 merges and splits of one family and a steward's reversal of that death on a merged member.
+That caused 1,588 reports, all about that family. Replayed on 0.3.0, the sequence gives the same result as on 0.4.0, and the death
+leaves with the member that brought it, as the manual says. The checker's model of inherited deaths is wrong there, and was not changed.
+
+The first adaptation reported a missing review: it assumed that a review is listed under the member that it names, but one raised after a merge is listed only under the survivor.
+All nodes shared four CPUs and a restart took up to 70 s, so few faults fitted. Power losses and full disks were not run.
