@@ -103,6 +103,12 @@ final class ConnectionLimiter {
     drained.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
   }
 
+  /** An event loop that is told to stop while it runs tasks does not close its channels. */
+  synchronized void abortAllConnections() {
+    idleSinceNanos.keySet().forEach(ConnectionLimiter::abortConnection);
+    busy.forEach(ConnectionLimiter::abortConnection);
+  }
+
   /** Whether the server is stopping, and so admits no further request. */
   boolean isDraining() {
     return isDraining;

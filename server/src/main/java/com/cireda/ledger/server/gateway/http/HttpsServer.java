@@ -90,6 +90,7 @@ public final class HttpsServer implements AutoCloseable {
   public void close() {
     listeners.forEach(listener -> listener.close().awaitUninterruptibly());
     connections.drainConnections(SHUTDOWN_TIMEOUT);
+    connections.abortAllConnections();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     ReferenceCountUtil.release(tls);
   }
