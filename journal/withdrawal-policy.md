@@ -49,6 +49,21 @@ In one profile of each, filing claims rose from 361 to 391 samples, and routing 
 Using the lesser of OBR-22 and MSH-7 was rejected: a resend has a new MSH-7, and would undo a correction. A version that is itself ahead is not disputed, so
 a source with a constant offset opens no item. Five minutes are tolerated, as for watermarks.
 
+## What a second model found
+
+It ran 49 histories on three nodes, one import per step. These lost a row without an item:
+
+| Input | Cause | Change |
+|---|---|---|
+| A steward keeps the second of two draws, and both go | The first id ends with a slash, so it was read as a prefix of the second | An id that is itself a record is no prefix. A flag in the item was rejected: the items of 0.3.0 would lack it. |
+| A row after a steward withdrew a future version | It was compared with that version's content and rank | Neither counts once the revision was disputed. This also checks the originals of claims again. |
+| V4 in a file that is imported after the wrong time | Only the arrival was compared | OBR-22 is also compared with its own MSH-7. FHIR and CSV have no sending time. |
+| A second draw that equals the first's uncorrected value | It was taken for a resend with another time | A corrected value identifies no record. |
+| A patient's own change, dated before the row whose withdrawal was undone | The restoration has that row's revision | The change is disputed. Making it win needs a chart whose highest revision can fall. |
+
+Still open: a lead of under five minutes hides a correction within those minutes; of two equal draws under one number, a correction of the second replaces
+the first too; and an undated deletion that repeats an earlier one is ignored after a steward kept the content between them.
+
 ## Left as they were
 
 - An HL7 result that is sent later for another patient, with equal number, time and value, moves without a mark.

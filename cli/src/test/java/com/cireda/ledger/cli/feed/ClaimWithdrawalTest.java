@@ -70,6 +70,26 @@ class ClaimWithdrawalTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          b,4,A,y | [x, y] | 1
+          b,4,C,x | [x]    | 1
+          b,6,C,x | []     | 0
+          b,2,O,x | [x]    | 0
+          """)
+  void aRestoredClaimHidesNoChangeOfItsOwnPatient(
+      String step, String expectedCodes, int expectedItemCount) throws IOException {
+    feed.createSource("claims");
+    importSteps("@", List.of("b,2,O,x", "merge", "a,6,C,", "a,3,O,z", step));
+
+    assertThat(feed.readFactField("@a", "code").stream().sorted().toList())
+        .hasToString(expectedCodes);
+    assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+  }
+
   @Test
   void anEqualClaimIsDisputedUntilItsOwnReversal() throws IOException {
     feed.createSource("claims");

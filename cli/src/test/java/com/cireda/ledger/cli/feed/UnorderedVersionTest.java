@@ -4,6 +4,7 @@ import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.QuarantineClient;
+import com.cireda.ledger.client.QuarantineClient.Choice;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.OffsetDateTime;
@@ -76,6 +77,85 @@ class UnorderedVersionTest {
     assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"hl7, lab", "fhir, lab", "csv, lab", "csv, claims"})
+  void aCorrectionBackToAWithdrawnFutureVersionIsDisputed(String format, String sourceKind)
+      throws IOException {
+    feed.createSource(sourceKind);
+    importResult(format, 6, false, "6.8");
+    importResult(format, -1, true, "4.2");
+    resolveItem(Choice.KEEP, "4.2");
+
+    importResult(format, 0, true, "6.8");
+
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hl7, lab", "fhir, lab", "csv, lab", "csv, claims"})
+  void anOriginalAfterAWithdrawnFutureCorrectionIsDisputed(String format, String sourceKind)
+      throws IOException {
+    feed.createSource(sourceKind);
+    importResult(format, 6, true, "4.1");
+    importResult(format, -4, true, "4.2");
+    resolveItem(Choice.KEEP, "4.2");
+
+    importResult(format, -3, false, "6.8");
+
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200, 2, 1", "1800, 1, 0"})
+  void aReportTimeAfterItsMessageOrdersNothingInABackfill(
+      String sentTime, int expectedFactCount, int expectedItemCount) throws IOException {
+    String report = "01%s00 ORU^R01 a OBR 3=%% 7=202603011100 22=20260301%s / OBX 2=NM 3=K %s";
+    importRecords(feed, report.formatted(sentTime, "1800", "5=4.2 11=F"));
+    importRecords(feed, report.formatted("1300", "1300", "5=6.8 11=C"));
+
+    assertThat(feed.readFacts("@a")).hasSize(expectedFactCount);
+    assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KEEP, 6.8, 6.8", "KEEP, 4.2, 4.2", "WITHDRAW, 6.8, 4.2", "WITHDRAW, 4.2, 6.8"})
+  void aChoiceBetweenTwoDrawsKeepsOneAndSurvivesTheirResends(
+      Choice choice, String selectedValue, String expectedValue) throws IOException {
+    importRecords(feed, formatDraw("02", "1100", "6.8", "F"), formatDraw("03", "0100", "4.2", "F"));
+
+    resolveItem(choice, selectedValue);
+    assertThat(feed.readFactField("@a", "value")).containsExactly(expectedValue);
+
+    importRecords(feed, formatDraw("04", "1100", "6.8", "F"), formatDraw("05", "0100", "4.2", "F"));
+    assertThat(feed.readFactField("@a", "value")).containsExactly(expectedValue);
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, 4.2", "0100, 6.8"})
+  void theDeletionOfEitherDrawClosesTheirDispute(String deletedTime, String expectedValue)
+      throws IOException {
+    importRecords(feed, formatDraw("02", "1100", "6.8", "F"), formatDraw("03", "0100", "4.2", "F"));
+    importRecords(feed, formatDraw("04", deletedTime, "0", "D"));
+
+    assertThat(feed.readFactField("@a", "value")).containsExactly(expectedValue);
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void aSecondDrawThatEqualsACorrectedValueKeepsTheCorrection() throws IOException {
+    importRecords(
+        feed,
+        formatDraw("02", "1100", "4.2", "F"),
+        formatDraw("03", "1100", "6.8", "C"),
+        formatDraw("04", "0100", "4.2", "F"));
+
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
   @Test
   void anAllergyThatIsDeletedAndAddedInOneSecondSurvivesItsResolution() throws IOException {
     importRecords(
@@ -88,6 +168,25 @@ class UnorderedVersionTest {
     new QuarantineClient(feed.admin, feed.sourceId).resolveItem(itemId, "the allergy is current");
 
     assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
+  }
+
+  private static String formatDraw(String sentDay, String time, String value, String status) {
+    return "%s ORU^R01 a OBR 3=%% 7=20260301%s / OBX 2=NM 3=K 5=%s 11=%s"
+        .formatted(sentDay, time, value, status);
+  }
+
+  private void resolveItem(Choice choice, String selectedValue) {
+    var client = new QuarantineClient(feed.admin, feed.sourceId);
+    String itemId = Iterables.getOnlyElement(feed.readQuarantine()).get("quarantineId").asText();
+    client.resolveItem(
+        itemId,
+        "checked",
+        choice,
+        client.listReadings(itemId).stream()
+            .filter(
+                reading -> reading.facts().getFirst().get("value").asText().equals(selectedValue))
+            .map(QuarantineClient.Reading::readingId)
+            .toList());
   }
 
   private void importResult(String format, int leadHours, boolean isCorrection, String value)

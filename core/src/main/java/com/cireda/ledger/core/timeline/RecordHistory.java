@@ -54,7 +54,7 @@ public final class RecordHistory {
   /** The variants that a steward withdrew. */
   private @Nullable Set<Reading> withdrawnReadings;
 
-  /** By revision that a split restored, the system time at which the source stated it, or 0. */
+  /** By restored revision, the system time at which the source stated it, or 0. */
   private @Nullable Map<Long, Long> restatementTimes;
 
   private record Reading(long revision, long digest) {}
@@ -244,10 +244,13 @@ public final class RecordHistory {
     return fact.getDerivation().getKind() == Derivation.Kind.RESOLUTION;
   }
 
-  /** A split restores a variant at the revision of the other person's row that withdrew it. */
-  private static boolean isRestoration(Fact fact) {
-    return fact.getDerivation().getKind() == Derivation.Kind.SPLIT
-        && fact.getStatus() == Fact.Status.ACTIVE;
+  /** Returns whether {@code fact} was restored at the revision of another patient id's row. */
+  public static boolean isRestoration(Fact fact) {
+    Derivation derivation = fact.getDerivation();
+    return fact.getStatus() == Fact.Status.ACTIVE
+        && (derivation.getKind() == Derivation.Kind.SPLIT
+            || (derivation.getKind() == Derivation.Kind.RESTORATION
+                && !derivation.getPatientId().equals(fact.getPatientId())));
   }
 
   private static boolean isStatement(Fact fact) {

@@ -81,13 +81,7 @@ final class DecidedDisputes {
   }
 
   private static boolean isDecided(QuarantineItem item, EffectiveFacts effective) {
-    List<List<Fact>> records =
-        item.getPatientIdsList().stream()
-            .flatMap(patientId ->
-                item.getDisputedRecordIdsList().stream()
-                    .map(recordId -> effective.listFacts(patientId, recordId)))
-            .filter(variants -> !variants.isEmpty())
-            .toList();
+    List<List<Fact>> records = effective.listRecords(item);
     boolean isDuplicate = item.getDisputesDuplicates() || EarlierClaims.disputesDuplicates(item);
     return (isDuplicate && records.size() <= 1)
         || records.stream()

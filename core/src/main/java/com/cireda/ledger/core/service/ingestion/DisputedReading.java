@@ -23,14 +23,11 @@ public record DisputedReading(String readingId, List<Fact> facts) {
    */
   static List<DisputedReading> listReadings(QuarantineItem item, EffectiveFacts effective) {
     var readings = new LinkedHashSet<DisputedReading>();
-    for (String patientId : item.getPatientIdsList()) {
-      for (String recordId : item.getDisputedRecordIdsList()) {
-        List<Fact> facts = effective.listFacts(patientId, recordId);
-        if (facts.stream().allMatch(fact -> fact.getRecordId().equals(recordId))) {
-          facts.forEach(variant -> readings.add(of(List.of(variant))));
-        } else {
-          readings.add(of(facts));
-        }
+    for (List<Fact> facts : effective.listRecords(item)) {
+      if (facts.stream().map(Fact::getRecordId).distinct().count() == 1) {
+        facts.forEach(variant -> readings.add(of(List.of(variant))));
+      } else {
+        readings.add(of(facts));
       }
     }
     return List.copyOf(readings);

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The facts of some disputes' records that are effective once a batch is saved. */
 final class EffectiveFacts {
@@ -27,7 +29,8 @@ final class EffectiveFacts {
   private final String sourceId;
   private final Set<String> disputedIds = new HashSet<>();
   private final ListMultimap<String, Fact> batchByPatientId;
-  private final Map<String, NavigableMap<String, List<Fact>>> recordsByPatientId = new HashMap<>();
+  private final Map<String, NavigableMap<String, RecordHistory>> recordsByPatientId =
+      new HashMap<>();
 
   EffectiveFacts(
       Snapshot snapshot, String sourceId, Collection<QuarantineItem> items, List<Fact> batch) {
@@ -37,19 +40,48 @@ final class EffectiveFacts {
     batchByPatientId = Multimaps.index(batch, Fact::getPatientId);
   }
 
-  /** A {@code disputedId} that ends with a slash is a prefix. */
-  List<Fact> listFacts(String patientId, String disputedId) {
-    String lastId = disputedId.endsWith("/") ? disputedId + Character.MAX_VALUE : disputedId;
-    return recordsByPatientId
-        .computeIfAbsent(patientId, this::readRecords)
-        .subMap(disputedId, true, lastId, true)
+  /** Returns the facts of the record {@code recordId}, or of all records under that prefix. */
+  List<Fact> listFacts(String patientId, String recordId, boolean isPrefix) {
+    return getRecords(patientId)
+        .subMap(recordId, true, isPrefix ? recordId + Character.MAX_VALUE : recordId, true)
         .values()
         .stream()
-        .flatMap(List::stream)
+        .flatMap(history -> history.listEffective().stream())
         .toList();
   }
 
-  private NavigableMap<String, List<Fact>> readRecords(String patientId) {
+  /** Returns one list for each patient and disputed id of {@code item} that has effective facts. */
+  List<List<Fact>> listRecords(QuarantineItem item) {
+    Set<String> prefixes =
+        item.getDisputedRecordIdsList().stream()
+            .filter(disputedId -> isPrefix(item, disputedId))
+            .collect(Collectors.toSet());
+    return item.getPatientIdsList().stream()
+        .flatMap(patientId ->
+            item.getDisputedRecordIdsList().stream()
+                .map(id -> listFacts(patientId, id, prefixes.contains(id))))
+        .filter(facts -> !facts.isEmpty())
+        .toList();
+  }
+
+  /** A final slash is not sufficient: the id of an HL7 result without a sub-id has one too. */
+  private boolean isPrefix(QuarantineItem item, String disputedId) {
+    if (!disputedId.endsWith("/")) {
+      return false;
+    }
+    List<Fact> revisions =
+        item.getPatientIdsList().stream()
+            .flatMap(patientId -> Stream.ofNullable(getRecords(patientId).get(disputedId)))
+            .flatMap(history -> history.getRevisions().stream())
+            .toList();
+    return revisions.isEmpty() || revisions.stream().anyMatch(Fact::getPrefix);
+  }
+
+  private NavigableMap<String, RecordHistory> getRecords(String patientId) {
+    return recordsByPatientId.computeIfAbsent(patientId, this::readRecords);
+  }
+
+  private NavigableMap<String, RecordHistory> readRecords(String patientId) {
     Predicate<Fact> isIncluded =
         fact ->
             fact.getPatientId().equals(patientId)
@@ -61,7 +93,8 @@ final class EffectiveFacts {
             .setSystemTime(Long.MAX_VALUE)
             .addAllFacts(batchByPatientId.get(patientId))
             .build();
-    return snapshot
+    var records = new TreeMap<String, RecordHistory>();
+    snapshot
         .readWholeChart(
             snapshot.getHolder(sourceId, patientId),
             chart ->
@@ -69,8 +102,8 @@ final class EffectiveFacts {
                         Iterables.concat(chart.parseBlocks(snapshot.asOf()), List.of(batch)),
                         isIncluded,
                         snapshot.getEnvironment().engineVersion())
-                    .listEffective(_ -> true))
-        .stream()
-        .collect(Collectors.groupingBy(Fact::getRecordId, TreeMap::new, Collectors.toList()));
+                    .getRecords())
+        .forEach((key, history) -> records.put(key.recordId(), history));
+    return records;
   }
 }

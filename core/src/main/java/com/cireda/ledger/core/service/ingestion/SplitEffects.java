@@ -174,7 +174,9 @@ public final class SplitEffects {
       String patientId = record.sample().getPatientId();
       proposal.claimShared(ClaimKeys.hashMember(snapshot.getHolder(sourceId, patientId)));
       if (!snapshot.hasSameHolder(sourceId, patientId, record.otherPatientId())
-          && effective.listFacts(patientId, record.sample().getRecordId()).stream()
+          && effective
+              .listFacts(patientId, record.sample().getRecordId(), /* isPrefix= */ false)
+              .stream()
               .anyMatch(fact -> fact.getSystemTime() > snapshot.asOf())) {
         missing.add(record);
       }

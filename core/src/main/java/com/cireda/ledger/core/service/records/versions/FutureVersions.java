@@ -2,11 +2,15 @@ package com.cireda.ledger.core.service.records.versions;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.LatestVersion;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.service.records.claims.ClaimMoves;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.records.FactContents;
 import com.google.common.collect.Sets;
@@ -21,7 +25,8 @@ import java.util.function.Function;
 
 /**
  * Finds the versions that lose only to one whose time had not come when it arrived. That time is
- * wrong, so it orders nothing.
+ * wrong, so it orders nothing. Nor does the revision that a restoration takes from another patient
+ * id.
  */
 public final class FutureVersions {
   private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(5);
@@ -38,12 +43,12 @@ public final class FutureVersions {
    */
   private static final int RANK_COUNT = 4;
 
-  private final long now;
+  private final Snapshot snapshot;
   private final RecordEntries entries;
   private final Proposal proposal;
 
   public FutureVersions(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
-    now = snapshot.asOf();
+    this.snapshot = snapshot;
     this.entries = entries;
     this.proposal = proposal;
   }
@@ -70,18 +75,11 @@ public final class FutureVersions {
   }
 
   public List<Fact> disputeClaims(List<Fact> rows) {
-    List<Fact> candidates =
-        rows.stream()
-            .filter(row ->
-                isDated(row)
-                    && (ClaimMoves.mayBeCorrection(row)
-                        || !FactContents.isActive(row)
-                        || isFuture(row, row)))
-            .toList();
+    List<Fact> candidates = rows.stream().filter(FutureVersions::isDated).toList();
     entries.loadEntries(candidates.stream().map(ClaimMoves::formatKey).toList());
     Set<Fact> outranked = Sets.newIdentityHashSet();
     candidates.stream()
-        .filter(row -> ClaimMoves.mayHaveLaterVersion(row, entries))
+        .filter(row -> ClaimMoves.mayHaveLaterVersion(row, entries) || mayBeRestored(row))
         .forEach(outranked::add);
     if (outranked.isEmpty() && candidates.stream().noneMatch(row -> isFuture(row, row))) {
       return rows;
@@ -106,7 +104,7 @@ public final class FutureVersions {
       List<Fact> rows, Function<Fact, K> getKey, Function<Fact, List<Fact>> readStored) {
     var batchByKey = new HashMap<K, List<Fact>>();
     rows.stream()
-        .filter(row -> isDated(row) && isFuture(row, row))
+        .filter(row -> isDated(row) && isAhead(row))
         .forEach(row -> batchByKey.put(getKey.apply(row), new ArrayList<>()));
     var result = new ArrayList<Fact>(rows.size());
     for (Fact row : rows) {
@@ -130,42 +128,109 @@ public final class FutureVersions {
 
   private boolean isUnordered(Fact row, List<Fact> versions) {
     Fact latest = Collections.max(versions, Comparator.comparingLong(Fact::getRevision));
+    if (isHiddenByRestoration(row, versions)) {
+      return true;
+    }
+    // After a dispute, neither the content nor the rank of the latest version need be effective.
+    boolean wasDisputed =
+        versions.stream()
+            .filter(version -> version.getRevision() == latest.getRevision())
+            .anyMatch(
+                version -> UnorderedRows.isReading(version) || RecordHistory.isResolution(version));
     Fact content = FactContents.getContent(row);
     if (versions.stream()
         .anyMatch(version ->
             !version.hasDerivation()
                 && (version.getRevision() == row.getRevision()
-                    || (version.getRevision() == latest.getRevision()
+                    || (!wasDisputed
+                        && version.getRevision() == latest.getRevision()
                         && !version.getPrefix()
                         && FactContents.getContent(version).equals(content))))) {
       return false;
     }
     long rankLead = row.getRevision() % RANK_COUNT - latest.getRevision() % RANK_COUNT;
-    return row.getRevision() < latest.getRevision()
-        ? (rankLead >= 0 || !FactContents.isActive(latest))
-            && isFuture(latest, row)
-            && !isFuture(row, row)
-        : rankLead < 0
-            && FactContents.isActive(latest)
-            && isFuture(row, row)
-            && Math.abs(computeLeadMicros(latest, row)) < MAX_LEAD_MICROS
-            && !isFuture(latest, row);
+    if (row.getRevision() < latest.getRevision()) {
+      return (rankLead >= 0 || wasDisputed || !FactContents.isActive(latest))
+          && ((isFuture(latest, row) && !isFuture(row, row)) || wasSentEarly(latest, row));
+    }
+    return rankLead < 0
+        && FactContents.isActive(latest)
+        && isFuture(row, row)
+        && Math.abs(computeLeadMicros(latest, row)) < MAX_LEAD_MICROS
+        && !isFuture(latest, row);
   }
 
-  private boolean isFuture(Fact version, Fact row) {
-    double leadMicros = computeLeadMicros(version, row);
-    return leadMicros > MAX_CLOCK_SKEW_MICROS && leadMicros < MAX_LEAD_MICROS;
+  /** Whether {@code row} is its patient's latest version, and only a restoration outranks it. */
+  private static boolean isHiddenByRestoration(Fact row, List<Fact> versions) {
+    List<Fact> higher =
+        versions.stream()
+            .filter(version -> version.getPatientId().equals(row.getPatientId()))
+            .filter(version -> version.getRevision() >= row.getRevision())
+            .toList();
+    return higher.stream()
+            .anyMatch(version ->
+                RecordHistory.isRestoration(version) && version.getRevision() > row.getRevision())
+        && higher.stream()
+            .allMatch(version ->
+                version.hasDerivation() || version.getStatus() == Fact.Status.REASSIGNED);
   }
 
   /**
-   * Returns how far the time of {@code version}, on the scale of {@code row}, was ahead at its
-   * arrival.
+   * Whether {@code latest} was sent before its own time, and {@code row} after it and on time.
+   * Unlike the arrival, this also shows a wrong time in a file that is imported later.
    */
+  private boolean wasSentEarly(Fact latest, Fact row) {
+    long rowSentAt = row.getFiling().getOrder().getSentAt();
+    if (rowSentAt == 0) {
+      return false;
+    }
+    entries.loadEntries(List.of(latest.getRecordId()));
+    LatestVersion version = entries.getStoredEntry(latest.getRecordId()).getLatest();
+    long latestSentAt =
+        (version.getStoredRevision() == latest.getRevision()
+                ? version.getOrder()
+                : latest.getFiling().getOrder())
+            .getSentAt();
+    return latestSentAt != 0
+        && latestSentAt < rowSentAt
+        && isWrongLead(computeTimeMicros(latest, row) - latestSentAt)
+        && !isWrongLead(computeTimeMicros(row, row) - rowSentAt);
+  }
+
+  private boolean isFuture(Fact version, Fact row) {
+    return isWrongLead(computeLeadMicros(version, row));
+  }
+
+  /** Whether the time of {@code row} had not come when it was sent, or when it arrived. */
+  private boolean isAhead(Fact row) {
+    return isFuture(row, row)
+        || isWrongLead(computeTimeMicros(row, row) - row.getFiling().getOrder().getSentAt());
+  }
+
+  private static boolean isWrongLead(double leadMicros) {
+    return leadMicros > MAX_CLOCK_SKEW_MICROS && leadMicros < MAX_LEAD_MICROS;
+  }
+
+  /** Returns how far the time of {@code version} was ahead at its arrival. */
   private double computeLeadMicros(Fact version, Fact row) {
+    return computeTimeMicros(version, row)
+        - (version.getSystemTime() == 0 ? snapshot.asOf() : version.getSystemTime());
+  }
+
+  /** Returns the time of {@code version}, whose revision is on the scale of {@code row}. */
+  private static double computeTimeMicros(Fact version, Fact row) {
     long tick = version.getRevision() / RANK_COUNT;
     long second = row.getFiling().getClock().getSecond() + tick - row.getRevision() / RANK_COUNT;
-    double micros = row.getFiling().hasClock() ? second * 1e6 : tick * 1e3;
-    return micros - (version.getSystemTime() == 0 ? now : version.getSystemTime());
+    return row.getFiling().hasClock() ? second * 1e6 : tick * 1e3;
+  }
+
+  /** Only a known claim of a member that has been merged or split can have been restored. */
+  private boolean mayBeRestored(Fact row) {
+    if (entries.getEntry(ClaimMoves.formatKey(row)).equals(RecordHolders.getDefaultInstance())) {
+      return false;
+    }
+    Member member = snapshot.findMember(snapshot.getHolder(row.getSourceId(), row.getPatientId()));
+    return member != null && member.getIdentityVersion() > 1;
   }
 
   /**

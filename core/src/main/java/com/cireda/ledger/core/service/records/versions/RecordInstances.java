@@ -15,6 +15,8 @@ import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.WithdrawalPolicy;
 import com.cireda.ledger.records.WithdrawalPolicy.Content;
@@ -24,6 +26,7 @@ import com.cireda.ledger.records.WithdrawalPolicy.Mark;
 import com.cireda.ledger.records.WithdrawalPolicy.Order;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import com.cireda.ledger.records.versions.InstanceMatcher;
+import com.cireda.ledger.records.versions.Reissues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -154,12 +157,17 @@ public final class RecordInstances {
                         || known.getSentAt() < stated.getSentAt()))) {
       return true;
     }
+    // A value that a correction has replaced does not identify the record.
+    boolean isCorrected =
+        instances.stream()
+            .anyMatch(known -> known.getRole() == Role.CORRECTION && known.getContentDigest() != 0);
     return instances.stream()
         .anyMatch(known ->
-            known.getContentDigest()
-                    == FactContents.hashEssentials(
-                            row.toBuilder().setValidFrom(known.getTime()).build())
-                        .asInt()
+            ((!isCorrected || known.getRole() == Role.CORRECTION)
+                    && known.getContentDigest()
+                        == FactContents.hashEssentials(
+                                row.toBuilder().setValidFrom(known.getTime()).build())
+                            .asInt())
                 || Decision.WITHDRAW
                     == WithdrawalPolicy.decide(
                         new Evidence(
@@ -205,7 +213,10 @@ public final class RecordInstances {
     return "~" + Keys.computeDigest(String.join("\0", parts)).substring(0, 12);
   }
 
-  /** Returns the suffix of each record that the row belongs to, or none if it is disputed. */
+  /**
+   * Returns the suffix of each record that the row belongs to, or none if it is disputed or
+   * withdrawn.
+   */
   private List<String> chooseSuffixes(
       Fact row, InstanceMatcher matcher, List<RecordInstance> known) {
     RecordInstance instance = matcher.row();
@@ -255,7 +266,13 @@ public final class RecordInstances {
             "is effective again. An earlier release replaced it with a report of the same number for another patient or time. If that was its correction, or it was deleted, send its deletion; then resolve this item",
             proposal);
       }
-      return suffixes.subList(0, 1);
+      boolean mayBeWithdrawn =
+          !matcher.isChange()
+              && !matcher.isRecurring()
+              && listSuffixes(select(known, matcher::hasSameSentId)).size() > 1;
+      return mayBeWithdrawn && repeatsWithdrawnReading(row, getBaseId(row) + suffixes.getFirst())
+          ? List.of()
+          : suffixes.subList(0, 1);
     }
     List<RecordInstance> others = select(known, other -> !isOwn(other, row));
     // A withdrawal may precede the link or merge that joins two ids, so it needs no equal content.
@@ -298,6 +315,25 @@ public final class RecordInstances {
       checkReuse(row, suffix, matcher, own, others);
     }
     return List.of(suffix);
+  }
+
+  /** A resend may have a higher revision, which would undo a steward's withdrawal. */
+  private boolean repeatsWithdrawnReading(Fact row, String recordId) {
+    entries.loadEntries(List.of(recordId));
+    if (RecordEntries.findHighestRevision(entries.getStoredEntry(recordId)).orElse(Long.MAX_VALUE)
+        >= row.getRevision()) {
+      return false;
+    }
+    List<Fact> revisions =
+        entries.readRecords(
+            List.of(new RecordKey(row.getSourceId(), row.getPatientId(), recordId)));
+    long highestRevision = revisions.stream().mapToLong(Fact::getRevision).max().orElse(-1);
+    List<Fact> variants =
+        revisions.stream().filter(stored -> stored.getRevision() == highestRevision).toList();
+    return variants.stream().anyMatch(RecordHistory::isResolution)
+        && variants.stream()
+            .filter(FactContents::isActive)
+            .allMatch(stored -> Reissues.isSameReport(stored, row));
   }
 
   /**
