@@ -1,0 +1,31 @@
+# The public samples under 0.3.0 and 0.4.0
+
+**Question.** Release 0.4.0 disputes what 0.3.0 guessed. Does that change or flag ordinary input?
+
+**Method.** A model tester imported each sample directory with `--enroll` into its own source, on three new nodes of each release (0.4.0 at aff2051f). One source of each kind had
+scope `all`, and every source sent a heartbeat. The HL7 messages that are marked as test data were changed to production messages. Facts were compared field by field, and
+recommendations and `cannotAssess` by rule. The terminology and value-set samples have no patient records and were not loaded.
+
+Each cell is 0.3.0 / 0.4.0.
+
+| Samples | Members | Effective facts | Quarantine items | Members with `cannotAssess` | Recommendations |
+|---|---|---|---|---|---|
+| FHIR bundles | 3 / 3 | 1,562 / 1,562 | 0 / 0 | 1 / 1 | 4 / 4 |
+| FHIR Bulk Data | 13 / 13 | 2,311 / 2,311 | 0 / 0 | 0 / 0 | 0 / 0 |
+| RIF claims | 3 / 3 | 1,124 / 1,124 | 0 / 0 | 0 / 0 | 0 / 0 |
+| CCLF claims, which both refuse | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| HL7 v2 | 8 / 8 | 51 / 52 | 0 / 1 | 0 / 0 | 0 / 0 |
+| Total | 27 / 27 | 5,048 / 5,049 | 0 / 1 | 3.7% / 3.7% | 4 / 4 |
+
+No watermark is held. Both releases flag the same member for the same rule. Five members are deceased.
+
+| Difference | Explanation |
+|---|---|
+| One more HL7 fact and one item, so that import exits with 1 | A discharge and its cancellation have one time and are in separate files, so nothing orders them. 0.3.0 kept the open visit; 0.4.0 keeps both readings and disputes them. |
+| Six HL7 facts have another `revision`, and one has no `reissueRevision` | The ledger now derives visits, orders and list entries from their rows and numbers their revisions itself. The three that were inspected, two allergies and an order, have revision 1 instead of one computed from a time. |
+| 143 RIF facts gain `codeName` | Reads now name codes that came without a display. |
+
+The unmodified HL7 files were also imported, afterwards and into another source: 6 / 7 items. Four are test messages and two are identity changes of unlinked ids, in both releases.
+The seventh is the same dispute.
+
+**Limit.** With 27 synthetic members and few repeated versions of a record, this does not estimate the rate of disputes in a real feed.
