@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.QuarantineClient;
 import com.cireda.ledger.client.QuarantineClient.Choice;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.OffsetDateTime;
@@ -154,6 +155,47 @@ class UnorderedVersionTest {
 
     assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
     assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue("TW11")
+  void aCorrectionOfOneOfTwoEqualDrawsKeepsTheOther() throws IOException {
+    importRecords(
+        feed,
+        formatDraw("02", "1100", "6.8", "F"),
+        formatDraw("03", "0100", "6.8", "F"),
+        formatDraw("04", "0100", "4.2", "C"));
+
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+  }
+
+  @Test
+  @KnownIssue("TW10")
+  void aVersionFourMinutesAheadHidesNoCorrection() throws IOException {
+    String resource =
+        "Observation a 'status':'%s','meta':{'lastUpdated':'%s'},'valueQuantity':{'value':%s}";
+    importRecords(
+        feed,
+        resource.formatted("final", now.plusMinutes(4).toInstant(), "4.2"),
+        resource.formatted("corrected", now.toInstant(), "6.8"));
+
+    assertThat(feed.readFactField("@a", "value")).contains("6.8");
+  }
+
+  @Test
+  @KnownIssue("TW8")
+  void aSecondUndatedDeletionWithdrawsOrDisputesAKeptReading() throws IOException {
+    String resource = "Observation a 'status':'%s','valueQuantity':{'value':%s}";
+    importRecords(
+        feed,
+        resource.formatted("final", "4.2"),
+        resource.formatted("entered-in-error", "4.2"),
+        resource.formatted("final", "6.8"));
+    resolveItem(Choice.KEEP, "6.8");
+
+    importRecords(feed, resource.formatted("entered-in-error", "6.8"));
+
+    assertThat(feed.readQuarantine()).hasSameSizeAs(feed.readFacts("@a"));
   }
 
   @Test
