@@ -23,3 +23,9 @@ showed that two disputed hospice records and a disputed opioid then read as clea
 The limit is four records with eight variants between them. The alternatives filter the chart's index instead of building another. Only the
 facts whose omission changes some subset's conclusion are shown. If a subset fires with a higher severity than the stated chart, that finding is
 used: a disputed eGFR of 40 had turned a standing critical alert into a warning.
+
+## Large charts
+
+Eight disputed facts take 256 evaluations. In `LopsidedInputTest`, one member's evaluation then kept an apply thread busy for tens of seconds,
+and the random step had not ended after 11 minutes on a loaded machine, where it had taken 6. The number of evaluations times the number of
+facts that the rule reads is therefore limited to 2^18, and the rule is flagged past that. One disputed fact is always evaluated.

@@ -170,6 +170,7 @@ final class CompiledBundle implements RuleBundle {
             .map(rule ->
                 DisputedFacts.evaluateSubsets(
                     rule,
+                    facts,
                     disputed,
                     omitted -> evaluateRules(List.of(rule), indexed, omitted, null)))
             .toList());

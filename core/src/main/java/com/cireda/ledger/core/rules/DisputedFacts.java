@@ -18,9 +18,12 @@ import java.util.stream.IntStream;
  * fact still fires a rule, but cannot clear one or lower its severity.
  */
 final class DisputedFacts {
-  // Each fact doubles the number of evaluations. Past either limit, the rule is flagged.
+  // Each fact doubles the number of evaluations. Past any limit, the rule is flagged.
   private static final int MAX_RECORD_COUNT = 4;
   private static final int MAX_FACT_COUNT = 8;
+
+  /** Bounds the number of evaluations times the number of facts that each reads. */
+  private static final long MAX_TOTAL_READ_COUNT = 1 << 18;
 
   record DisputedFact(IndexedFact indexed, String quarantineId) {
     Fact fact() {
@@ -75,13 +78,17 @@ final class DisputedFacts {
    * @param evaluator evaluates the rule without the facts that have the given arrival orders
    */
   static Assessment evaluateSubsets(
-      CompiledRule rule, List<DisputedFact> disputed, Function<Set<Long>, Assessment> evaluator) {
+      CompiledRule rule,
+      FactIndex facts,
+      List<DisputedFact> disputed,
+      Function<Set<Long>, Assessment> evaluator) {
     var readFacts = new ArrayList<DisputedFact>();
     // Bit n of an outcome's index is set if readFacts[n] was omitted.
     var outcomes = new ArrayList<RuleOutcome>();
     long readSetBits = 0;
+    long readCount = 0;
     long nextChangeAt = Long.MAX_VALUE;
-    while (isWithinLimits(readFacts) && outcomes.size() < 1 << readFacts.size()) {
+    while (isWithinLimits(readFacts, readCount) && outcomes.size() < 1 << readFacts.size()) {
       Assessment alternative = evaluator.apply(selectArrivalOrders(readFacts, outcomes.size()));
       outcomes.add(alternative.outcomes().getFirst());
       nextChangeAt = Math.min(nextChangeAt, alternative.nextChangeAt());
@@ -89,6 +96,7 @@ final class DisputedFacts {
       long previousBits = readSetBits;
       readSetBits |= alternative.readSetBits();
       if (readSetBits != previousBits) {
+        readCount = countReadFacts(rule, facts, readSetBits);
         for (DisputedFact item : disputed) {
           if (rule.hasRead(item.indexed(), readSetBits)
               && !rule.hasRead(item.indexed(), previousBits)) {
@@ -98,7 +106,8 @@ final class DisputedFacts {
       }
     }
     Set<DisputedFact> decisive =
-        Set.copyOf(isWithinLimits(readFacts) ? selectDecisive(readFacts, outcomes) : readFacts);
+        Set.copyOf(
+            isWithinLimits(readFacts, readCount) ? selectDecisive(readFacts, outcomes) : readFacts);
     RuleOutcome outcome =
         selectMostSevere(outcomes)
             .addUnknownRecords(
@@ -109,8 +118,17 @@ final class DisputedFacts {
     return new Assessment(List.of(outcome), nextChangeAt, ImmutableLongArray.of(readSetBits));
   }
 
-  private static boolean isWithinLimits(List<DisputedFact> facts) {
+  private static long countReadFacts(CompiledRule rule, FactIndex facts, long readSetBits) {
+    long count = 0;
+    for (IndexedFact fact : facts.getIndexedFacts()) {
+      count += rule.hasRead(fact, readSetBits) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static boolean isWithinLimits(List<DisputedFact> facts, long readCount) {
     return facts.size() <= MAX_FACT_COUNT
+        && (facts.size() <= 1 || (readCount << facts.size()) <= MAX_TOTAL_READ_COUNT)
         && facts.stream().map(item -> RecordKey.of(item.fact())).distinct().count()
             <= MAX_RECORD_COUNT;
   }

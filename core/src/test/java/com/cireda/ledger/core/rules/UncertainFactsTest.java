@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +33,22 @@ class UncertainFactsTest {
   })
   void aDisputedFactFlagsOnlyAnOutcomeThatDependsOnIt(
       String recordIds, String chart, String expected) {
+    assertThat(evaluateDisputed(recordIds, chart)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a b c, clear", "a b c d, indeterminate ?a ?b ?c ?d"})
+  void aLargeChartLimitsTheSubsetsThatAreEvaluated(String recordIds, String expected) {
+    String chart =
+        Stream.concat(
+                Stream.of("a", "b", "c", "d").map("%s lab loinc:33914-3 2 value=80"::formatted),
+                IntStream.range(0, 20_000).mapToObj("e%d lab loinc:33914-3 1 value=90"::formatted))
+            .collect(Collectors.joining("; ", "m fill rx:860975 9; ", ""));
+
+    assertThat(evaluateDisputed(recordIds, chart)).isEqualTo(expected);
+  }
+
+  private static String evaluateDisputed(String recordIds, String chart) {
     RuleInput input = parseInput(chart);
     input
         .facts()
@@ -41,7 +60,7 @@ class UncertainFactsTest {
                 .addAllDisputedRecordIds(List.of(recordIds.split(" ")))
                 .build());
 
-    assertThat(formatOutcome(evaluateRule(BUNDLED, "metformin-renal", input))).isEqualTo(expected);
+    return formatOutcome(evaluateRule(BUNDLED, "metformin-renal", input));
   }
 
   @ParameterizedTest
