@@ -10,6 +10,8 @@ Two cases still do not load. A cut id would change another patient or record. An
 until a steward withdraws it.
 
 A cut in an unread field also loses the records after it. An import that states a watermark withholds it then, but a later heartbeat passes, as after a cut between two lines.
+A model tester found that this included cuts that the text shows: between a second OBR and its OBX, and before a discharge's PV1. Those now open an item.
+Flagging every message that a read segment *could* follow was rejected: an OBX can follow the end of any result, so that is nearly every unterminated file.
 
 **Skipped lines.** Each is sent as a *latent* item under the text in its patient column. Its marker waits in that id's unlinked chart, and the catalog opens the item in the entry that links the id,
 so there is no moment at which the member reads as clear. Opening it from the gateway would have needed a change in every path that links. One id keeps about 2 KiB of items and the rest is archived;

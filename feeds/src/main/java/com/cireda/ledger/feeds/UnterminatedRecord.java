@@ -48,6 +48,11 @@ public record UnterminatedRecord(
             .noneMatch(this::differsFrom)) {
       return record;
     }
+    return flagRecord(end);
+  }
+
+  /** Returns the record with an error that holds the watermark, loaded if that is reversible. */
+  public FeedRecord flagRecord(TextEnd end) {
     // The complete file could not undo a change of another patient or record.
     if (end == TextEnd.UNTRUSTED
         || (longerValue.getErrors().equals(stated.getErrors())

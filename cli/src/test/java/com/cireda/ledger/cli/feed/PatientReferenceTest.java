@@ -62,6 +62,17 @@ class PatientReferenceTest {
   }
 
   @Test
+  void anIdentifierThatWasRemovedFromItsPatientDoesNotMatch() throws IOException {
+    feed.importText("wrong.ndjson", formatPatient("@")).requireSuccess();
+    feed.importText("corrected.ndjson", formatPatient("@").replace("M 7", "M 8")).requireSuccess();
+
+    feed.importText("results.ndjson", formatResult(LOGICAL));
+
+    assertThat(feed.readFacts("@")).isEmpty();
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("holdsWatermark");
+  }
+
+  @Test
   void anIdentifierOfAnotherSystemDoesNotMatch() throws IOException {
     feed.importText(
         "a.ndjson", formatPatient("@") + formatResult(LOGICAL.replace("a.example", "b.example")));

@@ -72,6 +72,26 @@ class UnterminatedFileTest {
     assertThat(feed.readWatermark()).startsWith("2026-03-06");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ORU^R01,'RESULT\rOB'",
+    "ORU^R01,'RESULT\rNTE'",
+    "ORU^R01,'RESULT\rORC|RE|7'",
+    "ORU^R01,'RESULT\rOBR|2||p|2|||20260305\rNTE|1||Fast'",
+    "ORU^R01,'RESULT\rPID|2||@b\rPV1|1|O'",
+    "ADT^A03,'NK1|1|Le'"
+  })
+  void aMessageThatIsCutBeforeARequiredSegmentHoldsTheWatermark(String type, String segments)
+      throws IOException {
+    String result = "OBR|1||o|1|||20260305\rOBX|1|NM|2823-3^^LN||4||||||F";
+    feed.importText(
+        "a.hl7", createMessage(type, 1, "PID|1||@\r" + segments.replace("RESULT", result)).strip());
+    feed.runCommand("import", "--watermark=2026-03-06T00:00:00Z");
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("may be truncated");
+  }
+
   @Test
   void aResultThatIsCutBeforeItsStatusHoldsTheWatermark() throws IOException {
     feed.importText(

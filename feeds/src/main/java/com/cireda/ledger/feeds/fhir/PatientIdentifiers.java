@@ -11,7 +11,12 @@ public interface PatientIdentifiers {
   PatientIdentifiers NONE =
       new PatientIdentifiers() {
         @Override
-        public void addIdentifier(String token, String patientId) {}
+        public void addPatient(String patientId, List<String> tokens) {}
+
+        @Override
+        public boolean hasIdentifier(String patientId, String token) {
+          return false;
+        }
 
         @Override
         public List<String> listPatientIds(String token) {
@@ -19,7 +24,11 @@ public interface PatientIdentifiers {
         }
       };
 
-  void addIdentifier(String token, String patientId);
+  void addPatient(String patientId, List<String> tokens);
 
+  /** Whether the last imported version of the patient has {@code token}. */
+  boolean hasIdentifier(String patientId, String token);
+
+  /** Returns the patients that have had {@code token} in any version. */
   List<String> listPatientIds(String token);
 }

@@ -192,6 +192,7 @@ public final class References {
   }
 
   private void addIdentifiers(JsonNode patient, String patientId, List<String> scopes) {
+    var tokens = new ArrayList<String>();
     for (JsonNode identifier : patient.path("identifier")) {
       var token = IdentifierToken.of(identifier);
       if (token.value().isEmpty()) {
@@ -203,8 +204,9 @@ public final class References {
             IDENTIFIER_PREFIX + key,
             new ReferenceTarget(false, 0, patientId));
       }
-      identifiers.addIdentifier(token.format(), patientId);
+      tokens.add(token.format());
     }
+    identifiers.addPatient(patientId, tokens);
   }
 
   /**
@@ -392,7 +394,9 @@ public final class References {
       }
     }
     List<String> storedIds = identifiers.listPatientIds(token);
-    return storedIds.size() == 1 ? Optional.of(storedIds.getFirst()) : Optional.empty();
+    return storedIds.size() == 1 && identifiers.hasIdentifier(storedIds.getFirst(), token)
+        ? Optional.of(storedIds.getFirst())
+        : Optional.empty();
   }
 
   private @Nullable Match findMatch(List<String> scopes, List<String> urls) {

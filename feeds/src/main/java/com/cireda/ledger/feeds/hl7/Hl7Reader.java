@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -32,7 +33,12 @@ public final class Hl7Reader implements FeedReader {
 
   private static final int COMPONENT_COUNT_MAX = 6;
   private static final Pattern FACT_MESSAGE_HEADER =
-      Pattern.compile("MSH(.)(?:(?>.*?\\1)){7}(?:ORU|OUL|RDE|RDS|ADT.A60)");
+      compileHeaderPattern("ORU|OUL|RDE|RDS|ADT.A60");
+  private static final Map<Pattern, String> REQUIRED_SEGMENTS_BY_HEADER =
+      Map.of(
+          compileHeaderPattern("ORU|OUL"), "\rOBX",
+          compileHeaderPattern("RDS"), "\rRXD",
+          compileHeaderPattern("ADT.A(?:0[1-467]|1[13])"), "\rPV1");
   private static final Pattern FACT_SEGMENT = Pattern.compile("\r(?:OBX|RXE|RXD|IAM)");
 
   private static final CharMatcher FRAMING =
@@ -176,6 +182,9 @@ public final class Hl7Reader implements FeedReader {
             stated,
             translateText(start + "1\r"),
             () -> streamPaddings(message).map(padding -> translateText(start + padding + "1\r")));
+    if (end != TextEnd.DECLARED && endsBeforeRequiredSegment(message)) {
+      return last.flagRecord(end);
+    }
     return end == TextEnd.UNTRUSTED && last.differsFrom(translateText(head))
         ? UnterminatedRecord.refuseRecord(record)
         : last.selectRecord(end);
@@ -189,6 +198,21 @@ public final class Hl7Reader implements FeedReader {
         && !FACT_SEGMENT.matcher(message).find()
         && (FACT_MESSAGE_HEADER.matcher(message).lookingAt()
             || (!stated.getErrors().isEmpty() && !message.contains("\rPV1")));
+  }
+
+  /** Whether the message ends in a segment's name, or before the segment that states its fact. */
+  private static boolean endsBeforeRequiredSegment(String message) {
+    int groupStart =
+        Stream.of("\rPID", "\rORC", "\rOBR").mapToInt(message::lastIndexOf).reduce(0, Math::max);
+    return message.indexOf(message.charAt(3), removeLastSegment(message).length()) < 0
+        || REQUIRED_SEGMENTS_BY_HEADER.entrySet().stream()
+            .anyMatch(entry ->
+                entry.getKey().matcher(message).lookingAt()
+                    && message.indexOf(entry.getValue(), groupStart) < 0);
+  }
+
+  private static Pattern compileHeaderPattern(String messageTypes) {
+    return Pattern.compile("MSH(.)(?:(?>.*?\\1)){7}(?:" + messageTypes + ")");
   }
 
   /** Returns the separators that lead from the last value to each later component and field. */

@@ -13,7 +13,7 @@ final class StoredIdentifiers implements PatientIdentifiers {
 
   private final DependencyClient client;
   private final List<DependencyClient.Dependency> unsaved = new ArrayList<>();
-  private final Map<String, List<String>> patientIdsByToken =
+  private final Map<String, List<String>> contentsByTarget =
       CacheBuilder.newBuilder().maximumSize(CACHE_SIZE_MAX).<String, List<String>>build().asMap();
 
   StoredIdentifiers(DependencyClient client) {
@@ -21,27 +21,47 @@ final class StoredIdentifiers implements PatientIdentifiers {
   }
 
   @Override
-  public void addIdentifier(String token, String patientId) {
-    patientIdsByToken.remove(token);
-    String targetId = computeTargetId(token);
-    unsaved.add(
-        new DependencyClient.Dependency(
-            LoadItem.computeDigest(targetId + patientId), targetId, "stored", patientId));
+  public void addPatient(String patientId, List<String> tokens) {
+    List<String> targetIds = tokens.stream().map(StoredIdentifiers::computeTargetId).toList();
+    for (String targetId : targetIds) {
+      addDependency(LoadItem.computeDigest(targetId + patientId), targetId, patientId);
+    }
+    // Each version replaces this list.
+    String listId = computeListId(patientId);
+    addDependency(listId, listId, targetIds.toString());
+  }
+
+  @Override
+  public boolean hasIdentifier(String patientId, String token) {
+    return listContents(computeListId(patientId)).stream()
+        .anyMatch(targetIds -> targetIds.contains(computeTargetId(token)));
+  }
+
+  @Override
+  public List<String> listPatientIds(String token) {
+    return listContents(computeTargetId(token));
+  }
+
+  /** Call before any lookup. */
+  void saveIdentifiers() {
+    client.saveDependencies(unsaved);
+    unsaved.clear();
+  }
+
+  private void addDependency(String recordId, String targetId, String content) {
+    contentsByTarget.remove(targetId);
+    unsaved.add(new DependencyClient.Dependency(recordId, targetId, "stored", content));
     if (unsaved.size() == UNSAVED_COUNT_MAX) {
       saveIdentifiers();
     }
   }
 
-  /** Call after the last {@link #saveIdentifiers}. */
-  @Override
-  public List<String> listPatientIds(String token) {
-    return patientIdsByToken.computeIfAbsent(
-        token, _ -> client.listContents(computeTargetId(token)));
+  private List<String> listContents(String targetId) {
+    return contentsByTarget.computeIfAbsent(targetId, client::listContents);
   }
 
-  void saveIdentifiers() {
-    client.saveDependencies(unsaved);
-    unsaved.clear();
+  private static String computeListId(String patientId) {
+    return LoadItem.computeDigest("Patient.identifier of " + patientId);
   }
 
   private static String computeTargetId(String token) {
