@@ -445,8 +445,12 @@ Not run: a destroyed machine, more than five nodes, the standard population, `Re
 | 33844bfb | Three nodes: crashes, an old log and an empty disk | 5 | 4,240 | 0 |
 | d5b51054 | Five nodes in three zones, with a dead node timeout of 5 s | 8 | 5,409 | 0 |
 | 84e8b68a | Three nodes: short faults, and frequent merges and splits | 14 | 2,347 | See below |
+| 3f094f5d | Three nodes: all 20 kinds of fault without disk images | 27 | 7,068 | See below |
 
-In the last run, the checker put one death on the other side of a split, after 15 merges and splits of one family and a steward's reversal of that death on a merged member.
+The run of 3f094f5d had 38 reports of a missing quarantine item, all for one claim. The checker expects a second item when two patients share a second content,
+but 0.4.0 keeps the first, which stayed open. The checker was not adapted to that.
+
+In the run of 84e8b68a, the checker put one death on the other side of a split, after 15 merges and splits of one family and a steward's reversal of that death on a merged member.
 That caused 1,588 reports, all about that family. Replayed on 0.3.0, the sequence gives the same result as on 0.4.0, and the death
 leaves with the member that brought it, as the manual says. The checker's model of inherited deaths is wrong there, and was not changed.
 

@@ -85,3 +85,9 @@ because the list's reducer would not know the restored fact. A death before the 
 
 The reference model of the simulation now closes an item once fewer than two of its patients have the record. Tests that expected a dropped row with an item
 now expect that row beside the item, among them two assertions of the fault test `ReissueWorkload`.
+
+## A stop that 0.1.0 stored
+
+Release 0.1.0 stored an undated stop and an undated hold alike, so an undated active version that arrives later may be a resend or a resumption. Release 0.3.0 dropped it
+into quarantine. It is now effective and disputed: its alert shows, with `cannotAssess`, until a steward selects a reading. The reproduction script of O5 expects no alert, and fails.
+An adapted copy expects the flag, withdraws the active reading, and then makes the original assertions.
