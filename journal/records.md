@@ -47,6 +47,18 @@ a late one had to be compared with were gone.
   standard one. A change with another drug and start, or a disjoint stay, replaced the record of its number. A steward's withdrawal covered a late row that it had not seen.
 - Sources of kind `claims` ignored events at first, although their rows no longer had the revisions that had ordered them.
 
+## Five further misreadings
+
+| History | Reading | Rejected |
+|---|---|---|
+| A time without seconds or minutes | The row states its precision, and is unordered against later times within it unless one delivery orders them. | Inferring precision from a zero second, as for dates: one exact time in 60 would be misread. |
+| An allergy recorded before a denial and first sent after it | Disputed. Lists with one EVN-2 are compared by their last MSH-7 for omissions. | Ordering by MSH-7: a resend would restore the allergy. |
+| ORC-1 `OK` after an ending | A mention, which leaves the ending; another drug or a later start is disputed. | Reading it as a new order: a pharmacy's substitution would be disputed. |
+| A06 after an emergency discharge | The ended visit and an open stay, disputed until the stay's discharge. | Reopening: the row may only correct the class. Disputing an A08 too was tried, and `RowLogTest` showed that it flags a plain update. |
+| A04, A01, A11 | The emergency visit is restored as its own record. Two histories that expected no visit now expect it. | Reverting the one record: later updates of the cancelled stay would overwrite the visit. |
+
+The other rejected options were not built.
+
 ## Across the upgrade
 
 Release 0.3.0 imported a random prefix of each of 300 histories on three nodes. After the upgrade, compared with the same history imported afresh:

@@ -2040,6 +2040,7 @@ components:
             prefix: {type: string, description: "Of the record ids whose revisions are compared with the row's, if not groupPrefix."}
             localRecordTime: {$ref: "#/components/schemas/TimeOrDate", description: "The time in the instance, or else in recordId, if it is in the source's zone."}
             localSentAt: {type: boolean, description: Whether the order's sentAt is in the source's zone.}
+            precisionSeconds: {type: integer, minimum: 1, maximum: 3600, default: 1, description: "How many seconds an event's time covers. Only a delivery orders it against later times among them."}
         event:
           description: >-
             What happened to a visit, an order or a list at the time of `clock`, which it requires. The ledger keeps such rows, derives
@@ -2052,6 +2053,7 @@ components:
               description: >-
                 End stops an order at validTo, and has status retracted if it states no content. Cancel and clear (a whole list, except items with one of the row's qualifiers) require status
                 retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
+                A mention of an order changes it, but does not undo its end. A change with role correction that makes an ended visit inpatient, without validTo, is disputed.
               enum: [start, change, end, reopen, cancel, snapshot, mention, clear]
             listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}
             sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}

@@ -35,6 +35,7 @@ final class EventOrder {
             .summaryStatistics();
     var startIndexes = new ArrayList<Integer>();
     long dateEndSecond = Long.MIN_VALUE;
+    int coveringIndex = 0;
     for (int index = 0; index < sorted.size(); index++) {
       OrderingKey key = sorted.get(index).key();
       if (key.isDate()) {
@@ -44,9 +45,16 @@ final class EventOrder {
           key.isFutureDated() || (!key.isDate() && key.second() < dateEndSecond)
               ? MAX_CLOCK_ERROR_SECONDS
               : shifts.getMax() - shifts.getMin();
+      // The first event whose minute or hour includes this one's time.
+      while (coveringIndex < index
+          && sorted.get(coveringIndex).key().getEndSecond() <= key.second()) {
+        coveringIndex++;
+      }
+      long earliestSecond =
+          Math.min(key.second() - uncertaintySeconds, sorted.get(coveringIndex).key().second());
       startIndexes.add(index);
       for (int earlier = index - 1;
-          earlier >= 0 && sorted.get(earlier).key().second() >= key.second() - uncertaintySeconds;
+          earlier >= 0 && sorted.get(earlier).key().second() >= earliestSecond;
           earlier = Math.min(earlier, startIndexes.getLast()) - 1) {
         OrderingKey earlierKey = sorted.get(earlier).key();
         boolean isTied =

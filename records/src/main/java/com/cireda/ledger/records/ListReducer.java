@@ -11,6 +11,7 @@ import com.cireda.ledger.records.WithdrawalPolicy.Evidence;
 import com.cireda.ledger.records.WithdrawalPolicy.Mark;
 import com.cireda.ledger.records.WithdrawalPolicy.Order;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.HashMap;
@@ -245,6 +246,10 @@ final class ListReducer extends Reducer {
     if (WithdrawalPolicy.decide(
             new Evidence(patient, key, Mark.CHANGE, Content.MATCHING, Order.LATER))
         == Decision.WITHDRAW) {
+      if (isSentAfterDenial(item, event)) {
+        item.addDoubt(Dispute.Cause.UNKNOWN_ORDER, event);
+        return;
+      }
       boolean staysEnded =
           event.hasContent()
               && event.fact().hasValidTo()
@@ -258,6 +263,14 @@ final class ListReducer extends Reducer {
     } else if (isOpen(item)) {
       item.addDoubt(Dispute.Cause.OTHER_PATIENT, event);
     }
+  }
+
+  /** Such an item was delayed, or is new and has the recorded time of an older event. */
+  private static boolean isSentAfterDenial(RecordState item, RowEvent event) {
+    return event.getAction() == RecordEvent.Action.CLEAR
+        && event.key().sentAt() != 0
+        && item.latest.key().second() < event.key().second()
+        && item.latest.key().sentAt() > event.key().sentAt();
   }
 
   /**
@@ -320,21 +333,25 @@ final class ListReducer extends Reducer {
   /** A list does not say whether it is complete, so an item that a later one omits is disputed. */
   @Override
   void finishFold() {
-    var latestSeconds = new HashMap<List<String>, Long>();
+    var listTimes = new HashMap<List<String>, StatementTime>();
+    var rowTimes = new HashMap<List<Object>, StatementTime>();
     for (RowEvent event : events) {
       if (event.getAction() == RecordEvent.Action.SNAPSHOT) {
+        StatementTime time = StatementTime.of(event);
+        rowTimes.merge(getRowKey(event), time, Comparators::max);
         for (String sender : List.of("", event.getDetails().getSender())) {
-          latestSeconds.merge(
-              List.of(event.getPatientId(), sender), event.key().second(), Math::max);
+          listTimes.merge(List.of(event.getPatientId(), sender), time, Comparators::max);
         }
       }
     }
     Function<RecordState, List<String>> getCode =
         item -> List.of(item.origin.getRecordId(), item.label);
-    Map<List<String>, Long> statedSeconds =
+    Function<RecordState, StatementTime> getTime =
+        item -> rowTimes.getOrDefault(getRowKey(item.latest), StatementTime.of(item.latest));
+    Map<List<String>, StatementTime> itemTimes =
         records.stream()
             .filter(ListReducer::isOpen)
-            .collect(Collectors.toMap(getCode, item -> item.latest.key().second(), Math::max));
+            .collect(Collectors.toMap(getCode, getTime, Comparators::max));
     for (RecordState item : records) {
       RowEvent latest = item.latest;
       boolean isListed =
@@ -342,12 +359,21 @@ final class ListReducer extends Reducer {
               || (latest.getAction() == RecordEvent.Action.SEED && latest.getDetails().getListed());
       if (isListed
           && item.doubt == null
-          && statedSeconds.getOrDefault(getCode.apply(item), 0L)
-              < latestSeconds.getOrDefault(
-                  List.of(item.getPatientId(), latest.getDetails().getSender()), 0L)) {
+          && itemTimes
+                  .getOrDefault(getCode.apply(item), StatementTime.NONE)
+                  .compareTo(
+                      listTimes.getOrDefault(
+                          List.of(item.getPatientId(), latest.getDetails().getSender()),
+                          StatementTime.NONE))
+              < 0) {
         item.addDoubt(Dispute.Cause.OMITTED, latest);
       }
     }
+  }
+
+  /** Equal for the rows that state one item at one recorded time. */
+  private static List<Object> getRowKey(RowEvent event) {
+    return List.of(event.getRecordId(), event.getLabel(), event.key().second());
   }
 
   /**

@@ -33,6 +33,10 @@ abstract class NumberedRecordReducer extends Reducer {
   /** Applies an event other than a cancellation to a record that has an earlier event. */
   abstract void changeRecord(RecordState record, RowEvent event);
 
+  void cancelRecord(RecordState record, RowEvent event) {
+    record.applyChange(event, _ -> RecordState.WITHDRAWN);
+  }
+
   @Override
   final void applyEvent(RowEvent event) {
     List<RecordState> targets = findTargets(event);
@@ -42,7 +46,7 @@ abstract class NumberedRecordReducer extends Reducer {
     }
     for (RecordState record : targets) {
       if (event.getAction() == RecordEvent.Action.CANCEL) {
-        record.applyChange(event, _ -> RecordState.WITHDRAWN);
+        cancelRecord(record, event);
       } else if (event.hasContent() && startsAnotherRecord(record, event)) {
         startRecord(event);
       } else if (event.hasContent() && mayStartAnotherRecord(record, event)) {

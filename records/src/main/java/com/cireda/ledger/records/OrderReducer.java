@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 
 /** Folds new medication orders, their changes, and their ends. */
 final class OrderReducer extends NumberedRecordReducer {
+  private static final String STOPPED = "stopped";
+
   OrderReducer(ReductionContext context) {
     super(context);
   }
@@ -60,6 +62,12 @@ final class OrderReducer extends NumberedRecordReducer {
       record.applyChange(event, order -> endOrder(order, event));
       return;
     }
+    if (event.getAction() == RecordEvent.Action.MENTION && isTerminated(record)) {
+      if (!isRepeat(record, event) || statesLaterStart(record, event)) {
+        disputeRestart(record, event);
+      }
+      return;
+    }
     if (event.getAction() == RecordEvent.Action.START && isRepeat(record, event)) {
       if (hasEndedBefore(record, event)) {
         disputeRestart(record, event);
@@ -75,6 +83,20 @@ final class OrderReducer extends NumberedRecordReducer {
     } else {
       record.applyChange(event, order -> changeOrder(order, event));
     }
+  }
+
+  /** Whether the source has stopped, completed or cancelled the order. */
+  private static boolean isTerminated(RecordState record) {
+    return record.latest.getAction() == RecordEvent.Action.END
+        || record.streamEffective().allMatch(order -> order.getQualifiersList().contains(STOPPED));
+  }
+
+  /** A row without a start has its recorded time instead. */
+  private static boolean statesLaterStart(RecordState record, RowEvent event) {
+    long startSecond = TimeUnit.MICROSECONDS.toSeconds(event.fact().getValidFrom());
+    return startSecond != event.sending().getRecordedSecond()
+        && startSecond > record.latest.sending().getRecordedSecond()
+        && !hasStart(record, event);
   }
 
   /** Whether the order ran out before {@code event} starts, or a change has cut it shorter. */

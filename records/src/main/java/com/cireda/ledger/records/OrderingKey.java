@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
  * @param readSecond the recorded time in the zone that the source had at {@code arrivedAt}
  * @param sentAt in microseconds; 0 if unknown
  * @param resendDelay from {@code sentAt} to the last sending, which may have been a new event
+ * @param precisionSeconds how many seconds the recorded time covers; 0 means 1
  * @param isDate whether the recorded time is local midnight, which is how a date is read
  */
 record OrderingKey(
@@ -26,6 +27,7 @@ record OrderingKey(
     long arrivedAt,
     long sentAt,
     long resendDelay,
+    int precisionSeconds,
     boolean isDate,
     List<Sending.Position> positions) {
   static final Comparator<OrderingKey> TIME_ORDER =
@@ -42,6 +44,7 @@ record OrderingKey(
           sending.getSystemTime(),
           sending.getSentAt(),
           sending.getResendDelay(),
+          sending.getPrecisionSeconds(),
           /* isDate= */ false,
           sending.getPositionsList());
     }
@@ -59,6 +62,7 @@ record OrderingKey(
         sending.getSystemTime(),
         sentAt,
         sending.getResendDelay(),
+        sending.getPrecisionSeconds(),
         LocalTime.ofInstant(Instant.ofEpochSecond(second), zone).equals(LocalTime.MIDNIGHT),
         sending.getPositionsList());
   }
@@ -79,7 +83,17 @@ record OrderingKey(
         : comparison < 0
             && !mayFollowClockChange(other)
             && !mayFollowByArrival(other)
+            && (!coversLaterTime(other) || isDeliveredBefore(other))
             && (second < other.second || sentAt + resendDelay <= other.sentAt + other.resendDelay);
+  }
+
+  private boolean coversLaterTime(OrderingKey other) {
+    return second < other.second && other.second < getEndSecond();
+  }
+
+  /** Returns the exclusive end of the recorded time. */
+  long getEndSecond() {
+    return second + Math.max(1, precisionSeconds);
   }
 
   /** Whether the recorded time is after the arrival, and so cannot be right. */

@@ -39,6 +39,9 @@ final class RecordState {
   /** Of a visit or an order, the events that have stated its content. */
   final List<RowEvent> statements = new ArrayList<>();
 
+  /** Of an inpatient stay, the visit of another class that its admission replaced. */
+  @Nullable RecordState beforeAdmission;
+
   /** Of a list item, the facilities that report it. */
   final Set<String> senders = new TreeSet<>();
 
@@ -55,6 +58,7 @@ final class RecordState {
     copy.seedId = seedId;
     copy.versions = versions;
     copy.doubt = doubt;
+    copy.beforeAdmission = beforeAdmission;
     copy.statements.addAll(statements);
     copy.senders.addAll(senders);
     return copy;

@@ -45,6 +45,7 @@ public final class SentRows {
     Sending.Builder sending =
         Sending.newBuilder()
             .setRecordedSecond(filing.getClock().getSecond())
+            .setPrecisionSeconds(filing.getClock().getPrecisionSeconds())
             .setSentAt(filing.getOrder().getSentAt())
             .setSystemTime(row.getSystemTime())
             .addAllMergedPatientIds(mergedPatientIds)
@@ -172,9 +173,12 @@ public final class SentRows {
     sendingsByContent
         .values()
         .forEach(sendings ->
-            sendings.computeIfPresent(
-                latest.getRecordedSecond(),
-                (_, sending) -> sending.toBuilder().addPositions(position).build()));
+            sendings.replaceAll((second, sending) ->
+                second <= latest.getRecordedSecond()
+                        && latest.getRecordedSecond()
+                            < second + Math.max(1, sending.getPrecisionSeconds())
+                    ? sending.toBuilder().addPositions(position).build()
+                    : sending));
     long lastArrival =
         sendingsByContent.values().stream()
             .flatMap(sendings -> sendings.values().stream())
@@ -188,6 +192,7 @@ public final class SentRows {
             .addSendings(
                 latest.toBuilder()
                     .setSystemTime(lastArrival)
+                    .clearPrecisionSeconds()
                     .clearPositions()
                     .addPositions(position.setOffset(1)))
             .build());
@@ -212,6 +217,10 @@ public final class SentRows {
    * Keeps the earliest sending time, and its first and last position in each of a few deliveries.
    */
   private static Sending mergeSendings(Sending stored, Sending repeat) {
+    if (repeat.getPrecisionSeconds() < stored.getPrecisionSeconds()) {
+      return mergeSendings(
+          stored.toBuilder().setPrecisionSeconds(repeat.getPrecisionSeconds()).build(), repeat);
+    }
     if (repeat.getSentAt() != stored.getSentAt()) {
       long lastSentAt = Math.max(repeat.getSentAt(), stored.getSentAt() + stored.getResendDelay());
       Sending.Builder merged = stored.toBuilder();

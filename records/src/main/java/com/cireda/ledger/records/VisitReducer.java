@@ -2,7 +2,9 @@ package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.model.RecordInstance;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Folds admissions, updates, discharges and their cancellations. */
 final class VisitReducer extends NumberedRecordReducer {
@@ -72,7 +74,63 @@ final class VisitReducer extends NumberedRecordReducer {
       disputeRestart(record, event);
       return;
     }
+    if (becomesInpatient(record, event)) {
+      if (event.isOriginal()) {
+        record.beforeAdmission = record.copyState();
+      } else if (omitsDischarge(record, event)) {
+        // A ward has taken over the patient, or the class of the ended visit is corrected.
+        Fact stay = completeStart(event, record.versions.getFirst());
+        record.setVersions(Stream.concat(record.versions.stream(), Stream.of(stay)));
+        record.latest = event;
+        record.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
+        return;
+      }
+    }
     record.applyChange(event, visit -> changeVisit(visit, record, event));
+  }
+
+  private static boolean becomesInpatient(RecordState record, RowEvent event) {
+    return event.fact().getCode().equals(INPATIENT_CLASS)
+        && record.isEffective()
+        && record.streamEffective().noneMatch(visit -> visit.getCode().equals(INPATIENT_CLASS));
+  }
+
+  /** A plain update keeps the end. An explicit correction of the class may not. */
+  private static boolean omitsDischarge(RecordState record, RowEvent event) {
+    return event.getAction() == RecordEvent.Action.CHANGE
+        && event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.CORRECTION
+        && !event.fact().hasValidTo()
+        && record.versions.stream().allMatch(Fact::hasValidTo)
+        && !isResend(record, event);
+  }
+
+  /**
+   * Restores the visit that a cancelled admission replaced. The admission remains a withdrawn
+   * record, which its later updates find.
+   */
+  @Override
+  void cancelRecord(RecordState record, RowEvent event) {
+    if (!record.isEffective()) {
+      // A second cancellation is a resend, or is meant for the restored visit.
+      selectRecords(
+              records,
+              other ->
+                  record.beforeAdmission != null
+                      && other.origin.equals(record.origin)
+                      && (event.fact().getValidFrom() == 0 || hasStart(other, event)))
+          .stream()
+          .filter(RecordState::isEffective)
+          .forEach(other -> other.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event));
+    } else if (record.beforeAdmission != null
+        && record.statements.containsAll(record.beforeAdmission.statements)) {
+      RecordState restored = record.beforeAdmission.copyState();
+      restored.origin = record.origin;
+      restored.seedId = record.seedId;
+      record.seedId = "";
+      record.statements.removeAll(restored.statements);
+      records.add(records.indexOf(record), restored);
+    }
+    super.cancelRecord(record, event);
   }
 
   @Override

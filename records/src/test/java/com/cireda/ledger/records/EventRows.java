@@ -63,7 +63,11 @@ final class EventRows {
         .setAction(action)
         .setListId(listId)
         .setSender(fields.getOrDefault("sender", "east"));
-    filing.getClockBuilder().setSecond(Long.parseLong(words.getFirst())).setLocalSentAt(true);
+    filing
+        .getClockBuilder()
+        .setSecond(Long.parseLong(words.getFirst()))
+        .setLocalSentAt(true)
+        .setPrecisionSeconds(Integer.parseInt(fields.getOrDefault("precision", "0")));
     filing.getOrderBuilder().setSentAt(getMicros.applyAsLong("sent"));
     filing
         .getDeliveryBuilder()
@@ -78,7 +82,7 @@ final class EventRows {
             switch (action) {
               case START -> RecordInstance.Role.ORIGINAL;
               case SNAPSHOT, MENTION, CLEAR -> RecordInstance.Role.PROVISIONAL;
-              default -> RecordInstance.Role.UPDATE;
+              default -> RecordInstance.Role.valueOf(fields.getOrDefault("role", "UPDATE"));
             });
     if (action == RecordEvent.Action.SEED) {
       filing.clearOrder().getEventBuilder().setSynthetic(true);

@@ -25,6 +25,12 @@ class ReductionTest {
           1 START I start=1; 2 CHANGE I end=2; 3 REOPEN I; 4 CHANGE I end=4; 5 CHANGE I end=5 | a I 1..5
           2 CHANGE I end=2; 3 CHANGE I end=3 | a I 2..3 UNKNOWN_START
           1 START I start=1; 2 CHANGE I start=1 end=4; 3 START I start=3 | a I 1..4; a I 3
+          2 CHANGE E start=1 end=2; 3 CHANGE IMP start=1 role=CORRECTION; 4 CHANGE IMP start=1 | a E 1..2 AMBIGUOUS_TARGET; a IMP 1 AMBIGUOUS_TARGET
+          2 CHANGE E start=1 end=2; 3 CHANGE IMP start=1 role=CORRECTION; 5 CHANGE IMP start=1 end=5 | a IMP 1..5
+          1 START E start=1; 2 START IMP start=1; 3 CANCEL; 4 CHANGE IMP start=1 | a E 1
+          1 START E start=1; 2 START IMP start=1; 3 CANCEL; 4 CHANGE E start=1 end=4 | a E 1..4
+          1 START E start=1; 2 CHANGE E start=1 end=2; 3 START IMP start=1; 4 CANCEL | a E 1..2
+          1 START E start=1; 2 START IMP start=2; 3 CANCEL; 4 CANCEL | a E 1 AMBIGUOUS_TARGET
           1 CANCEL; 2 START I start=1 | a I 1 RESEND
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 CHANGE I start=1 | a I 1..2
           1 START E start=1; 2 CHANGE I start=1 end=2; 3 START E start=1 | a I 1..2
@@ -63,6 +69,12 @@ class ReductionTest {
           1 START met; 9 END met | a met 1..9
           1 START met start=1 end=9; 5 START met start=9 end=20 | a met 1..20
           1 START met start=8; 5 START met start=9 | a met 9
+          1 START met; 2 END; 3 MENTION met | a met 1..2
+          1 START met; 2 CANCEL; 3 MENTION met | ''
+          1 START met; 2 MENTION lis | a lis 1
+          1 MENTION met | a met 1
+          1 START met; 2 END; 3 MENTION lis | a lis 3 RESEND; a met 1..2
+          1 START met; 2 END; 3 MENTION met start=4 | a met 1..2; a met 4 RESEND
           1 START met; 1 END | a met 1..1
           1 START met; 2 END; 2 CHANGE met | a met 1 UNKNOWN_ORDER; a met 1..2 UNKNOWN_ORDER
           1 START met label=1; 2 START lis label=2; 3 END label=1 | a lis 2; a met 1..3
@@ -101,6 +113,12 @@ class ReductionTest {
           1 SNAPSHOT pen; 2 CANCEL pen sender=west | a pen 1 OTHER_SENDER
           1 SNAPSHOT pen; 2 SNAPSHOT pen sender=west; 3 CLEAR | a pen 1 OTHER_SENDER
           1 SNAPSHOT pen; 2 SNAPSHOT pen sender=west; 3 CLEAR; 4 CLEAR sender=west | ''
+          2 CLEAR; 1 SNAPSHOT pen sent=3 | a pen 1 UNKNOWN_ORDER
+          2 CLEAR; 1 SNAPSHOT pen sent=3; 4 CLEAR | ''
+          1 SNAPSHOT pen; 2 CLEAR; 1 SNAPSHOT pen sent=3 | ''
+          1 SNAPSHOT pen; 1 SNAPSHOT mor sent=2 | a mor 1; a pen 1 OMITTED
+          1 SNAPSHOT pen; 1 SNAPSHOT mor; 1 SNAPSHOT mor sent=2 | a mor 1; a pen 1 OMITTED
+          1 SNAPSHOT pen; 1 SNAPSHOT pen sent=2; 1 SNAPSHOT mor sent=2 | a mor 1; a pen 1
           1 SNAPSHOT pen; 2 SNAPSHOT mor | a mor 2; a pen 1 OMITTED
           1 SNAPSHOT pen; 2 SNAPSHOT mor sender=west | a mor 2; a pen 1
           1 SNAPSHOT pen; 2 CLEAR patient=A merged=a | ''
@@ -131,6 +149,10 @@ class ReductionTest {
           9000 CLEAR arrived=10; 8990 SNAPSHOT pen arrived=20 | ''
           21600 SNAPSHOT pen arrived=50000; 30000 CLEAR arrived=30000 | a pen 21600 UNKNOWN_ORDER
           21600 SNAPSHOT pen arrived=25000; 30000 CLEAR arrived=30000 | ''
+          60 SNAPSHOT pen precision=60; 70 CLEAR; 80 CLEAR | a pen 60 UNKNOWN_ORDER
+          60 SNAPSHOT pen precision=60; 120 CLEAR | ''
+          60 SNAPSHOT pen; 70 CLEAR | ''
+          60 SNAPSHOT pen precision=60 delivery=x; 70 CLEAR delivery=x offset=1 | ''
           1 START pen sent=9; 2 CANCEL pen | ''
           1793513400 START pen start=1; 1793515800 CANCEL pen | a pen 1 UNKNOWN_ORDER
           """)

@@ -3,7 +3,6 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -13,17 +12,27 @@ class AmbiguousEventTest {
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
   @Test
-  @KnownIssue("TR21")
   void anAllergyWithoutSecondsInTheMinuteOfADenialIsDisputed() throws IOException {
     assertDisputed("01100010 ADT^A08 a AL1 3=NKDA", "011000 ADT^A08 a AL1 3=pen");
   }
 
   @Test
-  @KnownIssue("TR22")
   void aTransferToAWardAfterAnEmergencyDischargeIsDisputed() throws IOException {
     assertDisputed(
         "02 ADT^A03 a PV1 2=E 19=% 44=202603020600 45=202603020900",
         "03 ADT^A06 a PV1 2=I 19=% 44=202603020600");
+  }
+
+  @Test
+  void anAllergyWithoutMinutesInTheHourOfADenialIsDisputed() throws IOException {
+    assertDisputed("0110 ADT^A08 a AL1 3=pen", "011030 ADT^A08 a AL1 3=NKDA");
+    assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
+  }
+
+  @Test
+  void anAllergyRecordedBeforeADenialAndFirstSentAfterItIsDisputed() throws IOException {
+    assertDisputed("02 ADT^A08 a AL1 3=NKDA", "03 ADT^A08 a EVN 2=202603011000 / AL1 3=pen");
+    assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
   }
 
   private void assertDisputed(String... history) throws IOException {

@@ -220,24 +220,39 @@ public record Observation(
    * @param prefix of the record ids whose revisions are compared with the row's
    * @param localRecordTime the time in the instance or record id, if it is in the source's zone
    * @param localSentAt whether the order's {@code sentAt} is in the source's zone
+   * @param precisionSeconds of an event, how many seconds its time covers, such as 60 for a minute
    */
   public record Clock(
       long second,
       String zone,
       @Nullable String prefix,
       @Nullable String localRecordTime,
-      @Nullable Boolean localSentAt) {
+      @Nullable Boolean localSentAt,
+      @Nullable Integer precisionSeconds) {
+    public Clock(
+        long second,
+        String zone,
+        @Nullable String prefix,
+        @Nullable String localRecordTime,
+        @Nullable Boolean localSentAt) {
+      this(second, zone, prefix, localRecordTime, localSentAt, null);
+    }
+
+    public Clock withPrecision(int precisionSeconds) {
+      return new Clock(second, zone, prefix, localRecordTime, localSentAt, precisionSeconds);
+    }
+
     @JsonIgnore
     public boolean isLocal() {
       return zone.equals("source");
     }
 
     public Clock withPrefix(String prefix) {
-      return new Clock(second, zone, prefix, localRecordTime, localSentAt);
+      return new Clock(second, zone, prefix, localRecordTime, localSentAt, precisionSeconds);
     }
 
     public Clock withLocalRecordTime(@Nullable String time) {
-      return new Clock(second, zone, prefix, time, localSentAt);
+      return new Clock(second, zone, prefix, time, localSentAt, precisionSeconds);
     }
   }
 

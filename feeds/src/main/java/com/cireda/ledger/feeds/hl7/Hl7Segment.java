@@ -140,6 +140,15 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
                     .toString());
   }
 
+  /** Returns how many seconds a time covers if it ends with its hour or minute, or else 1. */
+  int getPrecisionSeconds(int field) {
+    Matcher parts = TIME.matcher(getText(field));
+    if (!parts.matches() || parts.group(4) == null || parts.group(6) != null) {
+      return 1;
+    }
+    return parts.group(5) == null ? 3600 : 60;
+  }
+
   boolean hasOffset(int field) {
     return getText(field).contains("+") || getText(field).contains("-");
   }

@@ -209,17 +209,33 @@ final class MessageContext {
     }
     Optional<String> sentAt = findSentTime();
     // A recorded date would put the event before the others of its day.
+    Optional<String> sentOnRecordedDate =
+        sentAt.filter(time ->
+            Times.isPartialDate(recordedAt)
+                && toSecond(recordedAt) < toSecond(time)
+                && toSecond(time) < Times.toEndInstant(recordedAt, zone).getEpochSecond());
     Observation.Clock clock =
-        sentAt
-            .filter(time ->
-                Times.isPartialDate(recordedAt)
-                    && toSecond(recordedAt) < toSecond(time)
-                    && toSecond(time) < Times.toEndInstant(recordedAt, zone).getEpochSecond())
+        sentOnRecordedDate
             .map(time -> createClock(getSegment("MSH"), 7, time))
             .orElseGet(this::createRecordedClock);
+    int precisionSeconds =
+        sentOnRecordedDate.isPresent() || findEventTime().isEmpty()
+            ? getSegment("MSH").getPrecisionSeconds(7)
+            : getEventPrecisionSeconds(clock.second());
     addOrderedFact(
-        fact.event(event).clock(clock),
+        fact.event(event)
+            .clock(precisionSeconds > 1 ? clock.withPrecision(precisionSeconds) : clock),
         new Observation.Order(0, 0, null, null, sentAt.orElse(null), null));
+  }
+
+  /** Returns how many seconds EVN-2 covers, without those after MSH-7. */
+  private int getEventPrecisionSeconds(long recordedSecond) {
+    int precisionSeconds = getSegment("EVN").getPrecisionSeconds(2);
+    return findSentTime()
+        .map(time -> toSecond(time) + getSegment("MSH").getPrecisionSeconds(7) - recordedSecond)
+        .filter(seconds -> seconds > 0 && seconds < precisionSeconds)
+        .map(Long::intValue)
+        .orElse(precisionSeconds);
   }
 
   /**

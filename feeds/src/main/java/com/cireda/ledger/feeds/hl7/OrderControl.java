@@ -23,6 +23,11 @@ enum OrderControl {
     this.controlCodes = controlCodes;
   }
 
+  /** Whether {@code order} only acknowledges, numbers or refers to an order, without a status. */
+  static boolean isMention(Hl7Segment order) {
+    return List.of("NA", "OK", "RE", "SN").contains(order.getCode(1)) && order.getCode(5).isEmpty();
+  }
+
   /** Of the two fields, the one that ends the order more firmly decides. */
   static OrderControl readControl(Hl7Segment order) {
     String code = order.getCode(1);

@@ -71,7 +71,12 @@ final class PharmacySegments {
                       ? effectiveAt
                       : Course.addSupply(effectiveAt, null));
     } else {
-      action = control == OrderControl.NEW ? "start" : ended ? "end" : "change";
+      action =
+          switch (control) {
+            case NEW -> "start";
+            case STOPPED, COMPLETED -> "end";
+            default -> OrderControl.isMention(order) ? "mention" : "change";
+          };
       fact =
           startFact(
               "medicationOrder",

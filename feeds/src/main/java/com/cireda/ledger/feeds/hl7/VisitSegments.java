@@ -47,7 +47,8 @@ final class VisitSegments {
     String recordedAt = context.getRecordedTime();
     long revision = context.getEventRevision();
     boolean isAdmission = event.equals("A01") || event.equals("A04");
-    var instance = Observation.Instance.of(isAdmission ? "original" : "update", "", "");
+    String role = isAdmission ? "original" : event.equals("A06") ? "correction" : "update";
+    var instance = Observation.Instance.of(role, "", "");
     if (event.equals("A11")) {
       context.addEvent(
           Observation.builder(context.getPatientId(), recordId, revision)

@@ -23,6 +23,7 @@ import java.util.EnumSet;
  */
 final class FilingJson {
   private static final int MAX_NAMESPACE_BYTES = 256;
+  private static final int MAX_PRECISION_SECONDS = 3600;
   private static final EnumNames<Filing.Match> MATCHES =
       new EnumNames<>(EnumSet.range(Filing.Match.EXACT, Filing.Match.STRICT));
   private static final EnumNames<Filing.TieRule> TIE_RULES =
@@ -119,6 +120,8 @@ final class FilingJson {
         case "zone" -> clock.setZone(CLOCK_ZONES.parse(reader.getString()));
         case "prefix" -> clock.setPrefix(readRecordId(reader));
         case "localRecordTime" -> clock.setLocalRecordTime(readStart(reader, zone));
+        case "precisionSeconds" ->
+            clock.setPrecisionSeconds((int) reader.getLong(1, MAX_PRECISION_SECONDS));
         case "localSentAt" -> clock.setLocalSentAt(reader.getBoolean());
         default -> throw InvalidValueException.ofUnknownField();
       }
@@ -209,13 +212,14 @@ final class FilingJson {
         switch (event.getAction()) {
           case END -> event.getKind() == RecordEvent.Kind.ORDER;
           case REOPEN -> event.getKind() == RecordEvent.Kind.VISIT;
-          case SNAPSHOT, MENTION, CLEAR -> isList;
+          case MENTION -> event.getKind() != RecordEvent.Kind.VISIT;
+          case SNAPSHOT, CLEAR -> isList;
           default -> true;
         };
     if (!isActionOfKind) {
       reader.failField(
           "event",
-          "action end requires kind order, reopen kind visit, and snapshot, mention and clear kind list");
+          "action end requires kind order, reopen kind visit, mention kind order or list, and snapshot and clear kind list");
     }
     boolean hasExpectedStatus =
         switch (event.getAction()) {
