@@ -66,7 +66,11 @@ class RuleUpgradeTest {
 
   private static JsonNode startNode(EmbeddedCluster cluster) throws IOException {
     cluster.startNodes(Fixture.NODE_ID);
-    return cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
+    return cluster.waitForStatus(
+        Fixture.NODE_ID,
+        status ->
+            status.path("ready").asBoolean()
+                && !status.path("warnings").toString().contains("losses is unfinished"));
   }
 
   private static List<JsonNode> readEarlierAnswers(Path directory) throws IOException {

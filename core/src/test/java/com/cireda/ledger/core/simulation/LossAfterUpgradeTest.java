@@ -3,8 +3,10 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
@@ -64,6 +66,68 @@ class LossAfterUpgradeTest {
         createResult("allergy/a/", 9, 0, 0).setStatus(Fact.Status.RETRACTED).setPrefix(true));
 
     assertUpgradeResult(List.of(), "no known allergies");
+  }
+
+  @Test
+  void aResultWhoseAccessionNumberAnotherPatientReusedIsRestored() {
+    ingestFacts(createResult("OBX/1/", computeRevision(-3), 24, 0));
+    ingestFacts(createResult("OBX/1/", computeRevision(-2), 90, 96).setPatientId("b"));
+    ingestFacts(createResult("OBX/1/", computeRevision(-1) + 1, 91, 96).setPatientId("b"));
+
+    assertUpgradeResult(List.of(24.0), "another patient's result");
+  }
+
+  @Test
+  void aResultThatItsSourceMovedOrWithdrewIsNotRestored() {
+    for (int number = 1; number <= 4; number++) {
+      ingestFacts(createResult("OBX/" + number + "/", computeRevision(-3), number, 0));
+    }
+    ingestFacts(
+        createResult("OBX/1/", computeRevision(-2), 1, 0).setPatientId("b"),
+        createResult("OBX/2/", computeRevision(-2) + 1, 90, 1).setPatientId("b"),
+        createResult("OBX/3/", computeRevision(-2), 3, 0).setStatus(Fact.Status.REASSIGNED));
+    ingestFacts(
+        createResult("OBX/3/", computeRevision(-1), 90, 96).setPatientId("b"),
+        createResult("OBX/4/", computeRevision(-1), 90, 0).setPatientId("b"));
+
+    assertUpgradeResult(List.of(4.0), "'OBX/4/'");
+  }
+
+  @Test
+  void aDeathBeforeTheBirthIsFlagged() {
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    Snapshot snapshot =
+        new Transactions(gateway, null).beginRead(Principal.ROOT, OptionalLong.empty());
+    Member.Builder member = snapshot.getMember("a").toBuilder();
+    member.getDemographicsBuilder().setBirthDate("1980-01-01").setDeceasedAt(HOUR);
+    var proposal = new Proposal();
+    proposal.editCatalog().addMembers(member);
+    proposal
+        .editSlice(snapshot.catalog().getPartition("a"))
+        .addMemberUpdatesBuilder()
+        .setMember(member);
+    gateway.submitProposal(proposal);
+
+    assertUpgradeResult(List.of(), "deceasedAt precedes birthDate");
+  }
+
+  @Test
+  void theScanIsPendingUntilItsLastStep() {
+    BundleUpgradeTest.upgradeCluster(scenario);
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var scan = new EarlierLosses(gateway);
+
+    for (boolean expected : List.of(true, true, false)) {
+      Snapshot snapshot =
+          new Transactions(gateway, null).beginRead(Principal.ROOT, OptionalLong.empty());
+      assertThat(EarlierLosses.isScanPending(snapshot)).isEqualTo(expected);
+      scan.flagNextMembers();
+    }
+  }
+
+  @Test
+  void aNewClusterHasNoPendingScan() {
+    assertThat(EarlierLosses.isScanPending(new IdentityLedger("a").readSnapshot())).isFalse();
   }
 
   private void assertUpgradeResult(List<Double> expectedValues, String expectedCause) {

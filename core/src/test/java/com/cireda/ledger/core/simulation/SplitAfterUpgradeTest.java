@@ -5,6 +5,7 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
 import static com.cireda.ledger.core.simulation.IdentityLedger.createUpdate;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
@@ -13,6 +14,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -22,6 +24,7 @@ import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -179,16 +182,37 @@ class SplitAfterUpgradeTest {
 
   @Test
   void upgradeRestoresARecordThatAnEarlierSplitLeftWithdrawn() {
-    sendAllergyAndCopiedRetraction();
-    new IdentityService(new Transactions(gateway, null), (_, _) -> {})
-        .commitChange(ROOT, createSplit());
-    BundleUpgradeTest.upgradeCluster(scenario);
-    assertThat(IdentityLedger.listEffective(readSnapshot(), "b")).isEmpty();
+    splitBeforeUpgrade();
 
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       new EarlierSplits(gateway).repairSplits();
       assertRestoredAllergy();
     }
+  }
+
+  @Test
+  void aRepairThatAlwaysFailsFlagsBothPatientsAndReturns() {
+    splitBeforeUpgrade();
+
+    new EarlierSplits(failChartReads(new IllegalStateException("invalid chart"))).repairSplits();
+
+    assertThat(IdentityLedger.listOpenItems(readSnapshot(), SOURCE_ID))
+        .singleElement()
+        .satisfies(item -> {
+          assertThat(item.getCause()).contains("invalid chart");
+          assertThat(item.getPatientIdsList()).containsExactly("a", "b");
+        });
+  }
+
+  @Test
+  void aRepairIsRetriedAfterAnOutage() {
+    splitBeforeUpgrade();
+    var outage = new LedgerException(LedgerException.Code.UNAVAILABLE, "no replica");
+
+    assertThatThrownBy(new EarlierSplits(failChartReads(outage))::repairSplits).isSameAs(outage);
+    new EarlierSplits(gateway).repairSplits();
+
+    assertRestoredAllergy();
   }
 
   @Test
@@ -219,6 +243,25 @@ class SplitAfterUpgradeTest {
     splitAfterUpgrade();
 
     assertThat(listCauses()).singleElement().asString().contains("date of death of member 'a'");
+  }
+
+  private void splitBeforeUpgrade() {
+    sendAllergyAndCopiedRetraction();
+    new IdentityService(new Transactions(gateway, null), (_, _) -> {})
+        .commitChange(ROOT, createSplit());
+    BundleUpgradeTest.upgradeCluster(scenario);
+    assertThat(IdentityLedger.listEffective(readSnapshot(), "b")).isEmpty();
+  }
+
+  private Cluster failChartReads(RuntimeException failure) {
+    return Reflection.newProxy(
+        Cluster.class,
+        (_, method, arguments) -> {
+          if (method.getName().startsWith("read")) {
+            throw failure;
+          }
+          return method.invoke(gateway, arguments);
+        });
   }
 
   /** Stores "no known allergy" under patient a as the earlier releases did. */

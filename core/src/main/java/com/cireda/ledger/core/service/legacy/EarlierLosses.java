@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -13,10 +14,13 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.claims.MergedClaims;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -48,13 +52,23 @@ public final class EarlierLosses {
     if (isComplete || snapshot.getEnvironment().engineVersion() < 4) {
       return;
     }
-    isComplete =
-        snapshot
-                .catalog()
-                .getAppliedRequests()
-                .findSystemTime(REQUEST_ID, snapshot.asOf())
-                .isPresent()
-            || flagPage(snapshot);
+    isComplete = !isScanPending(snapshot) || flagPage(snapshot);
+  }
+
+  /** Whether a member of an earlier release may have a loss that is not flagged yet. */
+  public static boolean isScanPending(Snapshot snapshot) {
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    return snapshot
+            .catalog()
+            .getAppliedRequests()
+            .findSystemTime(REQUEST_ID, snapshot.asOf())
+            .isEmpty()
+        && !snapshot
+            .catalog()
+            .getEnvironments()
+            .get(Math.min(upgradeTime - 1, snapshot.asOf()))
+            .sources()
+            .isEmpty();
   }
 
   /**
@@ -82,13 +96,14 @@ public final class EarlierLosses {
       flagMember(snapshot, member);
       lastMemberId = member.getMemberId();
     }
-    if (members.isEmpty() && !lastMemberId.isEmpty()) {
+    if (members.isEmpty()) {
       var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
     }
     return members.isEmpty();
   }
 
   private void flagMember(Snapshot snapshot, Member member) {
+    flagLifeDates(snapshot, snapshot.getMember(member.getMemberId()));
     for (Identifier identifier : member.getIdentifiersList()) {
       Source source = snapshot.getEnvironment().sources().get(identifier.getSourceId());
       if (source != null
@@ -114,6 +129,40 @@ public final class EarlierLosses {
             (_, proposal) -> proposeItems(part, proposal));
       }
     }
+  }
+
+  /** The item belongs to the first registered source of {@code member}. */
+  private void flagLifeDates(Snapshot snapshot, Member member) {
+    Optional<String> error = LifeDates.findError(member.getDemographics(), snapshot.asOf());
+    Optional<Identifier> identifier =
+        member.getIdentifiersList().stream()
+            .filter(id -> snapshot.getEnvironment().sources().containsKey(id.getSourceId()))
+            .findFirst();
+    if (error.isEmpty() || identifier.isEmpty()) {
+      return;
+    }
+    flagPatients(
+        ingestion,
+        identifier.get().getSourceId(),
+        QuarantineItem.newBuilder()
+            .setQuarantineId("upgrade-dates-" + Keys.computeDigest(member.getMemberId()))
+            .setCause(
+                "an earlier release stored impossible dates for member '%s': %s. Correct them with POST /v1/members; then resolve this item"
+                    .formatted(member.getMemberId(), error.get()))
+            .addPatientIds(identifier.get().getPatientId()));
+  }
+
+  /** Opens {@code item} for every type of fact, unless {@code sourceId} has an item with its id. */
+  static void flagPatients(
+      IngestionService ingestion, String sourceId, QuarantineItem.Builder item) {
+    item.addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
+    ingestion.commitDerivedFacts(
+        Principal.ROOT,
+        sourceId,
+        (_, proposal) -> {
+          proposal.editCatalog().getProgressBuilder().setSourceId(sourceId).addQuarantined(item);
+          return List.of();
+        });
   }
 
   /** Returns the restorations. A loss that a later revision has decided opens no item. */

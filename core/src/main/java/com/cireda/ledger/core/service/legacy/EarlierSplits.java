@@ -3,15 +3,19 @@ package com.cireda.ledger.core.service.legacy;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.service.records.splits.CrossWithdrawals;
 import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.service.records.splits.SplitSides;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Lists;
 import java.util.List;
 
@@ -62,13 +66,34 @@ public final class EarlierSplits {
             .listChanges("", lastChangeId, upgradeTime - 1, CHANGES_PER_STEP);
     for (IdentityChange change : changes) {
       SplitSides.listSharedSources(snapshot.rewindTo(change.getSystemTime() - 1), change)
-          .forEach(this::repairSource);
+          .forEach(this::repairOrFlagSource);
       lastChangeId = change.getChangeId();
     }
     if (changes.isEmpty() && !lastChangeId.isEmpty()) {
       var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
     }
     return changes.isEmpty();
+  }
+
+  /** Rethrows only an outage: any other failure would recur, and no node would ever serve. */
+  private void repairOrFlagSource(SplitSides sides) {
+    try {
+      repairSource(sides);
+    } catch (RuntimeException e) {
+      if (e instanceof LedgerException refusal && refusal.getCode().getStatus() >= 500) {
+        throw e;
+      }
+      String changeId = sides.change().getChangeId();
+      EarlierLosses.flagPatients(
+          new IngestionService(cluster, transactions),
+          sides.sourceId(),
+          QuarantineItem.newBuilder()
+              .setQuarantineId("upgrade-split-" + Keys.computeDigest(changeId))
+              .setCause(
+                  "the upgrade failed to restore the records that split '%s' left withdrawn (%s). Send each person's records again with higher revisions; then resolve this item"
+                      .formatted(changeId, e))
+              .addAllPatientIds(sides.nextHolders().keySet()));
+    }
   }
 
   private void repairSource(SplitSides sides) {

@@ -140,6 +140,13 @@ final class LossDetector {
                   retraction,
                   "was retracted by \"no known allergies\", which an earlier release applied to every allergen type"));
     }
+    if (latest.getStatus() == Fact.Status.REASSIGNED && isEarlyResult(latest)) {
+      return Optional.of(
+          new SuspectedLoss(
+              version,
+              latest,
+              "was withdrawn by an earlier release for another patient's result with its accession number, and is effective again"));
+    }
     if (latest.getStatus() != Fact.Status.REASSIGNED || !isEarlyResource(latest)) {
       return Optional.empty();
     }
@@ -162,6 +169,9 @@ final class LossDetector {
     var entries = new RecordEntries(snapshot, version.getSourceId(), new Proposal());
     entries.loadEntries(List.of(version.getRecordId()));
     List<Fact> revisions = entries.readRevisions(List.of(version.getRecordId()));
+    if (isEarlyResult(loss.latest())) {
+      return !hasReusedNumber(version, revisions);
+    }
     // A history bundle lists the newest version first.
     boolean isHistory =
         revisions.stream()
@@ -176,6 +186,23 @@ final class LossDetector {
                 ? cause.getValidFrom() != version.getValidFrom()
                     || !cause.getCode().equals(version.getCode())
                 : isHistory);
+  }
+
+  /** Whether another patient's different, uncorrected result first withdrew {@code version}. */
+  private static boolean hasReusedNumber(Fact version, List<Fact> revisions) {
+    long withdrawalRevision =
+        revisions.stream()
+            .filter(other -> other.getPatientId().equals(version.getPatientId()))
+            .mapToLong(Fact::getRevision)
+            .filter(revision -> revision > version.getRevision())
+            .min()
+            .orElse(version.getRevision());
+    return revisions.stream()
+        .filter(
+            cause -> cause.getRevision() == withdrawalRevision && !ReusedNumbers.isChange(cause))
+        .anyMatch(cause ->
+            cause.getValidFrom() != version.getValidFrom()
+                || cause.getValue() != version.getValue());
   }
 
   private static boolean followsFutureVersion(Fact version, Fact latest) {
@@ -207,6 +234,11 @@ final class LossDetector {
   private boolean isEarlyResource(Fact stored) {
     return stored.getSystemTime() < thirdReleaseTime
         && FHIR_RECORD_ID.matcher(stored.getRecordId()).matches();
+  }
+
+  private boolean isEarlyResult(Fact stored) {
+    return stored.getSystemTime() < thirdReleaseTime
+        && HL7_RESULT_ID.matcher(stored.getRecordId()).matches();
   }
 
   private static boolean isOtherDraw(Fact version, Fact latest) {

@@ -3,7 +3,9 @@ package com.cireda.ledger.server.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.service.RefusalReporter;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -84,6 +86,11 @@ public final class NodeRoutes {
     }
     if (status.ready()) {
       warnings.addAll(RefusalReporter.listWarnings(runtime.getCluster().getCatalog()));
+      if (EarlierLosses.isScanPending(
+          new Transactions(runtime.getCluster(), null).getLocalSnapshot())) {
+        warnings.add(
+            "the scan for earlier releases' losses is unfinished, so a member with one may not be flagged yet");
+      }
     }
     return warnings;
   }
