@@ -11,3 +11,6 @@ one split whose repair always throws would keep every node from serving. A test 
 
 **The status during the scan for losses.** The first version asked whether any member predates the upgrade, which reads every member
 of a new cluster on each status request. It now asks whether any source does.
+
+**Reused accession numbers.** The first version restored a result that its source had withdrawn with status W, which
+`TwoUpgradesImportTest` caught. A withdrawal with a revision of its own now rules out a loss.

@@ -170,7 +170,8 @@ final class LossDetector {
     entries.loadEntries(List.of(version.getRecordId()));
     List<Fact> revisions = entries.readRevisions(List.of(version.getRecordId()));
     if (isEarlyResult(loss.latest())) {
-      return !hasReusedNumber(version, revisions);
+      return ReusedNumbers.findWrongPatients(revisions).contains(RecordKey.of(version))
+          || !hasReusedNumber(version, revisions);
     }
     // A history bundle lists the newest version first.
     boolean isHistory =

@@ -115,7 +115,7 @@ public record ReusedNumbers(
    * Finds the withdrawals that the source sent, which unlike derived ones have a revision of their
    * own.
    */
-  private static Set<RecordKey> findWrongPatients(List<Fact> history) {
+  static Set<RecordKey> findWrongPatients(List<Fact> history) {
     Set<Long> sentRevisions =
         history.stream()
             .filter(stored -> stored.getStatus() != Fact.Status.REASSIGNED)
