@@ -28,6 +28,7 @@ final class MemberReplay {
   private final MemberModel model;
   private final Members members;
   private final Findings findings;
+  private final UnclassifiedReadings unclassifiedReadings = new UnclassifiedReadings();
   private final Decisions decisions = new Decisions();
   private final Map<String, ShownState> packagesById = new HashMap<>();
   private final Map<Trace.Version, ObservedVersion> observedVersions = new HashMap<>();
@@ -199,9 +200,7 @@ final class MemberReplay {
     if (isAllowed
         && !isRequired
         && !situation.charts().isEmpty()
-        && situation.charts().stream()
-            .allMatch(
-                chart -> UnclassifiedReadings.changesConclusion(rule, chart, situation.time()))) {
+        && unclassifiedReadings.requiresFlag(rule, situation.charts(), situation.time())) {
       findings.addCount("requiredFlags", 1);
       isRequired = true;
     }

@@ -225,7 +225,19 @@ public final class VersionTracker {
           .filter(item -> !current.supporting().contains(item))
           .forEach(retained::add);
     }
-    Rule.Evaluation evaluation = evaluateRule(step, retained, /* isInHand= */ false);
+    for (Rule.Evaluation evaluation :
+        evaluateRule(step, retained, /* isInHand= */ false).listPermittedResults()) {
+      applyEvaluation(step, state, range, retained, evaluation);
+    }
+  }
+
+  private void applyEvaluation(
+      Step step,
+      State state,
+      VersionRange range,
+      Set<Evidence> retained,
+      Rule.Evaluation evaluation) {
+    Conclusion current = state.conclusion;
     Conclusion next = evaluation.conclusion();
     possibleTruths.add(evaluation.truth());
     if (next != null && evaluation.hasUnknownRecord()) {
@@ -249,11 +261,17 @@ public final class VersionTracker {
       step.collector.accept(
           state, state.isUnconstrained ? new VersionRange(range.min(), range.max() + 1) : range);
     } else {
-      Conclusion revised = reviseConclusion(current, step, retained);
-      if (revised == null) {
-        step.collector.accept(INACTIVE, range);
-      } else {
-        addVersion(step, state, range, revised);
+      for (Rule.Evaluation inHand :
+          evaluateRule(step, retained, /* isInHand= */ true).listPermittedResults()) {
+        Conclusion revised =
+            inHand.conclusion() == null
+                ? reviseConclusion(current, step, retained)
+                : inHand.conclusion();
+        if (revised == null) {
+          step.collector.accept(INACTIVE, range);
+        } else {
+          addVersion(step, state, range, revised);
+        }
       }
     }
   }
@@ -275,10 +293,6 @@ public final class VersionTracker {
   /** Returns what stands while the outcome is unknown. It never cites a replaced revision. */
   private @Nullable Conclusion reviseConclusion(
       Conclusion current, Step step, Set<Evidence> retained) {
-    Conclusion inHand = evaluateRule(step, retained, /* isInHand= */ true).conclusion();
-    if (inHand != null) {
-      return inHand;
-    }
     Rule.Evaluation revised =
         rule.evaluateStanding(
             step.chart, step.situation.time(), step.behindKinds, retained, current);

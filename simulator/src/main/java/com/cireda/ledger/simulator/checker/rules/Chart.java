@@ -6,12 +6,11 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** The input of the rules: a member's effective facts, indexed by value set. Immutable. */
@@ -21,15 +20,13 @@ public final class Chart {
   private final List<Fact> unclassifiedFacts;
   private final LocalDate birthDate;
   private final long deceasedAt;
-  private final Demographics member;
-  private final Map<Fact, Long> arrivalTimes;
+  private final ToLongFunction<Fact> arrivalTimes;
 
   /** Indexes the keys of {@code arrivalTimes}, whose values are system times. */
   public Chart(Demographics member, Map<Fact, Long> arrivalTimes) {
-    this.member = member;
     facts = List.copyOf(arrivalTimes.keySet());
     unclassifiedFacts = Terms.filterFacts(facts, ValueSet::isUnclassified);
-    this.arrivalTimes = arrivalTimes;
+    this.arrivalTimes = fact -> Objects.requireNonNull(arrivalTimes.get(fact));
     birthDate = LocalDate.parse(member.birthDate());
     deceasedAt =
         member.deceasedAt() == null
@@ -40,6 +37,34 @@ public final class Chart {
         factsBySet.computeIfAbsent(set, _ -> new ArrayList<>()).add(fact);
       }
     }
+  }
+
+  /** Shares with {@code base} the lists of the value sets that the replacement does not affect. */
+  private Chart(Chart base, Fact original, Fact replacement) {
+    birthDate = base.birthDate;
+    deceasedAt = base.deceasedAt;
+    arrivalTimes = fact -> base.getArrivalTime(fact.equals(replacement) ? original : fact);
+    facts = copyWithout(base.facts, original);
+    facts.add(replacement);
+    unclassifiedFacts = copyWithout(base.unclassifiedFacts, original);
+    if (ValueSet.isUnclassified(replacement)) {
+      unclassifiedFacts.add(replacement);
+    }
+    factsBySet.putAll(base.factsBySet);
+    for (ValueSet set : ValueSet.findAll(original)) {
+      factsBySet.put(set, copyWithout(getFacts(set), original));
+    }
+    for (ValueSet set : ValueSet.findAll(replacement)) {
+      List<Fact> members = new ArrayList<>(getFacts(set));
+      members.add(replacement);
+      factsBySet.put(set, members);
+    }
+  }
+
+  private static List<Fact> copyWithout(List<Fact> facts, Fact removed) {
+    List<Fact> copy = new ArrayList<>(facts);
+    copy.remove(removed);
+    return copy;
   }
 
   public List<Fact> getFacts() {
@@ -55,14 +80,24 @@ public final class Chart {
   }
 
   Chart replaceFact(Fact original, Fact replacement) {
-    var replaced = new HashMap<>(arrivalTimes);
-    replaced.remove(original);
-    replaced.put(replacement, getArrivalTime(original));
-    return new Chart(member, replaced);
+    return new Chart(this, original, replacement);
+  }
+
+  /** Returns the last instant that the year or month of {@code fact} can mean. */
+  long getLatestStart(Fact fact) {
+    return Math.clamp(getArrivalTime(fact), fact.validFrom(), fact.validFromEnd() - 1);
+  }
+
+  Chart moveToLatestStarts(List<Fact> partiallyDated) {
+    Chart moved = this;
+    for (Fact fact : partiallyDated) {
+      moved = moved.replaceFact(fact, fact.withValidFrom(getLatestStart(fact)));
+    }
+    return moved;
   }
 
   long getArrivalTime(Fact fact) {
-    return Objects.requireNonNull(arrivalTimes.get(fact));
+    return arrivalTimes.applyAsLong(fact);
   }
 
   LocalDate getBirthDate() {
@@ -74,27 +109,16 @@ public final class Chart {
   }
 
   /**
-   * Returns this chart with each combination of the year and month dates that pass {@code isRead}
-   * at their last instant. Past four of them, those of the same value sets move together.
+   * Returns this chart with each combination of {@code partiallyDated} at their last instant. Past
+   * four of them, those of the same value sets move together.
    */
-  List<Chart> listAlternatives(Predicate<Fact> isRead) {
-    List<Fact> imprecise =
-        Terms.filterFacts(facts, fact -> fact.hasYearOrMonthPrecision() && isRead.test(fact));
-    Function<Fact, Object> getGroup = imprecise.size() <= 4 ? fact -> fact : ValueSet::findAll;
-    List<Map<Fact, Long>> readings = new ArrayList<>(List.of(arrivalTimes));
-    for (List<Fact> group : imprecise.stream().collect(Collectors.groupingBy(getGroup)).values()) {
-      for (Map<Fact, Long> reading : List.copyOf(readings)) {
-        Map<Fact, Long> late = new HashMap<>(reading);
-        for (Fact fact : group) {
-          long arrivalTime = Objects.requireNonNull(late.remove(fact));
-          late.put(
-              fact.withValidFrom(
-                  Math.clamp(arrivalTime, fact.validFrom(), fact.validFromEnd() - 1)),
-              arrivalTime);
-        }
-        readings.add(late);
-      }
+  List<Chart> listAlternatives(List<Fact> partiallyDated) {
+    Function<Fact, Object> getGroup = partiallyDated.size() <= 4 ? fact -> fact : ValueSet::findAll;
+    List<Chart> readings = new ArrayList<>(List.of(this));
+    for (List<Fact> group :
+        partiallyDated.stream().collect(Collectors.groupingBy(getGroup)).values()) {
+      readings.addAll(readings.stream().map(reading -> reading.moveToLatestStarts(group)).toList());
     }
-    return readings.stream().skip(1).map(reading -> new Chart(member, reading)).toList().reversed();
+    return readings.subList(1, readings.size()).reversed();
   }
 }

@@ -44,12 +44,19 @@ public enum Rule {
    *
    * @param conclusion present exactly if {@code truth} is true
    * @param hasUnknownRecord whether a record that was not understood could change the conclusion
+   * @param atSearchLimit the result of a node that stops searching the partial dates; null if they
+   *     are too few for that
    */
   public record Evaluation(
       Truth truth,
       @Nullable Conclusion conclusion,
       boolean hasUnknownRecord,
-      long nextChangeTime) {}
+      long nextChangeTime,
+      @Nullable Evaluation atSearchLimit) {
+    public List<Evaluation> listPermittedResults() {
+      return atSearchLimit == null ? List.of(this) : List.of(this, atSearchLimit);
+    }
+  }
 
   Rule(Function<Terms, Outcome> logic, String... neededKinds) {
     this.logic = logic;
@@ -86,40 +93,17 @@ public enum Rule {
       Set<String> behindKinds,
       Set<Evidence> retained,
       boolean readsUnclassified) {
-    return evaluate(chart, now, behindKinds, retained, readsUnclassified, true);
-  }
-
-  private Evaluation evaluate(
-      Chart chart,
-      long now,
-      Set<String> behindKinds,
-      Set<Evidence> retained,
-      boolean readsUnclassified,
-      boolean triesAlternatives) {
-    List<Fact> unclassified = readsUnclassified ? chart.getUnclassifiedFacts() : List.of();
-    var terms =
-        new Terms(chart, unclassified, now, readsUnclassified && isBehind(behindKinds), retained);
-    terms.setLateSource(isBehind(behindKinds));
-    Outcome outcome = terms.hasReached(chart.getDeceasedAt()) ? Outcome.CLEAR : logic.apply(terms);
-    Conclusion conclusion =
-        outcome.truth() == Truth.TRUE ? outcome.finding().get().toConclusion(chart) : null;
-    long nextChangeTime = terms.getNextChangeTime();
-    boolean isFlagged = terms.hasUnknownRecord();
-    for (Chart alternative :
-        triesAlternatives ? chart.listAlternatives(terms::mayHaveRead) : List.<Chart>of()) {
-      Evaluation late = evaluate(alternative, now, behindKinds, retained, readsUnclassified, false);
-      nextChangeTime = Math.min(nextChangeTime, late.nextChangeTime());
-      if (late.truth() != outcome.truth()) {
-        return new Evaluation(Truth.UNKNOWN, null, terms.hasUnknownRecord(), nextChangeTime);
-      }
-      if (conclusion != null
-          && late.conclusion() != null
-          && !conclusion.severity().equals(late.conclusion().severity())) {
-        isFlagged = true;
-        conclusion = conclusion.severity().equals("critical") ? late.conclusion() : conclusion;
-      }
-    }
-    return new Evaluation(outcome.truth(), conclusion, isFlagged, nextChangeTime);
+    boolean isBehind = isBehind(behindKinds);
+    Function<Chart, Terms> termsFactory =
+        reading -> {
+          List<Fact> unclassified = readsUnclassified ? reading.getUnclassifiedFacts() : List.of();
+          var terms =
+              new Terms(reading, unclassified, now, readsUnclassified && isBehind, retained);
+          terms.setLateSource(isBehind);
+          return terms;
+        };
+    return new PartialDateSearch(chart, termsFactory, logic)
+        .evaluateReadings(new InteriorReadings(this, chart, now));
   }
 
   /**
@@ -153,6 +137,7 @@ public enum Rule {
         revised = null;
       }
     }
-    return new Evaluation(Truth.of(revised != null), revised, false, terms.getNextChangeTime());
+    return new Evaluation(
+        Truth.of(revised != null), revised, false, terms.getNextChangeTime(), null);
   }
 }

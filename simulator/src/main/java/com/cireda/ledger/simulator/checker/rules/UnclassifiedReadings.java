@@ -1,6 +1,8 @@
 package com.cireda.ledger.simulator.checker.rules;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -21,29 +23,47 @@ public final class UnclassifiedReadings {
           new Reading("condition|claim", ICD, "Z51.5"),
           new Reading("condition|claim", ICD, "Z99.2"));
 
-  private UnclassifiedReadings() {}
+  private record Input(Rule rule, Chart chart) {}
+
+  private record Result(boolean requiresFlag, long nextChangeTime) {}
+
+  private final Map<Input, Result> results = new HashMap<>();
 
   /**
-   * Whether {@code rule} fires on {@code chart}, and some reading clears it or makes it critical.
+   * Whether, on each of {@code charts}, {@code rule} is unknown, or fires while some reading clears
+   * it or makes it critical. {@code now} must not decrease between calls.
    */
-  public static boolean changesConclusion(Rule rule, Chart chart, long now) {
-    Conclusion original = rule.evaluate(chart, now, Set.of(), Set.of(), true).conclusion();
+  public boolean requiresFlag(Rule rule, List<Chart> charts, long now) {
+    results.keySet().removeIf(input -> !charts.contains(input.chart));
+    results.values().removeIf(result -> result.nextChangeTime <= now);
+    return charts.stream()
+        .map(chart ->
+            results.computeIfAbsent(
+                new Input(rule, chart), _ -> evaluateReadings(rule, chart, now)))
+        .allMatch(Result::requiresFlag);
+  }
+
+  private static Result evaluateReadings(Rule rule, Chart chart, long now) {
+    Rule.Evaluation evaluation = rule.evaluate(chart, now, Set.of(), Set.of(), true);
+    Conclusion original = evaluation.conclusion();
+    long nextChangeTime = evaluation.nextChangeTime();
     if (original == null) {
-      return false;
+      return new Result(evaluation.truth() == Truth.UNKNOWN, nextChangeTime);
     }
     for (Fact fact : chart.getUnclassifiedFacts()) {
       for (Reading reading : READINGS) {
         if (fact.type().matches(reading.typePattern)) {
           Chart recoded = chart.replaceFact(fact, fact.withCoding(reading.system, reading.code));
           Rule.Evaluation result = rule.evaluate(recoded, now, Set.of(), Set.of(), true);
+          nextChangeTime = Math.min(nextChangeTime, result.nextChangeTime());
           if (result.truth() == Truth.FALSE
               || (result.conclusion() != null
                   && !result.conclusion().severity().equals(original.severity()))) {
-            return true;
+            return new Result(true, nextChangeTime);
           }
         }
       }
     }
-    return false;
+    return new Result(false, nextChangeTime);
   }
 }

@@ -1,0 +1,142 @@
+package com.cireda.ledger.simulator.checker.rules;
+
+import static com.cireda.ledger.simulator.checker.wire.Micros.DAY;
+import static com.cireda.ledger.simulator.checker.wire.Micros.HOUR;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves year and month dates between their extremes. An outcome is monotonic in most dates, so only
+ * the facts that a rule orders, or tests against two windows, are moved.
+ */
+final class InteriorReadings {
+  /**
+   * Puts an instant and its neighbors past a window's edge, so that they set no immediate timer.
+   */
+  private static final long EDGE_MARGIN_MICROS = 1000;
+
+  private static final List<Long> WEIGHT_OFFSETS =
+      List.of(0L, 36 * HOUR, -36 * HOUR, 180 * HOUR, -180 * HOUR);
+
+  /** The facts in whose dates an outcome is not monotonic, and the windows that apply to them. */
+  private record Scope(Predicate<Fact> typeFilter, List<ValueSet> sets, List<Integer> windowDays) {
+    boolean containsFact(Fact fact) {
+      return typeFilter.test(fact)
+          && (ValueSet.isUnclassified(fact) || !Collections.disjoint(sets, ValueSet.findAll(fact)));
+    }
+  }
+
+  private final Rule rule;
+  private final Chart chart;
+  private final long now;
+  private final Scope scope;
+
+  InteriorReadings(Rule rule, Chart chart, long now) {
+    this.rule = rule;
+    this.chart = chart;
+    this.now = now;
+    scope =
+        switch (rule) {
+          case METFORMIN_RENAL -> new Scope(Fact::isTest, List.of(ValueSet.EGFR), List.of(365));
+          case HYPERKALEMIA_RAAS ->
+              new Scope(Fact::isTest, List.of(ValueSet.POTASSIUM), List.of(30));
+          case HBA1C_OVERDUE -> new Scope(Fact::isTest, List.of(ValueSet.HBA1C), List.of(90, 180));
+          case HEART_FAILURE_WEIGHT ->
+              new Scope(Fact::isTest, List.of(ValueSet.WEIGHT), List.of(7));
+          case INR_OVERDUE ->
+              new Scope(Fact::isMedication, List.of(ValueSet.WARFARIN), List.of(56));
+          case REFILL_GAP ->
+              new Scope(
+                  Fact::isDispense,
+                  List.of(ValueSet.STATIN, ValueSet.ACE_INHIBITOR_OR_ARB, ValueSet.DIABETES_DRUG),
+                  List.of(180));
+          default -> new Scope(_ -> false, List.of(), List.of());
+        };
+  }
+
+  /**
+   * Whether a node may list the rule for the number of its {@code recent} partial dates. It need
+   * not, because it counts only those that it has read. Four dates can have too many combinations,
+   * and so can three in a rule that compares the times of two results.
+   */
+  boolean mayExceedLimit(List<Fact> recent) {
+    return switch (rule) {
+      case METFORMIN_RENAL, HYPERKALEMIA_RAAS, HEART_FAILURE_WEIGHT -> recent.size() >= 3;
+      default -> recent.size() >= 4;
+    };
+  }
+
+  /** Moves the dates of {@code recent} alone and together, until {@code visitor} returns false. */
+  void visitReadings(List<Fact> recent, Predicate<Chart> visitor) {
+    List<Fact> movable = Terms.filterFacts(recent, scope::containsFact);
+    List<Long> references =
+        chart.getFacts().stream().filter(scope::containsFact).map(Fact::validFrom).toList();
+    for (Fact fact : movable) {
+      if (!visitAtExtremes(recent, List.of(fact), references, visitor)) {
+        return;
+      }
+    }
+    boolean isWeight = rule == Rule.HEART_FAILURE_WEIGHT;
+    if (movable.size() > 1 && movable.size() <= (isWeight ? 3 : 4)) {
+      var _ =
+          visitAtExtremes(recent, movable, isWeight ? listLatestWeightTimes() : List.of(), visitor);
+    }
+  }
+
+  private List<Long> listLatestWeightTimes() {
+    return chart.getFacts(ValueSet.WEIGHT).stream()
+        .map(Fact::validFrom)
+        .filter(time -> time <= now && time > now - 7 * DAY)
+        .toList();
+  }
+
+  /** Varies {@code moved}, with the rest of {@code recent} at their first and last instants. */
+  private boolean visitAtExtremes(
+      List<Fact> recent, List<Fact> moved, List<Long> references, Predicate<Chart> visitor) {
+    return Stream.of(chart, chart.moveToLatestStarts(Terms.subtractFacts(recent, moved)))
+        .distinct()
+        .allMatch(reading -> visitCombinations(reading, moved, 0, references, visitor));
+  }
+
+  private boolean visitCombinations(
+      Chart reading, List<Fact> moved, int index, List<Long> references, Predicate<Chart> visitor) {
+    if (index == moved.size()) {
+      return visitor.test(reading);
+    }
+    Fact fact = moved.get(index);
+    return listInstants(fact, references, moved.size() == 1).stream()
+        .allMatch(instant ->
+            visitCombinations(
+                reading.replaceFact(fact, fact.withValidFrom(instant)),
+                moved,
+                index + 1,
+                Stream.concat(references.stream(), Stream.of(instant)).toList(),
+                visitor));
+  }
+
+  private NavigableSet<Long> listInstants(Fact fact, List<Long> references, boolean isAlone) {
+    long first = fact.validFrom();
+    long last = Math.clamp(fact.validTo() - 1, first, chart.getLatestStart(fact));
+    NavigableSet<Long> instants = new TreeSet<>(List.of(first, last));
+    scope.windowDays().forEach(days -> instants.add(now - days * DAY - EDGE_MARGIN_MICROS));
+    for (long reference : references) {
+      for (long offset : rule == Rule.HEART_FAILURE_WEIGHT ? WEIGHT_OFFSETS : List.of(0L)) {
+        for (long dayOffset : isAlone ? List.of(-DAY, 0L, DAY) : List.of(0L)) {
+          long edge = reference + offset + dayOffset;
+          instants.addAll(List.of(edge - 1, edge, edge + 1));
+        }
+      }
+    }
+    if (isAlone && rule == Rule.REFILL_GAP) {
+      for (long instant = first; instant < last; instant += 7 * DAY) {
+        instants.add(instant);
+      }
+    }
+    return instants.subSet(first, true, last, true);
+  }
+}
