@@ -24,6 +24,18 @@ Once two facilities' differing entries were two records, a date that both correc
 - An A06 without PV1-45 after a discharge keeps that discharge, because it may reclassify the ended visit.
 - An RDE that releases a hold without RXE or RXO is quarantined.
 
+## A review of these fixes
+
+| Input | Result | Change |
+|---|---|---|
+| An inpatient's A03, then an A01 with an earlier admit time | The rule for emergency visits erased the discharge | It requires a change of class |
+| An A03 without PV1-44 under a reused number | It extended or replaced the other stay | Disputed if before that stay, or a day after its end |
+| A repeated deletion with IAM-7 | It withdrew another facility's report, or another code of that id | Both stay disputed |
+| A change or resend of an early renewal | It erased the current course | It inherits the start, as the renewal does |
+| An A11 and an A01 with different admit times in one second (`records.seed=11`) | The admission was cancelled | Disputed |
+
+A cancellation of an early renewal still withdraws the current course (TX8).
+
 ## What held
 
 | Input | Result |

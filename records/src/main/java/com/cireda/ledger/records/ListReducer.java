@@ -132,7 +132,7 @@ final class ListReducer extends Reducer {
       selectRecords(
               compatible,
               item -> item.senders.size() > 1 && !item.latest.key().sharesMessage(event.key()))
-          .forEach(item -> item.senders.remove(sender));
+          .forEach(item -> item.removeSender(sender));
       target.senders.add(sender);
     }
     doubtful.forEach(item -> item.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event));
@@ -145,8 +145,10 @@ final class ListReducer extends Reducer {
   private static List<RecordState> resolveItemId(List<RecordState> reachable, RowEvent event) {
     List<RecordState> identified = selectRecords(reachable, item -> hasSameItemId(item, event));
     List<RecordState> sameCode = selectSameCode(identified, event);
-    if (sameCode.stream().noneMatch(RecordState::isEffective)
-        && (sameCode.isEmpty() || identified.stream().allMatch(item -> item.doubt == null))) {
+    // An item that an update gave another code can still be named by its former code.
+    if (sameCode.stream()
+        .noneMatch(
+            item -> item.isEffective() || item.latest.getItemKey().equals(event.getItemKey()))) {
       return identified;
     }
     selectRecords(identified, item -> isOpen(item) && !sameCode.contains(item))
@@ -258,7 +260,7 @@ final class ListReducer extends Reducer {
           event, version -> staysEnded ? endItem(version, event) : RecordState.WITHDRAWN);
       item.senders.clear();
     } else if (patient != Patient.LINKED_ID) {
-      item.senders.remove(sender);
+      item.removeSender(sender);
       item.addDoubt(Dispute.Cause.OTHER_SENDER, event);
     } else if (isOpen(item)) {
       item.addDoubt(Dispute.Cause.OTHER_PATIENT, event);
@@ -285,7 +287,7 @@ final class ListReducer extends Reducer {
     }
     return sender.isEmpty()
         || Set.of(sender).containsAll(item.senders)
-        || (hasSameItemId(item, event) && item.senders.size() == 1);
+        || (hasSameItemId(item, event) && item.senders.size() == 1 && !item.hasFormerSender);
   }
 
   /** A list that repeats an ended item does not move its end. */

@@ -128,7 +128,12 @@ abstract class NumberedRecordReducer extends Reducer {
     boolean describesTarget =
         !event.hasContent()
             && (!event.fact().getCode().isEmpty() || event.fact().getValidFrom() != 0);
-    if (describesTarget && !hasSameIssuer(record, event) && !namesUse(record, event)) {
+    // A source may cancel a record and start its replacement in one second.
+    boolean mayBeOtherUse =
+        !hasSameIssuer(record, event)
+            || (record.origin.getAction() == RecordEvent.Action.START
+                && record.origin.key().second() == event.key().second());
+    if (describesTarget && mayBeOtherUse && !namesUse(record, event)) {
       return false;
     }
     Patient patient = relatePatients(record, event);

@@ -59,7 +59,7 @@ final class OrderReducer extends NumberedRecordReducer {
   @Override
   void changeRecord(RecordState record, RowEvent event) {
     if (event.getAction() == RecordEvent.Action.END) {
-      record.applyChange(event, order -> endOrder(order, event));
+      record.applyChange(event, order -> endOrder(order, record, event));
       return;
     }
     if (event.getAction() == RecordEvent.Action.MENTION && isTerminated(record)) {
@@ -81,7 +81,7 @@ final class OrderReducer extends NumberedRecordReducer {
       record.setVersions(Stream.of(record.versions.getFirst(), event.fact()));
       record.addDoubt(Dispute.Cause.FUTURE_CHANGE, event);
     } else {
-      record.applyChange(event, order -> changeOrder(order, event));
+      record.applyChange(event, order -> changeOrder(order, record, event));
     }
   }
 
@@ -121,22 +121,27 @@ final class OrderReducer extends NumberedRecordReducer {
             .anyMatch(order -> !order.getCode().equals(event.fact().getCode()));
   }
 
-  private static Fact changeOrder(Fact order, RowEvent event) {
+  private static Fact changeOrder(Fact order, RecordState record, RowEvent event) {
     Fact row = event.fact();
-    if (event.isOriginal() && !order.getCode().equals(row.getCode())) {
-      return row;
+    if (!order.getCode().equals(row.getCode())) {
+      return event.isOriginal() ? row : completeStart(event, order);
     }
-    // A renewal that is sent in advance continues the current course.
+    boolean statesRenewal =
+        Stream.concat(record.statements.stream().skip(1), Stream.of(event))
+            .anyMatch(other -> isEarlyRenewal(order, other) && other.hasSameStart(event));
+    return statesRenewal ? PartialFacts.inheritStart(row, order) : completeStart(event, order);
+  }
+
+  /** A renewal that is sent in advance continues the current course. */
+  private static boolean isEarlyRenewal(Fact order, RowEvent event) {
     long recordedAt = TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond());
     return event.isOriginal()
-            && order.getValidFrom() < recordedAt
-            && recordedAt < row.getValidFrom()
-        ? PartialFacts.inheritStart(row, order)
-        : completeStart(event, order);
+        && order.getValidFrom() < recordedAt
+        && recordedAt < event.fact().getValidFrom();
   }
 
   /** An ending never extends an order. */
-  private static Fact endOrder(Fact order, RowEvent ending) {
+  private static Fact endOrder(Fact order, RecordState record, RowEvent ending) {
     Fact row = ending.fact();
     if (!ending.hasContent()) {
       return FactContents.isActive(order) ? PartialFacts.applyEnding(row, order) : order;
@@ -146,6 +151,6 @@ final class OrderReducer extends NumberedRecordReducer {
             && order.getValidTo() < row.getValidTo()
             && order.getCode().equals(row.getCode())
             && (ending.inheritsStart() || row.getValidFrom() <= order.getValidTo());
-    return hasEnded ? order : changeOrder(order, ending);
+    return hasEnded ? order : changeOrder(order, record, ending);
   }
 }

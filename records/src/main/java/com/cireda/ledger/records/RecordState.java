@@ -45,6 +45,9 @@ final class RecordState {
   /** Of a list item, the facilities that report it. */
   final Set<String> senders = new TreeSet<>();
 
+  /** Whether a facility has left the item to the others, whose reports its id does not name. */
+  boolean hasFormerSender;
+
   RecordState(RowEvent origin) {
     this.origin = origin;
     latest = origin;
@@ -61,7 +64,12 @@ final class RecordState {
     copy.beforeAdmission = beforeAdmission;
     copy.statements.addAll(statements);
     copy.senders.addAll(senders);
+    copy.hasFormerSender = hasFormerSender;
     return copy;
+  }
+
+  void removeSender(String sender) {
+    hasFormerSender |= senders.remove(sender);
   }
 
   String getPatientId() {

@@ -53,8 +53,16 @@ final class VisitReducer extends NumberedRecordReducer {
             .streamEffective()
             .anyMatch(visit ->
                 !hasSameIssuer(record, event)
-                    || (!event.inheritsStart()
-                        && (endsBefore(visit, row) || endsBefore(row, visit))));
+                    || endsBefore(row, visit)
+                    || (event.inheritsStart()
+                        ? isLaterDischarge(visit, row)
+                        : endsBefore(visit, row)));
+  }
+
+  private static boolean isLaterDischarge(Fact visit, Fact row) {
+    return visit.hasValidTo()
+        && row.hasValidTo()
+        && row.getValidTo() - visit.getValidTo() >= TimeUnit.DAYS.toMicros(1);
   }
 
   private static boolean endsBefore(Fact first, Fact second) {
@@ -137,10 +145,14 @@ final class VisitReducer extends NumberedRecordReducer {
   void finishFold() {
     super.finishFold();
     for (RecordState record : records) {
-      if (record.doubt == null && record.statements.stream().allMatch(RowEvent::inheritsStart)) {
+      if (record.doubt == null && hasUnknownStart(record)) {
         record.addDoubt(Dispute.Cause.UNKNOWN_START, record.origin);
       }
     }
+  }
+
+  private static boolean hasUnknownStart(RecordState record) {
+    return record.statements.stream().allMatch(RowEvent::inheritsStart);
   }
 
   private static Fact changeVisit(Fact visit, RecordState record, RowEvent event) {
@@ -156,8 +168,16 @@ final class VisitReducer extends NumberedRecordReducer {
     if (visit.hasValidTo() && !row.hasValidTo()) {
       if (event.isOriginal() || isResend(record, event)) {
         // An emergency department may discharge the visit that a ward then admits.
-        boolean isAdmitted = event.isOriginal() && row.getCode().equals(INPATIENT_CLASS);
-        return isAdmitted && !isRepeat(record, event) ? row : visit;
+        boolean isAdmitted =
+            event.isOriginal()
+                && row.getCode().equals(INPATIENT_CLASS)
+                && !visit.getCode().equals(INPATIENT_CLASS);
+        if (isAdmitted && !isRepeat(record, event)) {
+          return row;
+        }
+        if (!hasUnknownStart(record)) {
+          return visit;
+        }
       }
       if (row.getValidFrom() > visit.getValidTo()) {
         return row;

@@ -24,6 +24,11 @@ class ReductionTest {
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 START IMP start=1 | a IMP 1
           1 START I start=1; 2 CHANGE I end=2; 3 REOPEN I; 4 CHANGE I end=4; 5 CHANGE I end=5 | a I 1..5
           2 CHANGE I end=2; 3 CHANGE I end=3 | a I 2..3 UNKNOWN_START
+          9 CHANGE IMP end=9; 10 START IMP start=1 | a IMP 1..9
+          9 CHANGE E end=9; 10 START E start=1 | a E 1..9
+          2 START IMP start=2; 9 CHANGE IMP start=2 end=9; 10 START IMP start=1 | a IMP 2..9
+          2 CHANGE I start=1 end=2; 99999 CHANGE E end=99999 | a E 99999..99999 AMBIGUOUS_TARGET; a I 1..2 AMBIGUOUS_TARGET
+          5 START I start=9; 6 CHANGE I end=6 | a I 6..6 AMBIGUOUS_TARGET; a I 9 AMBIGUOUS_TARGET
           1 START I start=1; 2 CHANGE I start=1 end=4; 3 START I start=3 | a I 1..4; a I 3
           2 CHANGE E start=1 end=2; 3 CHANGE IMP start=1 role=CORRECTION; 4 CHANGE IMP start=1 | a E 1..2 AMBIGUOUS_TARGET; a IMP 1 AMBIGUOUS_TARGET
           2 CHANGE E start=1 end=2; 3 CHANGE IMP start=1 role=CORRECTION; 5 CHANGE IMP start=1 end=5 | a IMP 1..5
@@ -68,6 +73,9 @@ class ReductionTest {
           1 START met end=3; 9 END met | a met 1..3
           1 START met; 9 END met | a met 1..9
           1 START met start=1 end=9; 5 START met start=9 end=20 | a met 1..20
+          1 START met start=1 end=9; 5 START met start=9 end=20; 6 CHANGE met start=9 end=30 | a met 1..30
+          1 START met start=1 end=9; 5 START met start=9 end=20; 10 START met start=9 end=20 | a met 1..20
+          1 START met start=1 end=9; 5 START met start=9 end=20; 6 END met start=9 end=9 | a met 1..9
           1 START met start=8; 5 START met start=9 | a met 9
           1 START met; 2 END; 3 MENTION met | a met 1..2
           1 START met; 2 CANCEL; 3 MENTION met | ''
@@ -107,6 +115,11 @@ class ReductionTest {
           1 START pen id=1; 2 CHANGE pen id=1; 3 CHANGE pen id=1 end=3 | a pen 1..3
           1 START pen id=1; 2 START mor id=1; 3 CANCEL mor id=1; 4 CANCEL mor id=1 | a pen 1 AMBIGUOUS_TARGET
           1 START pen id=1; 2 START mor id=1; 3 CHANGE mor id=1 | a mor 2; a pen 1 AMBIGUOUS_TARGET
+          1 START pen id=1; 2 START mor id=1; 3 CANCEL mor id=1; 4 SNAPSHOT pen; 5 CANCEL mor id=1 | a pen 1 AMBIGUOUS_TARGET
+          1 START mor id=1; 2 CANCEL mor id=1; 3 START pen id=1; 4 CANCEL mor id=1 | a pen 3 AMBIGUOUS_TARGET
+          1 START pen id=1; 2 CHANGE mor id=1; 3 CANCEL pen id=1 | ''
+          1 SNAPSHOT pen sender=west; 2 START pen id=1; 3 CANCEL pen id=1; 4 CANCEL pen id=1 | a pen 1 OTHER_SENDER
+          1 SNAPSHOT pen sender=west; 2 START pen id=1; 3 CHANGE pen id=1 end=3; 4 CHANGE pen id=1 end=3 | a pen 1 OTHER_SENDER
           1 SNAPSHOT pen start=1; 2 SNAPSHOT pen start=1 sender=west; 3 SNAPSHOT pen start=3; 4 SNAPSHOT pen start=3 sender=west | a pen 3; a pen 3
           1 START pen id=1; 2 CLEAR | ''
           1 START pen id=1; 2 CLEAR sender=west | a pen 1 OTHER_SENDER

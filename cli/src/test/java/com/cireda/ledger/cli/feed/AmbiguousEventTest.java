@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -33,6 +34,26 @@ class AmbiguousEventTest {
   void anAllergyRecordedBeforeADenialAndFirstSentAfterItIsDisputed() throws IOException {
     assertDisputed("02 ADT^A08 a AL1 3=NKDA", "03 ADT^A08 a EVN 2=202603011000 / AL1 3=pen");
     assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
+  }
+
+  @Test
+  @KnownIssue("TX8")
+  void aCancellationOfAnEarlyRenewalKeepsTheCurrentCourse() throws IOException {
+    importRecords(
+        feed,
+        "01 RDE a ORC 1=NW 2=% / RXE 2=met / TQ1 7=20260301 8=20260309",
+        "05 RDE a ORC 1=NW 2=% / RXE 2=met / TQ1 7=20260309 8=20260320",
+        "06 RDE a ORC 1=CA 2=% / RXE 2=met / TQ1 7=20260309 8=20260320");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactly("met");
+  }
+
+  @Test
+  void aCancellationWithAnotherAdmitTimeKeepsTheAdmissionOfItsSecond() throws IOException {
+    importRecords(feed, "03 ADT^A11 a PV1 2=E 19=% 44=202603020800");
+    assertDisputed("03 ADT^A01 a PV1 2=I 19=% 44=202603030800");
+
+    assertThat(feed.readFactField("@a", "code")).containsOnly("IMP");
   }
 
   private void assertDisputed(String... history) throws IOException {
