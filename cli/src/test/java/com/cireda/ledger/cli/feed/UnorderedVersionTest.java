@@ -199,6 +199,18 @@ class UnorderedVersionTest {
   }
 
   @Test
+  @KnownIssue("TW12")
+  void anUndatedFinalAfterACorrectionWithoutAnOriginalIsEffective() throws IOException {
+    importRecords(feed, formatDraw("02", "1100", "4.2", "C"), formatDraw("03", "1100", "6.8", "F"));
+
+    assertThat(feed.readQuarantine()).hasSize(1);
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+
+    resolveItem(Choice.KEEP, "6.8");
+    assertThat(feed.readFactField("@a", "value")).containsExactly("6.8");
+  }
+
+  @Test
   void anAllergyThatIsDeletedAndAddedInOneSecondSurvivesItsResolution() throws IOException {
     importRecords(
         feed,
