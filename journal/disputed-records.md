@@ -29,3 +29,12 @@ used: a disputed eGFR of 40 had turned a standing critical alert into a warning.
 Eight disputed facts take 256 evaluations. In `LopsidedInputTest`, one member's evaluation then kept an apply thread busy for tens of seconds,
 and the random step had not ended after 11 minutes on a loaded machine, where it had taken 6. The number of evaluations times the number of
 facts that the rule reads is therefore limited to 2^18, and the rule is flagged past that. One disputed fact is always evaluated.
+
+## Results whose order or number is unknown
+
+| Input | Chosen | Not built |
+|---|---|---|
+| An original under five minutes ahead, then its correction (TW10) | Disputed if the change has a higher rank, is on time, and is dated at most five minutes before the original arrived. | No skew tolerance: every reordered delivery from a slightly fast clock would open an item. Two versions of one rank therefore still follow their times. |
+| Equal finals with two times, then a correction of one (TW11) | The correction moves the other time to its own record, and both are disputed. | Disputing the second final flags every resend that restates its time. A reading at the correction's revision would be lost to the next correction. |
+| An undated deletion after a kept reading (TW8) | Disputed again, unless the record has an open item. | Withdrawing: a resend of the first deletion would undo the steward's choice. |
+| A wrong future time in FHIR or CSV that has passed by its import (TW4) | Ordered by its time. | A dispute: without a sending time, the input equals a right version followed by a late older one. |

@@ -157,20 +157,34 @@ class UnorderedVersionTest {
     assertThat(feed.readQuarantine()).hasSize(1);
   }
 
-  @Test
-  @KnownIssue("TW11")
-  void aCorrectionOfOneOfTwoEqualDrawsKeepsTheOther() throws IOException {
-    importRecords(
-        feed,
-        formatDraw("02", "1100", "6.8", "F"),
-        formatDraw("03", "0100", "6.8", "F"),
-        formatDraw("04", "0100", "4.2", "C"));
+  @ParameterizedTest
+  @CsvSource({"0100, false, 4.2", "0100, true, 6.8", "1100, false, 6.8", "1100, true, 4.2"})
+  void aCorrectionOfOneOfTwoEqualDrawsKeepsTheOther(
+      String correctedTime, boolean hasStoredFinals, String keptValue) throws IOException {
+    String[] messages = {
+      formatDraw("02", "1100", "6.8", "F"),
+      formatDraw("03", "0100", "6.8", "F"),
+      formatDraw("04", correctedTime, "4.2", "C")
+    };
+    if (hasStoredFinals) {
+      importRecords(feed, formatDraw("01120000", "1100", "5.1", "P"));
+      importRecords(feed, messages[0], messages[1]);
+    }
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importRecords(feed, messages);
 
-    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+      assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+      assertThat(feed.readFactField("@a", "validFrom")).doesNotHaveDuplicates();
+      assertThat(feed.readQuarantine()).hasSize(1);
+    }
+
+    resolveItem(Choice.KEEP, keptValue);
+    importRecords(feed, messages);
+    assertThat(feed.readFactField("@a", "value")).containsExactly(keptValue);
+    assertThat(feed.readQuarantine()).isEmpty();
   }
 
   @Test
-  @KnownIssue("TW10")
   void aVersionFourMinutesAheadHidesNoCorrection() throws IOException {
     String resource =
         "Observation a 'status':'%s','meta':{'lastUpdated':'%s'},'valueQuantity':{'value':%s}";
@@ -179,11 +193,11 @@ class UnorderedVersionTest {
         resource.formatted("final", now.plusMinutes(4).toInstant(), "4.2"),
         resource.formatted("corrected", now.toInstant(), "6.8"));
 
-    assertThat(feed.readFactField("@a", "value")).contains("6.8");
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+    assertThat(feed.readQuarantine()).hasSize(1);
   }
 
   @Test
-  @KnownIssue("TW8")
   void aSecondUndatedDeletionWithdrawsOrDisputesAKeptReading() throws IOException {
     String resource = "Observation a 'status':'%s','valueQuantity':{'value':%s}";
     importRecords(

@@ -81,7 +81,7 @@ public final class FutureVersions {
     candidates.stream()
         .filter(row -> ClaimMoves.mayHaveLaterVersion(row, entries) || mayBeRestored(row))
         .forEach(outranked::add);
-    if (outranked.isEmpty() && candidates.stream().noneMatch(row -> isFuture(row, row))) {
+    if (outranked.isEmpty() && candidates.stream().noneMatch(row -> arrivedEarly(row, row))) {
       return rows;
     }
     entries.selectRecords(
@@ -151,7 +151,9 @@ public final class FutureVersions {
     long rankLead = row.getRevision() % RANK_COUNT - latest.getRevision() % RANK_COUNT;
     if (row.getRevision() < latest.getRevision()) {
       return (rankLead >= 0 || wasDisputed || !FactContents.isActive(latest))
-          && ((isFuture(latest, row) && !isFuture(row, row)) || wasSentEarly(latest, row));
+          && ((isFuture(latest, row) && !isFuture(row, row))
+              || wasSentEarly(latest, row)
+              || (rankLead > 0 && isWithinClockSkew(latest, row)));
     }
     return rankLead < 0
         && FactContents.isActive(latest)
@@ -197,13 +199,27 @@ public final class FutureVersions {
         && !isWrongLead(computeTimeMicros(row, row) - rowSentAt);
   }
 
+  /** Whether {@code row} is on time, and {@code latest} may outrank it by clock skew alone. */
+  private boolean isWithinClockSkew(Fact latest, Fact row) {
+    return arrivedEarly(latest, row)
+        && !arrivedEarly(row, row)
+        && computeTimeMicros(latest, row) - computeTimeMicros(row, row)
+            <= computeLeadMicros(latest, row) + MAX_CLOCK_SKEW_MICROS;
+  }
+
+  /** As {@link #isFuture}, without a tolerance for clock skew. */
+  private boolean arrivedEarly(Fact version, Fact row) {
+    double leadMicros = computeLeadMicros(version, row);
+    return leadMicros > 0 && leadMicros < MAX_LEAD_MICROS;
+  }
+
   private boolean isFuture(Fact version, Fact row) {
     return isWrongLead(computeLeadMicros(version, row));
   }
 
   /** Whether the time of {@code row} had not come when it was sent, or when it arrived. */
   private boolean isAhead(Fact row) {
-    return isFuture(row, row)
+    return arrivedEarly(row, row)
         || isWrongLead(computeTimeMicros(row, row) - row.getFiling().getOrder().getSentAt());
   }
 

@@ -28,6 +28,7 @@ import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.records.versions.Reissues;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -126,10 +127,88 @@ public final class RecordInstances {
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
       result.add(filed);
+      if (instance.getRole() == Role.CORRECTION && row.getType() == Fact.Type.LAB) {
+        separateEqualDraws(
+            filed, instance, select(known, other -> other.getStoredSuffix().equals(suffix)));
+      }
       addInstance(baseId, instance.toBuilder().setStoredSuffix(suffix).build());
       if (!stated.getId().isEmpty()) {
         trackSecondId(filed);
       }
+    }
+  }
+
+  /**
+   * Finals with one value and several times are stored as one record, which {@code instances}
+   * describe. They may be separate draws, so the first {@code correction} of the value at one time
+   * moves the others to disputed records.
+   */
+  private void separateEqualDraws(
+      Fact row, RecordInstance correction, List<RecordInstance> instances) {
+    List<RecordInstance> finals = select(instances, known -> known.getRole() != Role.PROVISIONAL);
+    List<RecordInstance> draws = select(finals, known -> known.getTime() != correction.getTime());
+    if (draws.isEmpty()
+        || correction.getContentDigest() == 0
+        || !correction.getId().isEmpty()
+        || finals.stream()
+            .noneMatch(known ->
+                known.getTime() == correction.getTime()
+                    && known.getContentDigest() != correction.getContentDigest())
+        || !finals.stream()
+            .allMatch(known ->
+                known.getRole() == Role.ORIGINAL
+                    && known.getPatientId().equals(row.getPatientId())
+                    && known.getSentAt() != 0
+                    && known.getSentAt() < correction.getSentAt())) {
+      return;
+    }
+    entries.loadEntries(List.of(row.getRecordId()));
+    entries.countComparedRevisions(result.size());
+    var versions = new ArrayList<>(entries.readRevisions(List.of(row.getRecordId())));
+    result.stream()
+        .filter(fact -> fact.getRecordId().equals(row.getRecordId()))
+        .forEach(versions::add);
+    if (!versions.stream().allMatch(FactContents::isActive)) {
+      return;
+    }
+    String baseId = getBaseId(row);
+    var recordIds = new LinkedHashSet<>(List.of(row.getRecordId()));
+    for (RecordInstance draw : draws) {
+      String suffix = draw.getSentSuffix() + formatSuffix(draw);
+      versions.stream()
+          .filter(version -> version.getValidFrom() == draw.getTime())
+          .max(Comparator.comparingLong(Fact::getRevision))
+          .ifPresent(version -> {
+            RecordHolders entry = entries.getEntry(baseId);
+            entries.putEntry(
+                baseId,
+                entry.toBuilder()
+                    .setInstances(
+                        entry.getInstancesList().indexOf(draw),
+                        draw.toBuilder().setStoredSuffix(suffix))
+                    .build());
+            recordIds.add(baseId + suffix);
+            result.add(
+                version.toBuilder()
+                    .clearSystemTime()
+                    .clearFiling()
+                    .setGroupPrefix(row.getGroupPrefix())
+                    .setRecordId(baseId + suffix)
+                    .build());
+          });
+    }
+    if (recordIds.size() > 1) {
+      RecordConflicts.proposeItem(
+          RecordConflicts.createDispute(
+                  RecordConflicts.formatItemId(row),
+                  row,
+                  List.of(),
+                  recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
+                  "was sent with one value and several times, and corrected for one time, so all are effective. If it is one result, keep the correction")
+              .setDisputesDuplicates(true)
+              .build(),
+          row,
+          proposal);
     }
   }
 
@@ -207,6 +286,14 @@ public final class RecordInstances {
         recordIds,
         "may be the id of several records of the patient, and the change does not say which one it is for, so all are effective. Withdraw the one that it replaces",
         proposal);
+  }
+
+  private static String formatSuffix(RecordInstance instance) {
+    return formatSuffix(
+        instance.getPatientId(),
+        instance.getId(),
+        instance.getLabel(),
+        Long.toString(instance.getTime()));
   }
 
   private static String formatSuffix(String... parts) {
@@ -304,12 +391,7 @@ public final class RecordInstances {
     }
     String suffix = instance.getSentSuffix();
     if (listSuffixes(known).contains(suffix)) {
-      suffix +=
-          formatSuffix(
-              instance.getPatientId(),
-              instance.getId(),
-              instance.getLabel(),
-              Long.toString(instance.getTime()));
+      suffix += formatSuffix(instance);
     }
     if (isActive) {
       checkReuse(row, suffix, matcher, own, others);

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.records.versions;
 import static com.cireda.ledger.records.FactContents.getContent;
 import static com.cireda.ledger.records.FactContents.isActive;
 
+import com.cireda.ledger.core.catalog.DisputeIndex;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Inheritance;
@@ -188,7 +189,10 @@ public final class RecordVersions {
         checkRepeatedRefusal(sent);
         addLatest(row, Math.max(row.getRevision(), highestRevision + 1), filing.getOrder());
       }
-      case SAME -> addSame(row, current);
+      case SAME -> {
+        checkRepeatedDeletion(row);
+        addSame(row, current);
+      }
       case OLDER -> addOlder(row, current);
       case UNKNOWN ->
           UnorderedRows.disputeOrder(
@@ -278,6 +282,29 @@ public final class RecordVersions {
           listRevisions(),
           "is withdrawn by a denial without a time, which may be older than the paid version. If it was paid, send it with meta.lastUpdated; then resolve this item",
           proposal);
+    }
+  }
+
+  /** An undated deletion after a kept reading is either a resend or the reading's deletion. */
+  private void checkRepeatedDeletion(Fact row) {
+    VersionOrder order = row.getFiling().getOrder();
+    if (row.getStatus() == Fact.Status.RETRACTED
+        && !order.getDated()
+        && order.getSentAt() == 0
+        && order.getCounter() == 0
+        && row.getFiling().getTieTo() == 0
+        && listRevisions().stream()
+            .anyMatch(stored ->
+                stored.getRevision() == highestRevision && UnorderedRows.isReading(stored))
+        && snapshot
+            .catalog()
+            .getDisputes()
+            .listItemIds(DisputeIndex.truncateKey(RecordKey.of(row)))
+            .stream()
+            .map(itemId ->
+                snapshot.catalog().getQuarantine().get(row.getSourceId(), itemId, snapshot.asOf()))
+            .noneMatch(item -> item != null && item.getResolution().isEmpty())) {
+      UnorderedRows.disputeOrder(row, listRevisions(), proposal).ifPresent(this::addFact);
     }
   }
 
