@@ -33,9 +33,12 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ratis's outgoing requests, on the node's transport. Candidacy passes the {@link VoteGate}. */
 final class RaftRpc implements RaftServerRpc, ServerFactory {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftRpc.class);
 
   private final Peer self;
   private final RpcTransport transport;
@@ -102,15 +105,24 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     return reply;
   }
 
+  /**
+   * Reports a failure as a refusal, so that the transfer times out. If this throws before Ratis has
+   * scheduled that timeout, the transfer stays pending and every later one fails.
+   */
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return Futures.awaitResult(
-        getConnection(request.getServerRequest())
-            .call(
-                LogMethod.START_ELECTION,
-                StartLeaderElectionReplyProto::parseFrom,
-                request.toByteArray()));
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    try {
+      return Futures.awaitResult(
+          getConnection(request.getServerRequest())
+              .call(
+                  LogMethod.START_ELECTION,
+                  StartLeaderElectionReplyProto::parseFrom,
+                  request.toByteArray()));
+    } catch (IOException e) {
+      LOG.warn("The successor did not start an election: {}", e.getMessage());
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
 
   @Override
