@@ -15,7 +15,6 @@ import com.cireda.ledger.core.view.SyncReply;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.UUID;
 
 /** What a tablet needs beside the sync, so that its data and notices belong to clinicians. */
 public final class TabletService {
@@ -32,15 +31,14 @@ public final class TabletService {
    * catalog because those keys must outlive a restore and a change of the cluster's other secrets.
    *
    * @param firstFingerprint that of the first {@code clusterSecret} in the cluster's history
+   * @param randomSecret the secret of a new cluster
    */
-  public void bootstrapStorageSecret(long firstFingerprint) {
+  public void bootstrapStorageSecret(long firstFingerprint, String randomSecret) {
     if (getStorageSecret().isEmpty()) {
       // A new cluster records the secret before its first rules.
       boolean isUpgraded = readLatest().getEnvironment().rulesActivatedAt() != 0;
       String secret =
-          isUpgraded
-              ? UpgradedStorageSecret.deriveSecret(firstFingerprint)
-              : UUID.randomUUID().toString();
+          isUpgraded ? UpgradedStorageSecret.deriveSecret(firstFingerprint) : randomSecret;
       var _ =
           transactions.commitPlan(
               Principal.ROOT,

@@ -59,6 +59,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -270,7 +271,8 @@ final class NodeServices implements NodeRuntime {
       ledger
           .getTablets()
           .bootstrapStorageSecret(
-              replicas.getTopology().streamFingerprints().findFirst().orElse(secretFingerprint));
+              replicas.getTopology().streamFingerprints().findFirst().orElse(secretFingerprint),
+              UUID.randomUUID().toString());
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
       new IndexBuilder(cluster).indexUnlinkedCharts();
