@@ -1,6 +1,6 @@
 // Started by ConsoleQueueTest in the cli module.
 import assert from "node:assert/strict";
-import { after, describe, test } from "node:test";
+import { after, describe, type TestContext, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
 import { checkLayout, launchBrowser, openConsole } from "./demo";
 import { clickButton, waitForText } from "./pages";
@@ -8,6 +8,38 @@ import { createStewardCase } from "./steward";
 
 const browser = await launchBrowser();
 after(() => browser.close());
+
+/** Opens a dispute between eGFR 24 and 74, with 24 selected for withdrawal and a reason typed. */
+async function prepareWithdrawal(context: TestContext) {
+  const { id, callApi, sendEgfr, sendLabBatch } = await createStewardCase(context, browser);
+  await sendEgfr(1, 74);
+  await sendLabBatch({
+    quarantine: [
+      { quarantineId: "d", cause: "Two results", patientIds: [id], disputedRecordIds: ["33914-3"] },
+      { quarantineId: "z", cause: "No patient", content: "MSH|^~\\&\rOBX|1" },
+    ],
+  });
+  const page = await openConsole(context, browser, "steward", `quarantine/lab-${id}`);
+  await page.getByRole("checkbox", { name: "24 mL" }).check();
+  await page.getByLabel("Reason for this choice").fill("The lab confirmed 74");
+
+  /** Submits the form and returns the member's effective values. */
+  async function resolveDispute() {
+    await page.getByLabel("Reason for this choice").press("Enter");
+    await waitForText(page, /^Resolved$/);
+    const { facts } = await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`);
+    return facts.flatMap((fact) => fact.value ?? []);
+  }
+
+  async function openHistory() {
+    await page.goto(new URL(`#/members/${id}`, page.url()).href);
+    await page.getByLabel("List every revision").check();
+    const table = page.getByRole("region", { name: "Timeline" }).getByRole("table");
+    await waitForText(table, "24 mL");
+    return table;
+  }
+  return { id, page, resolveDispute, openHistory };
+}
 
 describe("a steward's queues", { concurrency: 3 }, () => {
   test("an identity conflict leads to the person who now has the alert", async (context) => {
@@ -129,31 +161,37 @@ describe("a steward's queues", { concurrency: 3 }, () => {
   });
 
   test("a steward withdraws one reading of a dispute", async (context) => {
-    const { id, callApi, sendEgfr, sendLabBatch } = await createStewardCase(context, browser);
-    await sendEgfr(1, 74);
-    await sendLabBatch({
-      quarantine: [
-        {
-          quarantineId: "d",
-          cause: "Two results",
-          patientIds: [id],
-          disputedRecordIds: ["33914-3"],
-        },
-        { quarantineId: "z", cause: "No patient", content: "MSH|^~\\&\rOBX|1" },
-      ],
-    });
-    const page = await openConsole(context, browser, "steward", `quarantine/lab-${id}`);
-    await page.getByRole("checkbox", { name: "24 mL" }).check();
-    await page.getByLabel("Reason for this choice").fill("The lab confirmed 74");
+    const { page, resolveDispute } = await prepareWithdrawal(context);
     await checkLayout(page, "quarantine-dispute");
-    await page.getByLabel("Reason for this choice").press("Enter");
-    await waitForText(page, /^Resolved$/);
+    assert.deepEqual(await resolveDispute(), [74]);
+  });
 
-    const { facts } = await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`);
-    assert.deepEqual(
-      facts.flatMap((fact) => fact.value ?? []),
-      [74],
-    );
+  test("a dispute's selected readings survive a reload", async (context) => {
+    const { page, resolveDispute } = await prepareWithdrawal(context);
+    await page.reload();
+    await page.getByRole("checkbox", { name: "24 mL" }).waitFor();
+    assert.deepEqual(await resolveDispute(), [74]);
+  });
+
+  test("a dispute's readings link to their member", async (context) => {
+    const { id, page } = await prepareWithdrawal(context);
+    const links = page.getByRole("link", { name: "Ruth Berger" });
+    assert.equal(await links.count(), 2);
+    await links.first().click();
+    await page.waitForURL(`**/members/${id}`);
+  });
+
+  test("a withdrawn variant of a revision is not shown as effective", async (context) => {
+    const { resolveDispute, openHistory } = await prepareWithdrawal(context);
+    await resolveDispute();
+    const rows = (await openHistory()).getByRole("row", { name: "Not effective" });
+    assert.deepEqual((await rows.allInnerTexts()).join().match(/\d+ mL/g), ["24 mL"]);
+  });
+
+  test("the history attributes a withdrawal to its steward", async (context) => {
+    const { resolveDispute, openHistory } = await prepareWithdrawal(context);
+    await resolveDispute();
+    assert.match(await (await openHistory()).innerText(), /Withdrawn by steward-\w+ .* item d/);
   });
 
   test("the overview names a needed kind that has no source", async (context) => {

@@ -47,6 +47,22 @@ describe("a session of the console", { concurrency: 3 }, () => {
     });
   }
 
+  test("cannot be reopened from a link after another link replaced it", async (context) => {
+    const page = await openConsole(context, browser, "auditor", "");
+    const userId = crypto.randomUUID();
+    const link = new URL(`#token=${await registerUser(page, `ann-${userId}`)}`, page.url()).href;
+    await page.goto(link);
+    await waitForText(page.getByRole("banner"), `ann-${userId}`);
+    await page.goto(new URL(`#token=${await registerUser(page, `bob-${userId}`)}`, link).href);
+    await waitForText(page.getByRole("banner"), `bob-${userId}`);
+    await clickButton(page, "Sign out");
+    await page.getByLabel("token").waitFor();
+
+    await page.goto(link);
+    await waitForText(page, /Ask for a new one|^Sign out$/);
+    assert.equal(await page.getByRole("banner").count(), 0);
+  });
+
   test("keeps drafts for their author only", async (context) => {
     const { id, sendLabBatch } = await createStewardCase(context, browser);
     await sendLabBatch({ quarantine: [{ quarantineId: "q", cause: "No patient" }] });

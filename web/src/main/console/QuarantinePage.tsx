@@ -3,38 +3,90 @@ import { Badge, Panel } from "../shared/components";
 import { appendQuery, encodePath } from "../shared/http";
 import { FactLine } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
+import { useDraft } from "./drafts";
 import { IdFilter } from "./IdFilter";
 import { PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
 import { SourceState } from "./SourceState";
-import { sendWrite } from "./session";
-import { Table } from "./tables";
+import { callApi, hasPermission, sendWrite } from "./session";
+import { MemberLink, Table } from "./tables";
 
 type Item = Schemas["QuarantineItem"];
 
+/** Returns the readings at `path`, each with its member unless its patient id is unlinked. */
+async function loadReadings(sourceId: string, path: string) {
+  const { readings } = await callApi<Schemas["DisputedReadings"]>(path);
+  const patientIds = [...new Set(readings.map((reading) => reading.patientId))];
+  const { links } = await callApi<Schemas["LinkList"]>("/v1/identity/lookups", {
+    identifiers: patientIds.map((patientId) => ({ sourceId, patientId })),
+  });
+  const members = new Map<string, Schemas["Member"]>();
+  for (const { patientId, memberId } of links) {
+    if (memberId) {
+      members.set(patientId, await callApi(encodePath`/v1/members/${memberId}`));
+    }
+  }
+  return readings.map((reading) => ({ ...reading, member: members.get(reading.patientId) }));
+}
+
+interface DisputeProps {
+  itemPath: string;
+  readings: Awaited<ReturnType<typeof loadReadings>>;
+  onResolve(resolution: Schemas["QuarantineResolution"]): Promise<void>;
+}
+
 /** The readings of a dispute are all in effect until a steward withdraws some. */
-function ReadingChoices({ itemPath }: { itemPath: string }) {
+function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
+  const [draft, saveDraft] = useDraft<string[]>(`${itemPath}/readings`);
+  const selectedIds = draft ?? [];
+  const toggleReading = (readingId: string) =>
+    saveDraft(
+      selectedIds.includes(readingId)
+        ? selectedIds.filter((id) => id !== readingId)
+        : [...selectedIds, readingId],
+    );
   return (
-    <Query<Schemas["DisputedReadings"]> path={`${itemPath}/readings`}>
-      {({ readings }) => (
-        <fieldset class="stack readings">
-          <legend>Select the readings that are wrong. The others are kept.</legend>
-          {readings.map(({ readingId, patientId, facts }) => (
-            <label key={readingId} class="choice">
-              <input type="checkbox" name="withdrawn" value={readingId} />
-              <div>
-                Withdraw from patient {patientId}:
-                {facts.map((fact) => (
-                  <div key={fact}>
-                    <FactLine fact={fact} />
-                  </div>
-                ))}
-              </div>
-            </label>
-          ))}
-        </fieldset>
-      )}
-    </Query>
+    <ResolutionForm
+      draftName={itemPath}
+      label="Reason for this choice"
+      isResolved={false}
+      onResolve={async (reason, { getAll }) => {
+        const readingIds = getAll("withdrawn");
+        if (selectedIds.some((id) => !readingIds.includes(id))) {
+          saveDraft(readingIds);
+          throw new Error("A selected reading has changed. Check the selection and resolve again.");
+        }
+        await onResolve({
+          reason,
+          ...(readingIds.length > 0 && { choice: "withdraw", readingIds }),
+        });
+        saveDraft(null);
+      }}
+    >
+      <fieldset class="stack readings">
+        <legend>Select the readings that are wrong. The others are kept.</legend>
+        {readings.map(({ readingId, patientId, member, facts }) => (
+          <label key={readingId} class="choice">
+            <input
+              type="checkbox"
+              name="withdrawn"
+              value={readingId}
+              checked={selectedIds.includes(readingId)}
+              onInput={() => toggleReading(readingId)}
+            />
+            <div>
+              Withdraw from patient {patientId} (
+              {member ? <MemberLink memberId={member.memberId} name={member.name} /> : "unlinked"}):
+              {facts.map((fact) => (
+                <div key={fact}>
+                  <FactLine fact={fact} />
+                </div>
+              ))}
+            </div>
+          </label>
+        ))}
+      </fieldset>
+    </ResolutionForm>
   );
 }
 
@@ -66,22 +118,27 @@ function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWaterma
     ),
     Resolution: ({ quarantineId, disputedRecordIds }: Item) => {
       const itemPath = path + encodePath`/${quarantineId}`;
-      return (
+      const isResolved = resolvedIds.includes(quarantineId);
+      async function resolveItem(resolution: Schemas["QuarantineResolution"]) {
+        await sendWrite(`${itemPath}/resolution`, resolution);
+        setResolvedIds((ids) => [...ids, quarantineId]);
+      }
+      return disputedRecordIds && !isResolved && hasPermission("correctData") ? (
+        <Query
+          path={`${itemPath}/readings`}
+          load={(readingsPath) => loadReadings(sourceId, readingsPath)}
+        >
+          {(readings) => (
+            <DisputeForm itemPath={itemPath} readings={readings} onResolve={resolveItem} />
+          )}
+        </Query>
+      ) : (
         <ResolutionForm
           draftName={itemPath}
-          label={disputedRecordIds ? "Reason for this choice" : "Reason for not loading it"}
-          isResolved={resolvedIds.includes(quarantineId)}
-          onResolve={async (reason, { getAll }) => {
-            const readingIds = getAll("withdrawn");
-            await sendWrite(`${itemPath}/resolution`, {
-              reason,
-              ...(readingIds.length > 0 && { choice: "withdraw", readingIds }),
-            });
-            setResolvedIds((ids) => [...ids, quarantineId]);
-          }}
-        >
-          {disputedRecordIds && <ReadingChoices itemPath={itemPath} />}
-        </ResolutionForm>
+          label="Reason for not loading it"
+          isResolved={isResolved}
+          onResolve={(reason) => resolveItem({ reason })}
+        />
       );
     },
   };

@@ -31,14 +31,20 @@ export async function loadFacts(
     );
 }
 
-function formatRevisionKey({ sourceId, patientId, recordId, revision, status }: Fact): string {
-  return JSON.stringify([sourceId, patientId, recordId, revision, status]);
+/** Variants of one revision can differ in any stored field, so the key omits only computed ones. */
+function formatVariantKey(fact: Fact): string {
+  return JSON.stringify({
+    ...fact,
+    contradicted: undefined,
+    codeName: undefined,
+    joinedAt: undefined,
+  });
 }
 
 function FactViews(props: { history: MemberFact[]; effective: MemberFact[]; asOf: string }) {
   const [showsHistory, setShowsHistory] = useState(false);
-  const effectiveKeys = new Set(props.effective.map(formatRevisionKey));
-  const isEffective = (fact: Fact) => effectiveKeys.has(formatRevisionKey(fact));
+  const effectiveKeys = new Set(props.effective.map(formatVariantKey));
+  const isEffective = (fact: Fact) => effectiveKeys.has(formatVariantKey(fact));
   return (
     <>
       <TimelineChart history={props.history} isEffective={isEffective} asOf={props.asOf} />

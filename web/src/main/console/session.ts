@@ -1,5 +1,6 @@
 import { ApiError, isFinalRefusal, retryRequest, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { endLinkedToken } from "../shared/signInLinks";
 
 /** Session storage confines the token to one tab and drops it when the tab closes. */
 const SESSION_KEY = "cireda-console-session";
@@ -17,9 +18,13 @@ export function getSession(): (Schemas["Session"] & { token: string }) | null {
   return JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? "null");
 }
 
-/** Rejects unless `token` is a user's. */
+/** Rejects unless `token` is a user's. Ends the link of the session that it replaces. */
 export async function startSession(token: string): Promise<void> {
   const session = await retryRequest(() => sendRequest<Schemas["Session"]>("/v1/session", token));
+  const previous = getSession();
+  if (previous && previous.token !== token) {
+    await endLinkedToken(previous.token);
+  }
   sessionStorage.setItem(SESSION_KEY, JSON.stringify({ ...session, token }));
 }
 

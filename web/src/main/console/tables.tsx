@@ -95,6 +95,28 @@ export function FindingText({
   );
 }
 
+const DERIVATION_TEXTS = {
+  merge: "Derived from a row under another id of this member",
+  patientCorrection: "Derived from a row that assigns the record to another patient",
+  unknownOrder: "Stored as a variant, because the order of a row is unknown",
+  split: "Restored by a split, after a row had withdrawn it",
+  restoration: "Restored, because the row that withdrew it may not refer to it",
+};
+
+function DerivationNote(derivation: NonNullable<Schemas["Fact"]["derivation"]>) {
+  const { kind, actor, quarantineId, patientId, recordId, revision } = derivation;
+  return (
+    <small>
+      <Badge tone="info">
+        {kind === "resolution" ? "Steward's decision" : "Derived by the ledger"}
+      </Badge>{" "}
+      {kind === "resolution"
+        ? `Withdrawn by ${actor?.replace(/^user:/, "")} to resolve quarantine item ${quarantineId}`
+        : `${DERIVATION_TEXTS[kind]} (patient ${patientId}, record ${recordId}, revision ${revision})`}
+    </small>
+  );
+}
+
 /** `joinedAt` is when a fact became part of its member's chart: on arrival, or by a later link. */
 export type MemberFact = Schemas["Fact"] & { joinedAt: string };
 
@@ -124,6 +146,7 @@ export function FactTable(props: {
             <small>
               {fact.recordId}, revision {fact.revision}
             </small>
+            {fact.derivation && <DerivationNote {...fact.derivation} />}
           </>
         ),
         "Valid time": (fact) => (
