@@ -19,6 +19,7 @@ import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.rules.SetBits;
+import com.cireda.ledger.core.rules.StandingFindings;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
@@ -254,19 +255,7 @@ final class MemberEvaluation {
     RuleOutcome.Fires stored = StandingEvidence.toFinding(standing);
     RuleOutcome.Fires finding =
         isLegacy ? stored : StandingEvidence.resolveVariants(standing, timeline);
-    // Supporting fills count as they do while a pharmacy is behind, so falling behind changes no
-    // version.
-    List<Fact> retained =
-        !isLegacy && freshness.isBehind(Source.Kind.PHARMACY)
-            ? StandingEvidence.listRetainable(finding)
-            : finding.supporting();
-    var input =
-        new RuleInput(
-            member.getDemographics(),
-            relevantFacts,
-            freshness.systemTime(),
-            isLegacy ? Set.of() : freshness.getBehindKinds(),
-            _ -> retained);
+    RuleInput input = createStandingInput(finding, relevantFacts);
     Assessment inHand = environment.rules().evaluateFactsInHand(ruleIndex, input, finding);
     recordDependencies(inHand);
     if (!(inHand.outcomes().getFirst() instanceof RuleOutcome.Fires)) {
@@ -289,10 +278,36 @@ final class MemberEvaluation {
       }
     }
     if (inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires) {
-      issueIfChanged(rule, fires);
+      issueIfChanged(
+          rule,
+          environment.engineVersion() < 4
+              ? fires
+              : StandingFindings.stabilizeFinding(
+                  environment.rules(),
+                  ruleIndex,
+                  finding,
+                  fires,
+                  revised -> createStandingInput(revised, relevantFacts),
+                  this::recordDependencies));
       return true;
     }
     return false;
+  }
+
+  private RuleInput createStandingInput(RuleOutcome.Fires finding, List<Fact> relevantFacts) {
+    boolean isLegacy = environment.engineVersion() < 3;
+    // Supporting fills count as they do while a pharmacy is behind, so falling behind changes no
+    // version.
+    List<Fact> retained =
+        !isLegacy && freshness.isBehind(Source.Kind.PHARMACY)
+            ? StandingEvidence.listRetainable(finding)
+            : finding.supporting();
+    return new RuleInput(
+        member.getDemographics(),
+        relevantFacts,
+        freshness.systemTime(),
+        isLegacy ? Set.of() : freshness.getBehindKinds(),
+        _ -> retained);
   }
 
   /**

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
+import com.cireda.ledger.core.rules.StandingFindings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -226,8 +227,25 @@ final class MemberModel {
                 ruleIndex, input, confirmed == null ? finding : confirmed, confirmed != null))
         .map(assessment -> assessment.outcomes().getFirst())
         .filter(RuleOutcome.Fires.class::isInstance)
-        .map(outcome -> createContent(rule, (RuleOutcome.Fires) outcome))
         .findFirst()
+        .map(outcome ->
+            StandingFindings.stabilizeFinding(
+                bundle,
+                ruleIndex,
+                finding,
+                (RuleOutcome.Fires) outcome,
+                revised ->
+                    new RuleInput(
+                        input.demographics(),
+                        input.facts(),
+                        time,
+                        behindKinds,
+                        _ ->
+                            behindKinds.contains(Source.Kind.PHARMACY)
+                                ? listCitedFacts(createContent(rule, revised))
+                                : revised.supporting()),
+                _ -> {}))
+        .map(revised -> createContent(rule, revised))
         .orElse(null);
   }
 
