@@ -29,3 +29,5 @@ The unmodified HL7 files were also imported, afterwards and into another source:
 The seventh is the same dispute.
 
 **Limit.** With 27 synthetic members and few repeated versions of a record, this does not estimate the rate of disputes in a real feed.
+
+The counts of 0.4.0 were the same at 3ce326a6.

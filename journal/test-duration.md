@@ -86,3 +86,26 @@ both through mistakes in the test, which were then corrected.
 A port was checked, released and bound later, so another process could take it before a node started or while it was
 down. A single port is now held by a bound socket that does not listen, which the kernel excludes from its assignments
 (`ReservedPort`). A cluster's 100 ports are reserved by listening on the last, which no node uses (`PortRange`).
+
+## Parallel modules, and feed tests in process
+
+At 773292b1 the CI script took 27 minutes on 32 CPUs that other builds shared: 12 for the test command and 15 for the slow tests. Maven ran a module's tests only after those of its
+dependencies, so `cli` started after 4.5 minutes. Every figure below is one run on a loaded machine.
+
+| Change | Effect |
+|---|---|
+| Build and check once, then test `server`, `cli` and the rest in three Maven processes | `cli` starts after 2 minutes |
+| Feed tests use one node in the test's JVM | `RecordFilingTest` 10 s instead of 38; `QuarantineItemTest` 8 instead of 37 |
+| Alphabetical order, which starts the longest classes first, and nine JVMs for `cli` instead of six | Not measured alone |
+| C2 for the nodes of `LopsidedInputTest`, together with a bound on disputed subsets | 338 s instead of about 650 |
+
+A builder extension that starts dependent modules before the tests could not be resolved. Splitting `LopsidedInputTest` over several clusters would make it lighter, and was not done.
+
+The search of partial dates' interiors took much of the gain back: `FactIndexTest` went from 8 s to over 200, and `SimulationTest` from 52 s to over 200. `core` is now the critical path.
+
+Concurrent modules load the machine more, which exposed two races in the product:
+
+| Symptom | Cause | Check |
+|---|---|---|
+| A request to a restarted in-process node was never answered | Netty's event loop can end without closing its channels, so the old connection stayed open | 2 failures in 49 runs before; 0 in 80 after |
+| A handover failed for 60 s after a fault of 1.5 s | Ratis leaves a transfer pending if its request fails before the timeout is scheduled | Read in its bytecode; seen once, and not forced by a test |
