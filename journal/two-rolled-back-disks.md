@@ -35,9 +35,27 @@ and neither kept its disk. The Rust model read A2 as covering only the current v
 without the replacement of a dead voter.
 
 A second model disagreed that A2 excludes it. The lost entries were stored by the five later voters, of which three keep their disks, and A and B had kept theirs until
-every current voter had caught up. Only a reading in which a removed voter must still catch up excludes it. It is therefore the known issue TL3, with a test on real voters. 0.3.0 has the same rule for this case.
+every current voter had caught up. Only a reading in which a removed voter must still catch up excludes it. That became TL3, below.
 
 **Cost (TL4).** After a power cut during D's catch-up, the voters wait for D or for a vouch. 0.3.0 waited for D only once the catch-up had ended.
+
+## TL3: the configuration is not on the rolled-back disk
+
+"No rule can cover it" considered only the three disks. `nodes add` also rewrites each `node.json`, which lies outside `dataDir`.
+
+| Option | Result |
+|---|---|
+| No growth until the replaced voter has confirmed its removal | Rejected. A destroyed node never confirms, and one that has confirmed can roll back too |
+| Detect a copied directory by its inode or birth time | Rejected. A block snapshot keeps both |
+| Wait for all configured nodes but one | Rejected. A power cut during a zone's outage would need an operator on nine nodes |
+| Wait while the silent configured nodes are as many as a majority of the voters, in more than one zone | Chosen |
+
+One voter's newer configuration suffices, because its reply carries the nodes that it awaits. The test on real voters committed without the ten entries before the change, and now reads them back.
+
+**Cost.** After a restart of most voters, five voters wait if three other nodes are down, and three voters if two are, unless those share one of three zones. Up to four nodes, and up to seven with five voters, nothing changes.
+
+**What remains.** If all the old voters also have their old `node.json`, nothing that they can read names a later node. That is K2, which was listed only for one voter.
+The rule also assumes a later majority that is no smaller than the old one. Five old disks of a cluster that has since shrunk to three voters proceed while only two other nodes are silent; at least three of them must have rolled back.
 
 ## What failed
 

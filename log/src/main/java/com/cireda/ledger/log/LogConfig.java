@@ -28,6 +28,7 @@ public record LogConfig(
     Peer self,
     String bindHost,
     List<Peer> initialVoters,
+    ClusterLayout layout,
     Path directory,
     TlsFiles tls,
     @Nullable LogState initialState,
@@ -59,6 +60,7 @@ public record LogConfig(
         self,
         self.host(),
         initialVoters,
+        ClusterLayout.EMPTY,
         directory,
         tls,
         initialState,
@@ -68,12 +70,17 @@ public record LogConfig(
   }
 
   public LogConfig withBindHost(String host) {
+    return withNetwork(host, layout);
+  }
+
+  public LogConfig withNetwork(String host, ClusterLayout clusterLayout) {
     return new LogConfig(
         clusterId,
         historyId,
         self,
         host,
         initialVoters,
+        clusterLayout,
         directory,
         tls,
         initialState,

@@ -5,6 +5,7 @@ import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.RpcConnection;
 import com.cireda.ledger.io.rpc.RpcTransport;
+import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.NodeMonitor;
@@ -54,6 +55,7 @@ public final class ClusterView implements NodeMonitor {
   private final FailureDetector detector;
   private final Peer self;
   private final List<Peer> initialVoters;
+  private final ClusterLayout layout;
   private final KnownVoters knownVoters;
   private final ClusterClock clock;
   private final ConnectionPool connections;
@@ -96,6 +98,7 @@ public final class ClusterView implements NodeMonitor {
     this.detector = new FailureDetector(config.self().nodeId());
     this.self = config.self();
     this.initialVoters = config.initialVoters();
+    this.layout = config.layout();
     this.knownVoters = knownVoters;
     this.clock = new ClusterClock(config.clock());
     this.connections = new ConnectionPool(transport, REPORT_LIFETIME);
@@ -124,6 +127,9 @@ public final class ClusterView implements NodeMonitor {
     if (isRoundDue) {
       lastPollNanos = nowNanos;
       pollNonVoters();
+      if (!ownStatus.getRecovered() && Protos.isMember(ownStatus.getVoters(), self.nodeId())) {
+        layout.nodes().forEach(node -> pollPeer(node.peer()));
+      }
     }
   }
 

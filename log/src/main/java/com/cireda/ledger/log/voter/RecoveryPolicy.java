@@ -1,6 +1,7 @@
 package com.cireda.ledger.log.voter;
 
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.StatusReport;
@@ -14,6 +15,7 @@ import com.cireda.ledger.log.raft.RecoveryTerms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -48,6 +50,29 @@ final class RecoveryPolicy {
         .allMatch(reply ->
             replies.stream()
                 .allMatch(other -> reply.requestedNanos() - other.restartSeenNanos() > 0));
+  }
+
+  /**
+   * Returns the silent non-voters if they could be the majority of a later set of voters: they are
+   * as many as a majority of {@code voters}, and not all in one of three or more zones. Old disks
+   * of {@code voters} look like a power cut, and only another node can tell the difference.
+   */
+  static List<String> listAwaitedNodeIds(
+      ClusterLayout layout, VoterSet voters, Set<String> repliedIds) {
+    List<ClusterLayout.Node> silent =
+        layout.nodes().stream()
+            .filter(node ->
+                !repliedIds.contains(node.peer().nodeId())
+                    && !Protos.isMember(voters, node.peer().nodeId()))
+            .toList();
+    boolean isOneZone =
+        countZones(silent) == 1 && countZones(layout.nodes()) >= ClusterLayout.MIN_ZONE_COUNT;
+    // A sole voter is never replaced within its history.
+    return voters.getCurrentCount() == 1
+            || silent.size() <= voters.getCurrentCount() / 2
+            || isOneZone
+        ? List.of()
+        : silent.stream().map(node -> node.peer().nodeId()).toList();
   }
 
   /**
@@ -163,7 +188,25 @@ final class RecoveryPolicy {
               + ", which are empty or damaged and may have held the only copies of acknowledged entries;"
               + " or for an operator to vouch for the most complete remaining disk");
     }
+    List<String> awaitedIds =
+        statuses.stream()
+            .flatMap(status -> status.getAwaitedNodeIdsList().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    // A majority stores each change of voters, so only the restart of a majority can erase one.
+    if (!awaitedIds.isEmpty() && hasQuorum(voters, statuses, status -> !status.getRecovered())) {
+      return new Decision.Wait(
+          "replies from the nodes "
+              + awaitedIds
+              + ", because most log voters have restarted and cannot determine whether these have replaced them"
+              + (isEmpty(own) ? "" : VOUCH_HINT));
+    }
     return new Decision.Proceed(terms);
+  }
+
+  private static long countZones(List<ClusterLayout.Node> nodes) {
+    return nodes.stream().map(ClusterLayout.Node::zone).distinct().count();
   }
 
   /** In a successor history, one voter has the initial state and the others copy it. */

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -130,10 +131,17 @@ public final class Voter implements AutoCloseable {
       view.getKnownVoters().offerVoterSet(status.getVoters());
     }
     initialStateHash.ifPresent(status::setInitialStateHash);
+    // In this order, the voters include what the counted replies have reported.
+    Set<String> repliedIds = view.findNodeIds(NodeStatus::getAvailable);
+    VoterSet voters = view.getKnownVoters().getVoterSet();
+    if (!status.getRecovered()) {
+      status.addAllAwaitedNodeIds(
+          RecoveryPolicy.listAwaitedNodeIds(config.layout(), voters, repliedIds));
+    }
     return status
         .setNodeId(config.self().nodeId())
         .setClockMicros(view.getClock().readLocalMicros())
-        .setVoters(view.getKnownVoters().getVoterSet())
+        .setVoters(voters)
         .setCommitMark(commitMark)
         .setStopping(isStopping)
         .setSavedAnnouncement(view.getKnownVoters().getSavedAnnouncement())

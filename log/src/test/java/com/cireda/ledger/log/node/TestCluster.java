@@ -2,6 +2,7 @@ package com.cireda.ledger.log.node;
 
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.TlsFiles;
+import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
@@ -44,6 +45,7 @@ final class TestCluster implements AutoCloseable {
   HistoryId history = new HistoryId("test");
   LogState initialState = LogState.INITIAL;
   int voterCount;
+  int configuredNodeCount = Integer.MAX_VALUE;
   Duration submitTimeout = TIMEOUT;
   String bindHost = HOST;
   TlsFiles tls;
@@ -84,6 +86,11 @@ final class TestCluster implements AutoCloseable {
         peers.get(node),
         bindHost,
         peers.subList(0, voterCount),
+        new ClusterLayout(
+            peers.stream()
+                .limit(configuredNodeCount)
+                .map(peer -> new ClusterLayout.Node(peer, "zone"))
+                .toList()),
         getDirectory(node),
         tls,
         initialState,

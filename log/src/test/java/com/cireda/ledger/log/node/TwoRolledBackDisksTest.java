@@ -174,23 +174,28 @@ class TwoRolledBackDisksTest {
 
   /** The three disks are exactly those of a power cut in a cluster whose voters never changed. */
   @Test
-  @KnownIssue("TL3")
   void replacedVoterAndTwoOldDisksDoNotCommitWithoutTheCurrentMajority() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 6, 3).startAll()) {
-      cluster.getLog(0).submitBarrier().join();
-      cluster.crashNodes(0, 1, 2);
-      cluster.copyDisk(0);
-      cluster.copyDisk(1);
+      Map<String, Receipt> expected = replaceVoterAndRollBack(cluster);
       cluster.startNodes(0, 1, 2);
-      cluster.waitUntilHealthy();
-      cluster.crashNodes(2);
-      cluster.getLog(0).submitBarrier().join();
-      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3, 4, 5));
-      var _ = writeEntries(cluster.getLog(0), "entry", 10);
 
-      cluster.crashNodes(0, 1, 3, 4, 5);
-      cluster.restoreDiskCopy(0);
-      cluster.restoreDiskCopy(1);
+      for (int node = 0; node < 3; node++) {
+        cluster.waitUntilWaitingFor(node, "replies from the nodes [n3, n4, n5]");
+      }
+      assertNoCommit(cluster.getLog(0));
+      cluster.startNodes(3, 4, 5);
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
+    }
+  }
+
+  /** Nothing that the three nodes can read differs from a cluster that never had others. */
+  @Test
+  @KnownIssue("K2")
+  void oldDisksWithOldConfigurationsDoNotCommitWithoutTheAddedNodes() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 6, 3).startAll()) {
+      var _ = replaceVoterAndRollBack(cluster);
+      cluster.configuredNodeCount = 3;
       cluster.startNodes(0, 1, 2);
 
       assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
@@ -233,6 +238,25 @@ class TwoRolledBackDisksTest {
       cluster.startNodes(holder);
       assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
     }
+  }
+
+  /** Replaces a dead n2 by n3 to n5, writes, stops all nodes, and rolls n0 and n1 back. */
+  private static Map<String, Receipt> replaceVoterAndRollBack(TestCluster cluster)
+      throws IOException {
+    cluster.getLog(0).submitBarrier().join();
+    cluster.crashNodes(0, 1, 2);
+    cluster.copyDisk(0);
+    cluster.copyDisk(1);
+    cluster.startNodes(0, 1, 2);
+    cluster.waitUntilHealthy();
+    cluster.crashNodes(2);
+    cluster.getLog(0).submitBarrier().join();
+    cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3, 4, 5));
+    Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+    cluster.crashNodes(0, 1, 3, 4, 5);
+    cluster.restoreDiskCopy(0);
+    cluster.restoreDiskCopy(1);
+    return expected;
   }
 
   /** The addition of n3 continues once {@link #laggingIds} is cleared. */

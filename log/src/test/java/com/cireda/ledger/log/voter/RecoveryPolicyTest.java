@@ -3,6 +3,7 @@ package com.cireda.ledger.log.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.CleanStop;
@@ -10,10 +11,14 @@ import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RecoveryTerms;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryPolicyTest {
   private static final LogPosition LONG_LOG = Protos.toPosition(4, 900);
@@ -55,6 +60,55 @@ class RecoveryPolicyTest {
     assertThat(
             decideRecovery(3, true, createRecovering(1), createRecovering(2).setAvailable(false)))
         .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
+  }
+
+  @Test
+  void oneVotersNewerConfigurationDelaysTheRestartOfAMajorityOnly() {
+    NodeStatus.Builder informed =
+        createRecovering(1).addAwaitedNodeIds("n3").addAwaitedNodeIds("n4");
+
+    assertThat(decideRecovery(3, true, informed, createLeader(2)))
+        .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
+    assertThat(
+            decideRecovery(
+                5, true, informed, createLeader(2), createRecovered(3), createRecovered(4)))
+        .isInstanceOf(RecoveryPolicy.Decision.Proceed.class);
+  }
+
+  /** Each character of {@code zones} is a node's zone, in upper case if that node is silent. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, aaaA, 0",
+    "3, aaaAA, 2",
+    "3, aaaAa, 0",
+    "3, abcAA, 0",
+    "3, abaBB, 2",
+    "3, abcAB, 2",
+    "1, aAA, 0",
+    "5, abcabC, 0",
+    "5, abcabCAbc, 0",
+    "5, abcabCABc, 3",
+    "4, ababCCCab, 0"
+  })
+  void silentNodesAreAwaitedOnlyIfTheyCouldBeALaterMajority(
+      int voterCount, String zones, int expectedCount) {
+    var nodes = new ArrayList<ClusterLayout.Node>();
+    var repliedIds = new HashSet<String>();
+    for (int index = 0; index < zones.length(); index++) {
+      char zone = zones.charAt(index);
+      nodes.add(
+          new ClusterLayout.Node(
+              new Peer("n" + index, "host", index),
+              Character.toString(Character.toLowerCase(zone))));
+      if (Character.isLowerCase(zone)) {
+        repliedIds.add("n" + index);
+      }
+    }
+
+    assertThat(
+            RecoveryPolicy.listAwaitedNodeIds(
+                new ClusterLayout(nodes), createVoters(voterCount).build(), repliedIds))
+        .hasSize(expectedCount);
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.node;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
@@ -150,6 +151,11 @@ final class NodeHistory {
             data.getLogPath(),
             config.tls(),
             initialState)
-        .withBindHost(config.bindHost());
+        .withNetwork(
+            config.bindHost(),
+            new ClusterLayout(
+                config.initialNodes().stream()
+                    .map(node -> new ClusterLayout.Node(node.toLogPeer(), node.zone()))
+                    .toList()));
   }
 }

@@ -1,0 +1,23 @@
+package com.cireda.ledger.log;
+
+import com.cireda.ledger.io.rpc.Peer;
+import java.util.List;
+
+/**
+ * The cluster as a node's configuration describes it. It is not stored with the log, so it can be
+ * newer than a rolled-back disk.
+ *
+ * @param nodes the nodes that are or may become voters
+ */
+public record ClusterLayout(List<Node> nodes) {
+  /** With fewer zones, every choice of voters loses its majority with one of them. */
+  public static final int MIN_ZONE_COUNT = 3;
+
+  public static final ClusterLayout EMPTY = new ClusterLayout(List.of());
+
+  public record Node(Peer peer, String zone) {}
+
+  public ClusterLayout {
+    nodes = List.copyOf(nodes);
+  }
+}
