@@ -16,6 +16,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An upgrade flags the losses that show in the revisions that release 0.2.0 stored. */
 class LossAfterUpgradeTest {
@@ -91,6 +93,37 @@ class LossAfterUpgradeTest {
         createResult("OBX/4/", computeRevision(-1), 90, 0).setPatientId("b"));
 
     assertUpgradeResult(List.of(4.0), "'OBX/4/'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "stop,false",
+    "stop,true",
+    "cancel,false",
+    "cancel,true",
+    "expire,false",
+    "expire,true"
+  })
+  void anOrderThatADeniedRefillMayHaveContinuedIsDisputed(String ending, boolean hasLaterEnd) {
+    long endTime = scenario.getTime() - 100 * HOUR;
+    ingestFacts(
+        switch (ending) {
+          case "stop" -> createOrder("RXE/1", TIER + 5).setValidTo(endTime);
+          case "cancel" -> createOrder("RXE/1", TIER + 6).setStatus(Fact.Status.RETRACTED);
+          default -> createOrder("RXE/1", 4).setValidTo(endTime);
+        });
+    Fact.Builder denial = createOrder("RXE/1", TIER + 8);
+    ingestFacts(hasLaterEnd ? denial.setValidTo(endTime + 500 * HOUR) : denial);
+    // Neither change makes its order current for longer.
+    ingestFacts(createOrder("RXE/2", 4), createOrder("RXE/3", 4).setValidTo(endTime));
+    ingestFacts(
+        createOrder("RXE/2", TIER + 8), createOrder("RXE/3", TIER + 8).setValidTo(endTime + HOUR));
+
+    assertUpgradeResult(List.of(0.0, 0.0, 0.0), "'RXE/1' was continued past its end");
+  }
+
+  private static Fact.Builder createOrder(String recordId, long revision) {
+    return createResult(recordId, revision, 0, 0).setType(Fact.Type.MEDICATION_ORDER);
   }
 
   @Test

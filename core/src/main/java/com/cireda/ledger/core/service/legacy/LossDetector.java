@@ -75,7 +75,7 @@ final class LossDetector {
                 new RecordKey(key.sourceId(), key.patientId(), "allergy/" + key.patientId() + "/"));
         (history.isWithdrawn()
                 ? inspectWithdrawn(versions, latest, list)
-                : inspectEffective(versions, latest))
+                : inspectEffective(versions, latest).or(() -> inspectOrder(history, latest)))
             .ifPresent(losses::add);
       }
     });
@@ -113,13 +113,6 @@ final class LossDetector {
                 version,
                 latest,
                 "was replaced by an unmarked report with another time and value, and is effective again"));
-      }
-      if (isRevivedOrder(version, latest)) {
-        return Optional.of(
-            new SuspectedLoss(
-                latest,
-                latest,
-                "was reactivated after its end, as an earlier release also did for a denied refill"));
       }
     }
     return Optional.empty();
@@ -254,12 +247,36 @@ final class LossDetector {
         && distanceMicros <= InstanceMatcher.TIME_TOLERANCE_MICROS;
   }
 
-  private boolean isRevivedOrder(Fact version, Fact latest) {
-    return latest.getSystemTime() < thirdReleaseTime
-        && HL7_ORDER_ID.matcher(latest.getRecordId()).matches()
-        && ReusedNumbers.isChange(version)
-        && version.hasValidTo()
-        && !version.getNegated()
-        && !latest.hasValidTo();
+  /** Releases before 0.3.0 stored a refill's request or denial exactly like a change. */
+  private Optional<SuspectedLoss> inspectOrder(RecordHistory history, Fact latest) {
+    if (latest.getSystemTime() >= thirdReleaseTime
+        || !HL7_ORDER_ID.matcher(latest.getRecordId()).matches()
+        || !mayBeDenial(latest)
+        || getEndTime(latest) <= upgradeTime) {
+      return Optional.empty();
+    }
+    return history.getRevisions().stream()
+        .filter(version -> !mayBeDenial(version))
+        .max(REVISION_ORDER)
+        .filter(certain -> getEndTime(certain) < getEndTime(latest))
+        .map(_ ->
+            new SuspectedLoss(
+                latest,
+                latest,
+                "was continued past its end or cancellation, as an earlier release also did for a denied refill"));
+  }
+
+  /** Whether {@code order} is neither a new order nor a stop or cancellation. */
+  private static boolean mayBeDenial(Fact order) {
+    return FactContents.isActive(order)
+        && order.getRevision() >= ReusedNumbers.TIER
+        && order.getRevision() % ReusedNumbers.RANK_COUNT == 0;
+  }
+
+  private static long getEndTime(Fact order) {
+    if (!FactContents.isActive(order)) {
+      return Long.MIN_VALUE;
+    }
+    return order.hasValidTo() ? order.getValidTo() : Long.MAX_VALUE;
   }
 }
