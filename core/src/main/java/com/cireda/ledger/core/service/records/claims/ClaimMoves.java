@@ -85,10 +85,15 @@ public final class ClaimMoves {
       RecordHolders known = entries.getEntry(keys.get(index));
       Fact row = tracked.get(index);
       boolean isFirst =
-          known.equals(RecordHolders.getDefaultInstance()) && FactContents.isActive(row);
+          known.getHoldersCount() == 0
+              && known.getInstancesCount() == 0
+              && FactContents.isActive(row);
       RecordHolders before =
           isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, markedFilings) : known;
       RecordHolders updated = trackRow(before, restoreStart(row, before, zones), withdrawals);
+      if (known.getHasFutureVersion()) {
+        updated = updated.toBuilder().setHasFutureVersion(true).build();
+      }
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
       }
@@ -300,12 +305,24 @@ public final class ClaimMoves {
    */
   public static boolean mayHaveLaterVersion(Fact row, RecordEntries entries) {
     RecordHolders entry = entries.getEntry(formatKey(row));
+    if (entry.getHasFutureVersion()) {
+      return true;
+    }
     return isPatientScoped(entry)
         ? isMarkedVersion(row) || (!FactContents.isActive(row) && !row.getPrefix())
         : entry.getInstancesList().stream()
             .anyMatch(known ->
                 known.getPatientId().equals(row.getPatientId())
                     && known.getSentAt() > row.getRevision());
+  }
+
+  /**
+   * Makes {@link #mayHaveLaterVersion} true for the claim id of {@code row}, whose entry must be
+   * loaded. An entry lists neither reversals nor the versions of a patient-scoped id.
+   */
+  public static void markFutureVersion(Fact row, RecordEntries entries) {
+    String key = formatKey(row);
+    entries.putEntry(key, entries.getEntry(key).toBuilder().setHasFutureVersion(true).build());
   }
 
   static String getClaimId(Fact row) {

@@ -66,10 +66,7 @@ public final class FutureVersions {
               RecordEntries.findHighestRevision(entries.getStoredEntry(row.getRecordId()))
                   .orElse(-1);
           return highestRevision > row.getRevision() || isFuture(row, row)
-              ? entries.readRevisions(
-                  row.getGroupPrefix().isEmpty()
-                      ? List.of(row.getRecordId())
-                      : List.of(row.getRecordId(), row.getGroupPrefix()))
+              ? entries.readRevisions(listVersionIds(row))
               : List.of();
         });
   }
@@ -81,11 +78,14 @@ public final class FutureVersions {
     candidates.stream()
         .filter(row -> ClaimMoves.mayHaveLaterVersion(row, entries) || mayBeRestored(row))
         .forEach(outranked::add);
+    candidates.stream()
+        .filter(row -> arrivedEarly(row, row))
+        .forEach(row -> ClaimMoves.markFutureVersion(row, entries));
     if (outranked.isEmpty() && candidates.stream().noneMatch(row -> arrivedEarly(row, row))) {
       return rows;
     }
     entries.selectRecords(
-        outranked.stream().map(Fact::getRecordId).toList(),
+        outranked.stream().flatMap(row -> listVersionIds(row).stream()).toList(),
         outranked.stream().filter(Fact::getPrefix).map(Fact::getRecordId).toList());
     return disputeRows(
         rows,
@@ -96,8 +96,18 @@ public final class FutureVersions {
           }
           return row.getPrefix()
               ? entries.readPrefix(RecordKey.of(row))
-              : entries.readRecords(List.of(RecordKey.of(row)));
+              : entries.readRecords(
+                  listVersionIds(row).stream()
+                      .map(id -> new RecordKey(row.getSourceId(), row.getPatientId(), id))
+                      .toList());
         });
+  }
+
+  /** Lists the record ids whose revisions can outrank {@code row}. */
+  private static List<String> listVersionIds(Fact row) {
+    return row.getGroupPrefix().isEmpty()
+        ? List.of(row.getRecordId())
+        : List.of(row.getRecordId(), row.getGroupPrefix());
   }
 
   private <K> List<Fact> disputeRows(
