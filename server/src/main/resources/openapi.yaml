@@ -2257,6 +2257,7 @@ components:
             Asks for the unread notices of the clinician's actions on every device, conflicts included. The packages
             that the reply's notices and conflicts name then count as cited.
         packages: {enum: [all, none]}
+        chart: {type: boolean, description: Asks for a chart in each package.}
         noticesAfter:
           $ref: "#/components/schemas/Time"
           description: >-
@@ -2417,6 +2418,33 @@ components:
         expiresAt: {$ref: "#/components/schemas/SystemTime"}
         member: {$ref: "#/components/schemas/Demographics"}
         visits: {type: array, items: {$ref: "#/components/schemas/ScheduledVisit"}}
+        chart: {$ref: "#/components/schemas/Chart"}
+    Chart:
+      description: The member's current facts as of the package.
+      type: object
+      required: [medications, allergies, conditions, results, vitals]
+      properties:
+        medications: {$ref: "#/components/schemas/ChartSection"}
+        allergies: {$ref: "#/components/schemas/ChartSection"}
+        conditions: {$ref: "#/components/schemas/ChartSection"}
+        results: {$ref: "#/components/schemas/ChartSection"}
+        vitals: {$ref: "#/components/schemas/ChartSection"}
+    ChartSection:
+      description: An item's absence means nothing if the section is stale or incomplete, or has an omittedCount.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Staleness"}]
+      required: [items, omittedCount, incomplete]
+      properties:
+        items: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/ChartItem"}}
+        omittedCount: {type: integer}
+        incomplete: {type: boolean, description: "A quarantined record, or one of an unlinked patient, may belong here."}
+    ChartItem:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Fact"}]
+      required: [group]
+      properties:
+        group: {type: integer, description: "Shared within a section by the facts about one drug, allergy, condition or test. They are adjacent, newest first."}
+        disputed: {type: boolean, description: "The record is contradicted, or an open item or review disputes it."}
     PackageReply:
       type: object
       description: As of a time before a direct upgrade from 0.1.0, it has only the payload.

@@ -44,6 +44,7 @@ export function encodeRequest(request: Schemas["SyncRequest"], heldDigests: bigi
     held: request.held,
     cited: request.cited,
     clinicianNotices: request.clinicianNotices,
+    chart: request.chart,
     omitPackages: request.packages === "none",
     noticesAfter: parseTime(request.noticesAfter),
     lastVerdictTime: parseTime(request.lastVerdictTime),
@@ -114,13 +115,36 @@ export function convertPackage(
     systemTime: formatSystemTime(manifest.systemTime),
     expiresAt: formatSystemTime(manifest.expiresAt),
     currentWatermarks: Object.fromEntries(watermarks),
-    recommendations: versions.map((version, index) => ({
+    recommendations: versions.slice(0, wire.recommendations.length).map((version, index) => ({
       ...resolveStaleness(convertMessage(Wire.RecommendationSchema, wire.recommendations[index])),
       ...convertMessage(Wire.VersionSchema, fromBinary(Wire.VersionSchema, version)),
       recommendationId: `${wire.memberId}:${wire.recommendations[index]?.ruleId}`,
     })),
   };
+  if (wire.chart) {
+    json.chart = convertChart(manifest, wire.chart, versions.at(-1) ?? new Uint8Array());
+  }
   return json as Schemas["PackagePayload"];
+}
+
+function convertChart(manifest: Wire.Manifest, flags: Wire.ChartFlags, content: Uint8Array) {
+  const sections = convertMessage<Schemas["Chart"]>(
+    Wire.ChartSchema,
+    fromBinary(Wire.ChartSchema, content),
+  );
+  return Object.fromEntries(
+    Object.entries(sections).map(([name, section], index) => [
+      name,
+      {
+        ...section,
+        ...convertMessage(
+          Wire.StalenessSchema,
+          manifest.stalenesses[Number(flags.stalenessIndexes[index])],
+        ),
+        incomplete: section.incomplete || flags.incomplete,
+      },
+    ]),
+  );
 }
 
 function convertWatermarks({

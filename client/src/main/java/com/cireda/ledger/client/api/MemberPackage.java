@@ -21,7 +21,8 @@ public record MemberPackage(
     List<Recommendation.StaleReason> staleReasons,
     List<CannotAssess> cannotAssess,
     List<Recommendation> recommendations,
-    @Nullable Instant reassessAt) {
+    @Nullable Instant reassessAt,
+    @Nullable Chart chart) {
   public MemberPackage {
     visits = Json.getOrEmpty(visits);
     staleReasons = Json.getOrEmpty(staleReasons);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     lost
  * @param cited earlier packages of which the device keeps facts or summaries
  * @param clinicianNotices whether notices cover the clinician's other devices, and conflicts
+ * @param chart whether each package has a chart
  */
 public record SyncRequest(
     List<Action> actions,
@@ -23,7 +24,8 @@ public record SyncRequest(
     @Nullable Instant noticesAfter,
     @Nullable Instant lastVerdictTime,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Held> cited,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean clinicianNotices) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean clinicianNotices,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean chart) {
   public SyncRequest {
     cited = Json.getOrEmpty(cited);
   }
@@ -47,6 +49,22 @@ public record SyncRequest(
 
   public SyncRequest(List<Action> actions, List<Held> held, @Nullable String packages) {
     this(actions, held, packages, null);
+  }
+
+  public SyncRequest(
+      List<Action> actions,
+      List<Held> held,
+      @Nullable String packages,
+      @Nullable Instant noticesAfter,
+      @Nullable Instant lastVerdictTime,
+      List<Held> cited,
+      boolean clinicianNotices) {
+    this(actions, held, packages, noticesAfter, lastVerdictTime, cited, clinicianNotices, false);
+  }
+
+  public SyncRequest withChart() {
+    return new SyncRequest(
+        actions, held, packages, noticesAfter, lastVerdictTime, cited, clinicianNotices, true);
   }
 
   /** A package that the device holds. */

@@ -54,6 +54,7 @@ public final class CompactCodec {
                 request.actions().isEmpty() ? 0 : request.actions().getFirst().sequence())
             .setOmitPackages("none".equals(request.packages()))
             .setClinicianNotices(request.clinicianNotices())
+            .setChart(request.chart())
             .addAllHeldDigests(heldDigests);
     Map<Citation, Integer> citationIndexes = new HashMap<>();
     for (Action action : request.actions()) {

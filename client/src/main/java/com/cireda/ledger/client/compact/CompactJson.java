@@ -76,7 +76,29 @@ public final class CompactJson {
       item.setAll(convertMessage(version));
       resolveStaleness(item, manifest);
     }
+    if (payload.hasChart()) {
+      json.set(
+          "chart",
+          convertChart(
+              manifest,
+              payload.getChart(),
+              entry.getVersions(payload.getRecommendationsCount()).getPlain()));
+    }
     return json;
+  }
+
+  private static ObjectNode convertChart(
+      Wire.Manifest manifest, Wire.ChartFlags flags, ByteString content) {
+    ObjectNode chart = convertMessage(CompactCodec.parseMessage(Wire.Chart.parser(), content));
+    int index = 0;
+    for (JsonNode node : chart) {
+      var section = (ObjectNode) node;
+      section.setAll(convertMessage(manifest.getStalenesses(flags.getStalenessIndexes(index++))));
+      if (flags.getIncomplete()) {
+        section.put("incomplete", true);
+      }
+    }
+    return chart;
   }
 
   private static void resolveStaleness(ObjectNode json, Wire.Manifest manifest) {

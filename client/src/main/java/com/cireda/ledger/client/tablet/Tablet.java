@@ -305,7 +305,8 @@ public final class Tablet {
               Objects.requireNonNullElse(lastReplacedReplyTime, notices.getCursor()),
               outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null),
               joinPackages(outbox.streamCited(), notices.streamCited()),
-              /* clinicianNotices= */ true);
+              /* clinicianNotices= */ true,
+              /* chart= */ true);
       heldContent =
           request.packages() == null ? new HeldContent(packages.getBundle()) : HeldContent.NONE;
     }

@@ -33,6 +33,7 @@ public final class Partition {
   private final ChartStore charts;
   private final Evaluator evaluator;
   private final MemberUpdates memberUpdates;
+  private final ChartWatches chartWatches = new ChartWatches();
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
   public Partition(int number, long cacheBytes, ChartCache chartCache, KeyValueReader reader) {
@@ -74,9 +75,7 @@ public final class Partition {
     charts.writeRefusalCounts(context);
     List<byte[]> syncRows =
         slice.getMemberSyncsCount() > 0 || slice.hasDeviceSync()
-            ? new SyncApplication(
-                    store, evaluator, catalog, context, new SyncSlice(slice.toByteArray()))
-                .applyWithReads()
+            ? applySync(catalog, new SyncSlice(slice.toByteArray()), context)
             : List.of();
     // Apply does not read its own uncommitted writes, so it visits a member once per slice.
     var recomputedIds = new HashSet<String>();
@@ -119,7 +118,18 @@ public final class Partition {
     List<byte[]> syncRows =
         new SyncApplication(store, evaluator, catalog, context, slice).applyFromHeads();
     context.reviews().writeReviews(systemTime, catalog, writer);
-    return syncRows;
+    return syncRows == null ? null : chartWatches.addChangeRow(syncRows, slice, systemTime);
+  }
+
+  private List<byte[]> applySync(Catalog catalog, SyncSlice slice, ApplyContext context) {
+    return chartWatches.addChangeRow(
+        new SyncApplication(store, evaluator, catalog, context, slice).applyWithReads(),
+        slice,
+        context.systemTime());
+  }
+
+  public ChartWatches getChartWatches() {
+    return chartWatches;
   }
 
   public void planPrefetch(SyncSlice slice, ByteCache.Prefetch prefetch) {
@@ -150,6 +160,7 @@ public final class Partition {
   }
 
   private void recordFacts(HolderFacts group, ApplyContext context) {
+    chartWatches.recordChange(group.getHolder(), context.systemTime());
     boolean becamePending = pending.recordFacts(group, context);
     store
         .getHeads()

@@ -13,6 +13,7 @@ public final class SyncSlice {
   final List<FlatMemberSync> memberSyncs = new ArrayList<>(2);
   ByteSpan deviceId = ByteSpan.EMPTY;
   ByteSpan deviceSync = ByteSpan.EMPTY;
+  boolean reportsChartChanges;
   private boolean hasOtherFields;
 
   public SyncSlice(byte[] slice) {
@@ -22,6 +23,7 @@ public final class SyncSlice {
         case Slice.MEMBER_SYNCS_FIELD_NUMBER ->
             memberSyncs.add(FlatMemberSync.of(fields.getBytes()));
         case Slice.DEVICE_SYNC_FIELD_NUMBER -> deviceSync = fields.getBytes();
+        case Slice.REPORTS_CHART_CHANGES_FIELD_NUMBER -> reportsChartChanges = true;
         default -> hasOtherFields = true;
       }
     }

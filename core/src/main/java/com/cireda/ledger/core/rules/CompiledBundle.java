@@ -91,6 +91,11 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
+  public List<Integer> listIngredients(Fact fact) {
+    return classifier.classifyFact(fact).ingredients();
+  }
+
+  @Override
   public boolean usesTerminology() {
     return classifier.format().usesTerminology();
   }

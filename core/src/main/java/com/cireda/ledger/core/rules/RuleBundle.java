@@ -31,6 +31,11 @@ public interface RuleBundle {
     return "";
   }
 
+  /** Lists the RxCUIs of the ingredients of a drug or allergen, as far as they are known. */
+  default List<Integer> listIngredients(Fact fact) {
+    return List.of();
+  }
+
   /** Returns false for a bundle of format 1, which matches codes literally. */
   boolean usesTerminology();
 

@@ -11,4 +11,8 @@ public interface RenderedVersions {
 
   /** Removes from {@code ids} those that it has, and keeps them until the reply is rendered. */
   void removeRendered(List<VersionId> ids);
+
+  default RenderedCharts getCharts() {
+    return RenderedCharts.NONE;
+  }
 }

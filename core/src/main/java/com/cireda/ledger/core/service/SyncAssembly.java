@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.ChartWatches;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.FlatState;
@@ -14,6 +15,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.ReviewView;
@@ -55,6 +57,7 @@ final class SyncAssembly {
 
   private final NoticeReader noticeReader;
   private final Recalls recalls;
+  private final @Nullable PackageCharts charts;
   private final long acknowledgedThrough;
   private OptionalLong visitsOmittedFrom;
 
@@ -90,6 +93,7 @@ final class SyncAssembly {
       }
     }
     rendered.removeRendered(unreadVersionIds);
+    charts = request.includeCharts() ? planCharts(plan, pushedRows, rendered.getCharts()) : null;
     for (ActionView result : results) {
       if (result == null) {
         continue;
@@ -107,7 +111,26 @@ final class SyncAssembly {
       request.inbox().cited().forEach(recalls::addCited);
     }
     acknowledgedThrough =
-        plan.hasNewActions() ? request.actions().getLast().getSequence() : findCursor(pushedRows);
+        plan.hasNewActions()
+            ? request.actions().getLast().getSequence()
+            : findCursor(plan, pushedRows);
+  }
+
+  private PackageCharts planCharts(
+      SyncPlan plan, Map<Integer, List<byte[]>> pushedRows, RenderedCharts rendered) {
+    var planned = new PackageCharts(snapshot);
+    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+      List<byte[]> rows = pushedRows.get(member.partition());
+      long changedAt =
+          rows == null
+              ? snapshot.asOf()
+              : ChartWatches.readChangeTime(rows.getLast(), member.rowIndex());
+      if (Objects.requireNonNull(events.get(member.memberId())).hasPackage()
+          && !rendered.tryHoldChart(member.memberId(), changedAt, snapshot)) {
+        planned.planRead(member.memberId());
+      }
+    }
+    return planned;
   }
 
   /** Whether {@link #buildReply} reads a partition, or searches for probable matches. */
@@ -116,6 +139,7 @@ final class SyncAssembly {
         || !outdatedResults.isEmpty()
         || noticeReader.needsReads()
         || recalls.needsReads()
+        || (charts != null && charts.needsReads())
         || needsMatchSearch();
   }
 
@@ -172,8 +196,12 @@ final class SyncAssembly {
       if (!event.hasPackage()) {
         return;
       }
-      if (budget.tryAddPackage(memberId, event.countHeadBytes())) {
-        packages.add(assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions()));
+      ChartSummary summary = charts == null ? null : charts.readSummary(memberId);
+      if (budget.tryAddPackage(
+          memberId, event.countHeadBytes() + (summary == null ? 0 : summary.countBytes()))) {
+        PackageView view =
+            assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions());
+        packages.add(charts == null ? view : charts.addChart(view, summary));
       } else {
         long start = event.parsePackage().getVisits(0).getStart();
         visitsOmittedFrom = OptionalLong.of(Math.min(start, visitsOmittedFrom.orElse(start)));
@@ -224,11 +252,17 @@ final class SyncAssembly {
     return (int) (action.getSequence() - actions.getFirst().getSequence());
   }
 
-  private long findCursor(Map<Integer, List<byte[]>> pushedRows) {
-    List<byte[]> rows = pushedRows.get(snapshot.catalog().getPartition(deviceId));
+  /** The device's row follows those of the members. */
+  private long findCursor(SyncPlan plan, Map<Integer, List<byte[]>> pushedRows) {
+    int partition = snapshot.catalog().getPartition(deviceId);
+    List<byte[]> rows = pushedRows.get(partition);
+    int rowIndex = 0;
+    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+      rowIndex += member.partition() == partition ? 1 : 0;
+    }
     return rows == null
         ? new SavedActions(snapshot, deviceId).readCursor()
-        : Messages.parse(DeviceSync.parser(), rows.getLast()).getAcknowledgedThrough();
+        : Messages.parse(DeviceSync.parser(), rows.get(rowIndex)).getAcknowledgedThrough();
   }
 
   /** A clinician learns nothing about the patients of the device's earlier clinicians. */

@@ -111,7 +111,7 @@ final class SyncPlan {
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
     }
 
-    var slices = new SyncSlices(snapshot.catalog(), device.id());
+    var slices = new SyncSlices(snapshot.catalog(), device.id(), request.includeCharts());
     members = new ArrayList<>();
     listCaseload(snapshot, clinicianId, proposal)
         .forEach((memberId, visits) -> {

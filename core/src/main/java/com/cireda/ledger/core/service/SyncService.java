@@ -46,11 +46,12 @@ public final class SyncService {
       long noticesAfter,
       boolean statesCursor,
       long lastVerdictTime,
-      Inbox inbox) {
+      Inbox inbox,
+      boolean includeCharts) {
     /** Creates the request of a device that retains no verdict. */
     public Request(
         List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
-      this(actions, held, includePackages, noticesAfter, true, 0, Inbox.DEVICE_ONLY);
+      this(actions, held, includePackages, noticesAfter, true, 0, Inbox.DEVICE_ONLY, false);
     }
 
     /** Assumes that the device has the notices of the reply that carried its newest package. */
@@ -65,17 +66,44 @@ public final class SyncService {
               .orElse(Long.MAX_VALUE),
           false,
           0,
-          Inbox.DEVICE_ONLY);
+          Inbox.DEVICE_ONLY,
+          false);
     }
 
     public Request withLastVerdictTime(long systemTime) {
       return new Request(
-          actions, held, includePackages, noticesAfter, statesCursor, systemTime, inbox);
+          actions,
+          held,
+          includePackages,
+          noticesAfter,
+          statesCursor,
+          systemTime,
+          inbox,
+          includeCharts);
     }
 
     public Request withInbox(Inbox replacement) {
       return new Request(
-          actions, held, includePackages, noticesAfter, statesCursor, lastVerdictTime, replacement);
+          actions,
+          held,
+          includePackages,
+          noticesAfter,
+          statesCursor,
+          lastVerdictTime,
+          replacement,
+          includeCharts);
+    }
+
+    public Request withCharts(boolean isRequested) {
+      return new Request(
+          actions,
+          held,
+          includePackages,
+          noticesAfter,
+          statesCursor,
+          lastVerdictTime,
+          inbox,
+          isRequested && includePackages);
     }
   }
 

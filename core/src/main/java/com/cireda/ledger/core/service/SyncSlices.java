@@ -20,10 +20,12 @@ final class SyncSlices {
 
   private final Catalog catalog;
   private final String deviceId;
+  private final boolean includesCharts;
   private final @Nullable WireWriter[] slices;
   private final int[] memberCounts;
 
-  SyncSlices(Catalog catalog, String deviceId) {
+  SyncSlices(Catalog catalog, String deviceId, boolean includesCharts) {
+    this.includesCharts = includesCharts;
     this.catalog = catalog;
     this.deviceId = deviceId;
     slices = new WireWriter[catalog.getPartitionCount()];
@@ -37,6 +39,7 @@ final class SyncSlices {
     WireWriter slice = getSlice(partition);
     if (memberCounts[partition] == 0) {
       slice.putText(Slice.DEVICE_ID_FIELD_NUMBER, deviceId);
+      slice.putVarint(Slice.REPORTS_CHART_CHANGES_FIELD_NUMBER, includesCharts ? 1 : 0);
     }
     int syncStart = slice.beginField(Slice.MEMBER_SYNCS_FIELD_NUMBER);
     slice.putText(MemberSync.MEMBER_ID_FIELD_NUMBER, memberId);
@@ -68,7 +71,7 @@ final class SyncSlices {
     }
   }
 
-  private static void writePackage(int packageNumber, List<Visit> visits, WireWriter slice) {
+  private void writePackage(int packageNumber, List<Visit> visits, WireWriter slice) {
     slice.appendVarint(visits.isEmpty() ? 0 : packageNumber + 1);
     int packageStart = slice.beginDelimited();
     for (Visit visit : visits) {
@@ -77,6 +80,8 @@ final class SyncSlices {
       slice.putSignedVarint(Visit.START_FIELD_NUMBER, visit.getStart());
       slice.endField(visitStart);
     }
+    slice.putVarint(
+        PackageRecord.HAS_CHART_FIELD_NUMBER, includesCharts && !visits.isEmpty() ? 1 : 0);
     slice.endField(packageStart);
   }
 

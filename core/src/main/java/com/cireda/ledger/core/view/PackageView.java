@@ -2,16 +2,30 @@ package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.model.PackageRecord;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a package, the same whenever it is read.
  *
  * @param clinicianId empty in a package of engine version 1, which was signed without it
+ * @param chart null unless the sync asked for it
  */
 public record PackageView(
-    PackageRecord issued, String deviceId, String clinicianId, Advice advice) {
+    PackageRecord issued,
+    String deviceId,
+    String clinicianId,
+    Advice advice,
+    @Nullable ChartView chart) {
   /** A tablet's 72 offline hours and a day of slack. */
   private static final long VALIDITY_MICROS = TimeUnit.HOURS.toMicros(96);
+
+  public PackageView(PackageRecord issued, String deviceId, String clinicianId, Advice advice) {
+    this(issued, deviceId, clinicianId, advice, null);
+  }
+
+  public PackageView withChart(ChartView added) {
+    return new PackageView(issued, deviceId, clinicianId, advice, added);
+  }
 
   public long getSystemTime() {
     return advice.freshness().systemTime();

@@ -4,6 +4,8 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A member on metformin with a low eGFR, with sources, a clinician and a visit of its own, so that
@@ -78,5 +80,18 @@ final class TestPatient {
             payload.at("/recommendations/0/recommendationId"),
             payload.at("/recommendations/0/version"),
             createdAt);
+  }
+
+  /**
+   * Sends observations from the lab source. Each of {@code rows} has the fields other than
+   * patientId.
+   */
+  Response postRows(String... rows) {
+    return node.post(
+        "/v1/sources/" + labId + "/observations",
+        labToken,
+        Stream.of(rows)
+            .map(row -> "{'patientId': '" + memberId + "', " + row + "}")
+            .collect(Collectors.joining(",", "{'observations': [", "]}")));
   }
 }

@@ -28,4 +28,8 @@ final class TestTablet {
   Response sendAcceptance(long sequence, JsonNode payload) {
     return sendSync("{'actions': [%s]}".formatted(patient.formatAcceptance(sequence, payload)));
   }
+
+  JsonNode downloadWithChart() {
+    return TestNode.parseJson(sendSync("{'chart': true}").getText("/packages/0/payload"));
+  }
 }

@@ -16,6 +16,7 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.MemberLists;
 import com.cireda.ledger.core.service.OrderedRows;
+import com.cireda.ledger.core.service.PackageCharts;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SectionPager;
@@ -101,6 +102,11 @@ public final class ExplanationService {
     PackageView view =
         assembler.assemblePackage(
             memberId, FlatEvent.of(event), getClinicianId(snapshot, event), versions);
+    if (view.issued().getHasChart()) {
+      var charts = new PackageCharts(snapshot.rewindTo(issuedAt));
+      charts.planRead(memberId);
+      view = charts.addChart(view, charts.readSummary(memberId));
+    }
     Credentials credentials = snapshot.catalog().getCredentials();
     int generation =
         Math.max(

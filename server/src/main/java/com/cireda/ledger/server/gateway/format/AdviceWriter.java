@@ -6,7 +6,10 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.RenderedCharts;
+import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.ChartView;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
@@ -23,20 +26,30 @@ import java.util.Map;
  * Writes the packages or the recommendations of one reply. The members of a sync share their
  * freshness objects, so each is rendered once. Not thread-safe.
  */
-public final class AdviceWriter {
+public final class AdviceWriter implements RenderedVersions {
+  private final JsonCharts cachedCharts;
+  private final ChartRenderings.ReplyCharts charts;
   private final JsonVersions cachedVersions;
   private final IdentityHashMap<Object, JsonFragment> sharedFragments = new IdentityHashMap<>();
 
   private final Map<VersionId, JsonFragment> versionFragments = new HashMap<>();
 
-  public AdviceWriter(JsonVersions cachedVersions) {
+  public AdviceWriter(JsonVersions cachedVersions, JsonCharts cachedCharts) {
+    this.cachedCharts = cachedCharts;
+    charts = cachedCharts.getRenderings().beginReply(_ -> false);
     this.cachedVersions = cachedVersions;
   }
 
   /** Removes from {@code ids} the cached versions, which this writer then holds. */
+  @Override
   public void removeRendered(List<VersionId> ids) {
     cachedVersions.findFragments(ids, versionFragments);
     ids.removeIf(versionFragments::containsKey);
+  }
+
+  @Override
+  public RenderedCharts getCharts() {
+    return charts;
   }
 
   /** Writes a package's payload, as it is signed. */
@@ -51,6 +64,18 @@ public final class AdviceWriter {
         _ -> MemberJson.writeDemographics(json, view.advice().member().getDemographics()));
     json.putObjects("visits", view.issued().getVisitsList(), MemberJson::writeVisit);
     writeAdvice(json, view.advice());
+    ChartView chart = view.chart();
+    if (chart != null) {
+      byte[] content = charts.getRendering(view.advice().member().getMemberId(), chart).content();
+      json.putObject(
+          "chart",
+          _ ->
+              cachedCharts.writeChart(
+                  json,
+                  chart,
+                  content,
+                  (_, staleness) -> putShared(json, staleness, AdviceWriter::writeStaleness)));
+    }
   }
 
   public void writeAdvice(JsonWriter json, Advice advice) throws IOException {

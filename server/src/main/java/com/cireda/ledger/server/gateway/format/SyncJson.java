@@ -71,6 +71,7 @@ public final class SyncJson {
     List<HeldPackage> cited = new ArrayList<>();
     boolean followsClinician = false;
     boolean includesPackages = true;
+    boolean includesCharts = false;
     long lastVerdictTime = 0;
     OptionalLong noticesAfter = OptionalLong.empty();
     reader.beginObject();
@@ -81,6 +82,7 @@ public final class SyncJson {
         case "held" -> reader.readArray(MAX_HELD_COUNT, () -> held.add(readHeld(reader)));
         case "cited" -> reader.readArray(MAX_HELD_COUNT, () -> cited.add(readHeld(reader)));
         case "clinicianNotices" -> followsClinician = reader.getBoolean();
+        case "chart" -> includesCharts = reader.getBoolean();
         case "noticesAfter" -> noticesAfter = OptionalLong.of(Times.parseTime(reader.getString()));
         case "lastVerdictTime" -> lastVerdictTime = Times.parseTime(reader.getString());
         case "packages" ->
@@ -94,6 +96,7 @@ public final class SyncJson {
             : new SyncService.Request(actions, held, includesPackages);
     return request
         .withLastVerdictTime(lastVerdictTime)
+        .withCharts(includesCharts)
         .withInbox(new SyncService.Inbox(followsClinician, cited));
   }
 

@@ -72,6 +72,7 @@ final class CompactRequestReader {
     long firstSequence = 0;
     long lastVerdictTime = 0;
     boolean includesPackages = true;
+    boolean includesCharts = false;
     boolean followsClinician = false;
     OptionalLong noticesAfter = OptionalLong.empty();
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
@@ -88,6 +89,7 @@ final class CompactRequestReader {
             addElement(cited, readHeld(), "cited", SyncJson.MAX_HELD_COUNT);
         case Wire.SyncRequest.CLINICIAN_NOTICES_FIELD_NUMBER * FIELD ->
             followsClinician = input.readBool();
+        case Wire.SyncRequest.CHART_FIELD_NUMBER * FIELD -> includesCharts = input.readBool();
         case Wire.SyncRequest.OMIT_PACKAGES_FIELD_NUMBER * FIELD ->
             includesPackages = !input.readBool();
         case Wire.SyncRequest.NOTICES_AFTER_FIELD_NUMBER * FIELD ->
@@ -113,6 +115,7 @@ final class CompactRequestReader {
             : new SyncService.Request(joinActions(firstSequence), held, includesPackages);
     return request
         .withLastVerdictTime(lastVerdictTime)
+        .withCharts(includesCharts)
         .withInbox(new SyncService.Inbox(followsClinician, cited));
   }
 

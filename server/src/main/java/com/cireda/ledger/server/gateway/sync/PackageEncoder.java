@@ -8,6 +8,7 @@ import com.cireda.ledger.core.partition.FlatDecision;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.ChartView;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
@@ -62,7 +63,21 @@ final class PackageEncoder {
     for (RecommendationView recommendation : advice.recommendations()) {
       writeRecommendation(recommendation);
     }
+    if (view.chart() != null) {
+      writeChartFlags(view.chart());
+    }
     return payload.toSpan();
+  }
+
+  private void writeChartFlags(ChartView chart) {
+    int start = payload.beginField(Wire.Package.CHART_FIELD_NUMBER);
+    int indexesStart = payload.beginField(Wire.ChartFlags.STALENESS_INDEXES_FIELD_NUMBER);
+    for (Staleness staleness : chart.stalenesses().values()) {
+      payload.appendVarint(findIndex(staleness));
+    }
+    payload.endField(indexesStart);
+    payload.putVarint(Wire.ChartFlags.INCOMPLETE_FIELD_NUMBER, chart.hasUnlinkedPatient() ? 1 : 0);
+    payload.endField(start);
   }
 
   /** Returns the {@link Wire.Manifest} of the encoded packages, of which {@code view} is one. */

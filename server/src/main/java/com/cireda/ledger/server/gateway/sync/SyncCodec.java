@@ -42,7 +42,7 @@ public final class SyncCodec {
     }
     if (prefersCompact(accept)) {
       BundleWriter bundle = versions.createBundleWriter(heldDigests);
-      rendered = bundle::removeRendered;
+      rendered = bundle;
       renderer =
           (reply, key) ->
               Reply.ofBody(
@@ -51,7 +51,7 @@ public final class SyncCodec {
     } else {
       versions.recordJsonClient();
       AdviceWriter advice = versions.createWriter();
-      rendered = advice::removeRendered;
+      rendered = advice;
       renderer =
           (reply, key) -> Reply.ofJson(json -> SyncJson.writeReply(json, reply, advice, key));
     }

@@ -6,6 +6,8 @@ import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
+import com.cireda.ledger.server.gateway.format.ChartRenderings;
+import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
 import java.util.Iterator;
 import java.util.List;
@@ -25,9 +27,22 @@ public final class VersionCache {
   private static final long RESERVED_HEAP_BYTES = 768 << 20;
 
   /** A representation that no client uses takes almost no memory. */
-  private record Generation(long divergenceCount, JsonVersions json, CompactVersions compact) {
+  private record Generation(
+      long divergenceCount,
+      JsonVersions json,
+      CompactVersions compact,
+      JsonCharts jsonCharts,
+      ChartRenderings compactCharts) {
     Generation(long divergenceCount) {
-      this(divergenceCount, new JsonVersions(createCache(4)), new CompactVersions(createCache(5)));
+      this(
+          divergenceCount,
+          new JsonVersions(createCache(4)),
+          new CompactVersions(createCache(5)),
+          new JsonCharts(createCache(40), createCache(20)),
+          new ChartRenderings(
+              createCache(40),
+              createCache(20),
+              summary -> WireMessages.encodeChart(summary).toByteArray()));
     }
 
     static ByteCache createCache(int heapDivisor) {
@@ -53,12 +68,14 @@ public final class VersionCache {
 
   /** Call it before the reply's rows are read, so that they cannot enter a later generation. */
   public AdviceWriter createWriter() {
-    return new AdviceWriter(getGeneration().json());
+    Generation generation = getGeneration();
+    return new AdviceWriter(generation.json(), generation.jsonCharts());
   }
 
   /** The same for the compact representation. */
   BundleWriter createBundleWriter(List<Long> heldDigests) {
-    return new BundleWriter(getGeneration().compact(), heldDigests);
+    Generation generation = getGeneration();
+    return new BundleWriter(generation.compact(), generation.compactCharts(), heldDigests);
   }
 
   /** Returns false after the last device. JSON is loaded only once a sync has asked for it. */

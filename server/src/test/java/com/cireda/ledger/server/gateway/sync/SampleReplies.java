@@ -22,6 +22,9 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.core.view.ChartView;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.FactChange;
@@ -32,12 +35,15 @@ import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.Staleness;
 import com.cireda.ledger.core.view.SyncReply;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds a reply that has every kind of verdict, flag and notice. */
@@ -109,7 +115,7 @@ final class SampleReplies {
         Map.of(VersionId.of(version), version),
         Map.of(44L, explanation),
         List.of(
-            createPackage(version, List.of(LAB, PHARMACY)),
+            createPackage(version, List.of(LAB, PHARMACY)).withChart(createChart(facts)),
             createPackage(createVersion("m-2", List.of(LAB_RESULT, LAB_RESULT)), List.of(LAB))),
         Stream.of(Recall.Reason.values())
             .map(reason -> new Recall(new HeldPackage("m-3", "p-0"), reason))
@@ -158,6 +164,36 @@ final class SampleReplies {
         .addWatermarks(Watermark.newBuilder().setSourceId("rx-2"))
         .addCauses(Cause.FACTS)
         .build();
+  }
+
+  private static ChartView createChart(List<Fact> facts) {
+    Set<ChartSection> sections = EnumSet.allOf(ChartSection.class);
+    List<ChartSummary.Item> items =
+        IntStream.range(0, facts.size())
+            .mapToObj(index -> new ChartSummary.Item(facts.get(index), index / 2, index % 3 == 0))
+            .toList();
+    var summary =
+        new ChartSummary(
+            Maps.toMap(
+                sections,
+                section ->
+                    new ChartSummary.Section(
+                        section == ChartSection.RESULTS ? items : List.of(),
+                        section.listFactTypes().size() - 1,
+                        section == ChartSection.ALLERGIES)),
+            NOW,
+            NOW + HOUR,
+            0);
+    return new ChartView(
+        summary,
+        Maps.toMap(
+            sections,
+            section ->
+                Staleness.of(
+                    new Freshness(List.of(LAB, PHARMACY), NOW, 0),
+                    section.listNeededKinds(),
+                    false)),
+        facts.size() % 2 == 0);
   }
 
   private static PackageView createPackage(RecommendationVersion version, List<Source> sources) {
