@@ -84,6 +84,8 @@ abstract class NumberedRecordReducer extends Reducer {
         preferRecords(candidates, record -> !label.isEmpty() && record.label.equals(label));
     candidates = preferRecords(candidates, record -> namesUse(record, event));
     candidates =
+        preferRecords(candidates, record -> !event.hasContent() && hasStart(record, event));
+    candidates =
         preferRecords(candidates, record -> record.getPatientId().equals(event.getPatientId()));
     candidates = preferRecords(candidates, record -> hasSameIssuer(record, event));
     candidates =
@@ -101,7 +103,7 @@ abstract class NumberedRecordReducer extends Reducer {
   /** Whether {@code event} identifies this use of the number. A change may state a new code. */
   private static boolean namesUse(RecordState record, RowEvent event) {
     if (!event.hasContent()) {
-      return hasStart(record, event)
+      return (event.fact().getCode().isEmpty() && hasStart(record, event))
           || record.statements.stream()
               .anyMatch(earlier -> earlier.fact().getCode().equals(event.fact().getCode()));
     }

@@ -2,6 +2,7 @@ package com.cireda.ledger.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -81,8 +82,56 @@ final class OrderReducer extends NumberedRecordReducer {
       record.setVersions(Stream.of(record.versions.getFirst(), event.fact()));
       record.addDoubt(Dispute.Cause.FUTURE_CHANGE, event);
     } else {
+      if (!hasStart(record, event)) {
+        record
+            .streamEffective()
+            .filter(order ->
+                order.getCode().equals(event.fact().getCode()) && isEarlyRenewal(order, event))
+            .findFirst()
+            .ifPresent(order -> record.renewals.add(new RecordState.Renewal(event, order)));
+      }
       record.applyChange(event, order -> changeOrder(order, record, event));
     }
+  }
+
+  /** A renewed order has several courses, and a cancellation names one by its start. */
+  @Override
+  void cancelRecord(RecordState record, RowEvent event) {
+    List<RecordState.Renewal> renewals =
+        record.renewals.stream()
+            .filter(renewal ->
+                record
+                    .streamEffective()
+                    .anyMatch(order -> order.getCode().equals(renewal.previous().getCode())))
+            .toList();
+    int namedIndex = Iterables.indexOf(renewals, renewal -> renewal.event().hasSameStart(event));
+    if (namedIndex < 0 && !renewals.isEmpty() && !hasStart(record, event)) {
+      record.applyChange(event, order -> undoRenewal(order, renewals.getLast()));
+      record.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
+    } else if (renewals.stream()
+        .skip(namedIndex + 1L)
+        .anyMatch(later -> isInEffect(later, record))) {
+      record.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
+    } else if (namedIndex >= 0) {
+      record.applyChange(event, order -> undoRenewal(order, renewals.get(namedIndex)));
+    } else {
+      record.renewals.clear();
+      super.cancelRecord(record, event);
+    }
+  }
+
+  private static boolean isInEffect(RecordState.Renewal renewal, RecordState record) {
+    return record.streamEffective().anyMatch(order -> !undoRenewal(order, renewal).equals(order));
+  }
+
+  /** Keeps an ending that has since shortened the previous course. */
+  private static Fact undoRenewal(Fact order, RecordState.Renewal renewal) {
+    Fact previous = renewal.previous();
+    boolean isShortened =
+        order.hasValidTo()
+            && order.getValidTo() != renewal.event().fact().getValidTo()
+            && (!previous.hasValidTo() || order.getValidTo() <= previous.getValidTo());
+    return isShortened || !FactContents.isActive(order) ? order : previous;
   }
 
   /** Whether the source has stopped, completed or cancelled the order. */

@@ -24,6 +24,9 @@ final class RecordState {
   /** Why a record is disputed, and since which event. */
   record Doubt(Dispute.Cause cause, RowEvent event) {}
 
+  /** A renewal that was sent in advance, and the order as it was before it. */
+  record Renewal(RowEvent event, Fact previous) {}
+
   /** The event that gives the record its patient and id. */
   RowEvent origin;
 
@@ -41,6 +44,9 @@ final class RecordState {
 
   /** Of an inpatient stay, the visit of another class that its admission replaced. */
   @Nullable RecordState beforeAdmission;
+
+  /** Of an order, oldest first. */
+  final List<Renewal> renewals = new ArrayList<>();
 
   /** Of a list item, the facilities that report it. */
   final Set<String> senders = new TreeSet<>();
@@ -63,6 +69,7 @@ final class RecordState {
     copy.doubt = doubt;
     copy.beforeAdmission = beforeAdmission;
     copy.statements.addAll(statements);
+    copy.renewals.addAll(renewals);
     copy.senders.addAll(senders);
     copy.hasFormerSender = hasFormerSender;
     return copy;

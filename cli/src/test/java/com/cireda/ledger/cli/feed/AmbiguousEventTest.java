@@ -3,10 +3,12 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** HL7 histories with two possible readings, which must be disputed. */
 class AmbiguousEventTest {
@@ -36,16 +38,30 @@ class AmbiguousEventTest {
     assertThat(feed.readFactField("@a", "code")).containsExactly("pen");
   }
 
-  @Test
-  @KnownIssue("TX8")
-  void aCancellationOfAnEarlyRenewalKeepsTheCurrentCourse() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "'ORC 1=CA 2=% / RXE 2=met / TQ1 7=20260309 8=20260320', 2026-03-09, false",
+    "'ORC 1=CA 2=% / TQ1 7=20260309; ORC 1=CA 2=% / TQ1 7=20260309', 2026-03-09, false",
+    "'ORC 1=DC 2=%; ORC 1=CA 2=% / TQ1 7=20260309', 2026-03-06, false",
+    "'ORC 1=CA 2=%', 2026-03-09, true",
+    "'ORC 1=CA 2=% / RXE 2=met / TQ1 7=20260301', 2026-03-20, true",
+    "'ORC 1=CA 2=% / TQ1 7=20260309; ORC 1=CA 2=% / TQ1 7=20260301', '', false"
+  })
+  void aCancellationAfterAnEarlyRenewalWithdrawsOnlyTheCourseThatItNames(
+      String messages, String expectedEnd, boolean isDisputed) throws IOException {
     importRecords(
         feed,
         "01 RDE a ORC 1=NW 2=% / RXE 2=met / TQ1 7=20260301 8=20260309",
-        "05 RDE a ORC 1=NW 2=% / RXE 2=met / TQ1 7=20260309 8=20260320",
-        "06 RDE a ORC 1=CA 2=% / RXE 2=met / TQ1 7=20260309 8=20260320");
+        "05 RDE a ORC 1=NW 2=% / RXE 2=met / TQ1 7=20260309 8=20260320");
+    int day = 6;
+    for (String message : messages.split("; ", -1)) {
+      importRecords(feed, "0" + day++ + " RDE a " + message);
+    }
 
-    assertThat(feed.readFactField("@a", "code")).containsExactly("met");
+    assertThat(feed.readFactField("@a", "validTo"))
+        .map(end -> end.substring(0, 10))
+        .isEqualTo(expectedEnd.isEmpty() ? List.of() : List.of(expectedEnd));
+    assertThat(feed.readQuarantine()).hasSize(isDisputed ? 1 : 0);
   }
 
   @Test

@@ -60,6 +60,7 @@ final class PharmacySegments {
         Coding coding = drug.getCoding(drugField);
         fact.code(coding.system(), coding.code());
       }
+      findCancelledStart(order, following).ifPresent(fact::validFrom);
     } else if (ended && !hasDrug) {
       action = "end";
       fact =
@@ -103,6 +104,19 @@ final class PharmacySegments {
         new Observation.Event("order", action, null, null, null));
   }
 
+  /** An unreadable timing names no course, and does not prevent the cancellation. */
+  private static Optional<String> findCancelledStart(Hl7Segment order, List<Hl7Segment> following) {
+    try {
+      return findStart(Timings.readCourses(order, listGroup(following)));
+    } catch (InvalidRecordException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<String> findStart(List<Course> courses) {
+    return courses.stream().flatMap(course -> course.findStart().stream()).findFirst();
+  }
+
   private static void setPeriod(
       Observation.Builder fact,
       List<Course> courses,
@@ -110,8 +124,7 @@ final class PharmacySegments {
       OrderControl control,
       String effectiveAt,
       MessageContext context) {
-    Optional<String> statedStart =
-        courses.stream().flatMap(course -> course.findStart().stream()).findFirst();
+    Optional<String> statedStart = findStart(courses);
     String start = statedStart.orElse(effectiveAt);
     // A change may repeat the order's first ORC-9.
     String durationStart =
