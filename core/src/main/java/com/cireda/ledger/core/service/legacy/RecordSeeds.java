@@ -22,12 +22,15 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.SentRows;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -54,6 +57,7 @@ public final class RecordSeeds {
   private final RecordEntries entries;
   private final SourceZones zones;
   private final boolean isUpgraded;
+  private final Map<String, List<String>> orderIdsByPatientId = new HashMap<>();
 
   public RecordSeeds(Snapshot snapshot, String sourceId, RecordEntries entries, SourceZones zones) {
     this.snapshot = snapshot;
@@ -161,6 +165,56 @@ public final class RecordSeeds {
           .forEach(variant -> rows.add(createSeed(logId, variant, action, offset, sample)));
     }
     return new Seeds(rows, List.copyOf(highestById.values()));
+  }
+
+  /**
+   * Finds the orders of the patient of {@code row} that an earlier release stored with {@code
+   * filler}, which it did not index.
+   */
+  public List<String> findOrdersByFiller(Fact row, String filler) {
+    if (!isUpgraded) {
+      return List.of();
+    }
+    return orderIdsByPatientId.computeIfAbsent(row.getPatientId(), this::loadOrderIds).stream()
+        .filter(recordId -> hasFiller(recordId, filler))
+        .toList();
+  }
+
+  /** A filler's number was the label of an order with a placer's number, and otherwise its id. */
+  private boolean hasFiller(String recordId, String filler) {
+    List<String> labels =
+        entries.getStoredEntry(recordId).getInstancesList().stream()
+            .map(RecordInstance::getLabel)
+            .filter(label -> !label.isEmpty())
+            .toList();
+    return labels.isEmpty()
+        ? recordId.endsWith('/' + filler)
+        : labels.stream().anyMatch(filler::equalsIgnoreCase);
+  }
+
+  private List<String> loadOrderIds(String patientId) {
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(ENGINE_VERSION);
+    List<String> recordIds =
+        snapshot.readChart(
+            snapshot.getHolder(sourceId, patientId),
+            chart ->
+                Streams.stream(chart.parseBlocks(snapshot.asOf()))
+                    .flatMap(block ->
+                        block.getFactsList().stream()
+                            .filter(fact ->
+                                (fact.getSystemTime() == 0
+                                        ? block.getSystemTime()
+                                        : fact.getSystemTime())
+                                    < upgradeTime))
+                    .filter(fact ->
+                        fact.getType() == Fact.Type.MEDICATION_ORDER
+                            && fact.getSourceId().equals(sourceId)
+                            && fact.getPatientId().equals(patientId))
+                    .map(fact -> ID_SUFFIX.matcher(fact.getRecordId()).replaceFirst(""))
+                    .distinct()
+                    .toList());
+    entries.loadEntries(recordIds);
+    return recordIds;
   }
 
   private static boolean isAllergyDenial(Fact stored) {

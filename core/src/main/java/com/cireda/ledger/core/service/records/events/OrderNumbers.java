@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.records.events;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.service.legacy.RecordSeeds;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
 import com.google.common.collect.Lists;
@@ -21,7 +22,7 @@ final class OrderNumbers {
 
   private OrderNumbers() {}
 
-  static List<Fact> assignRecordIds(List<Fact> rows, RecordEntries entries) {
+  static List<Fact> assignRecordIds(List<Fact> rows, RecordEntries entries, RecordSeeds seeds) {
     entries.loadEntries(
         rows.stream()
             .filter(OrderNumbers::isOrder)
@@ -30,7 +31,7 @@ final class OrderNumbers {
     var result = new ArrayList<Fact>(rows.size());
     for (Fact row : rows) {
       if (isOrder(row)) {
-        findRecordIds(row, entries)
+        findRecordIds(row, entries, seeds)
             .forEach(id -> result.add(row.toBuilder().setRecordId(id).build()));
         RecordLimits.checkDerivedRowCount(result.size());
       } else {
@@ -41,11 +42,16 @@ final class OrderNumbers {
     return result;
   }
 
-  private static List<String> findRecordIds(Fact row, RecordEntries entries) {
+  private static List<String> findRecordIds(Fact row, RecordEntries entries, RecordSeeds seeds) {
     String filler = row.getFiling().getInstance().getLabel();
     List<String> byPlacer = entries.getEntry(formatPlacerKey(row)).getGroupedRecordIdsList();
     if (!byPlacer.isEmpty() || filler.isEmpty()) {
       return byPlacer.isEmpty() ? List.of(row.getRecordId()) : byPlacer;
+    }
+    if (entries.getEntry(formatFillerKey(row)).getGroupedRecordIdsCount() == 0) {
+      seeds.findOrdersByFiller(row, filler).stream()
+          .limit(RecordLimits.MAX_REPORT_COUNT)
+          .forEach(id -> addRecordId(formatFillerKey(row), id, entries));
     }
     List<String> byFiller = entries.getEntry(formatFillerKey(row)).getGroupedRecordIdsList();
     if (!byFiller.isEmpty() && row.getRecordId().endsWith('/' + filler)) {

@@ -90,7 +90,7 @@ public final class RowLogs {
             patientId -> snapshot.getHolder(sourceId, patientId),
             proposal);
     var rowsByGroup = new LinkedHashMap<Map<RowLogId, String>, List<Fact>>();
-    for (Fact row : OrderNumbers.assignRecordIds(numberRows(rows), entries)) {
+    for (Fact row : OrderNumbers.assignRecordIds(numberRows(rows), entries, logs.seeds)) {
       rowsByGroup
           .computeIfAbsent(
               logs.findGroup(RowLogId.of(row), row.getPatientId(), List.of()),
