@@ -14,6 +14,7 @@ import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
@@ -232,6 +233,7 @@ final class ChartStore {
               suffix,
               context.environment().engineVersion(),
               () -> scanCitedRecordIds(holder).iterator(),
+              sourceId -> hasRecordDirectory(sourceId, context.environment()),
               context.writer());
     }
 
@@ -242,6 +244,12 @@ final class ChartStore {
             : group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(),
         context);
     return appended.refused();
+  }
+
+  /** Only the directory tells a gateway that an archived fact supersedes a late row. */
+  private static boolean hasRecordDirectory(String sourceId, Environment environment) {
+    Source source = environment.sources().get(sourceId);
+    return source != null && source.getKind() != Source.Kind.CLAIMS;
   }
 
   /**

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,7 +19,9 @@ import java.util.concurrent.TimeUnit;
  * Selects the old readings of frequent tests, which a chart can archive. It decides what entries
  * write, so a change takes an engine version.
  */
-final class ArchivePolicy {
+public final class ArchivePolicy {
+  private static final CharMatcher PREFIX_SEPARATORS = CharMatcher.anyOf("/#");
+
   // A series keeps twice the week that the bundled rules compare, within these counts.
   private static final long KEPT_MICROS = TimeUnit.DAYS.toMicros(15);
   static final int MIN_KEPT_COUNT = 2500;
@@ -53,6 +56,17 @@ final class ArchivePolicy {
 
   private ArchivePolicy() {}
 
+  /** Lists the prefixes of {@code recordId} whose retractions may be archived. */
+  public static List<String> listArchivablePrefixes(String recordId) {
+    var prefixes = new ArrayList<String>();
+    for (int index = PREFIX_SEPARATORS.indexIn(recordId);
+        index >= 0;
+        index = PREFIX_SEPARATORS.indexIn(recordId, index + 1)) {
+      prefixes.add(recordId.substring(0, index + 1));
+    }
+    return prefixes;
+  }
+
   /** Returns the series of each record to archive. No revised or cited record is among them. */
   static Map<RecordKey, Series> selectRecords(
       Iterable<Fact> facts, Iterable<String> citedRecordIds) {
@@ -77,6 +91,7 @@ final class ArchivePolicy {
     eligible.stream()
         .filter(Fact::getPrefix)
         .map(RecordKey::of)
+        .filter(key -> listArchivablePrefixes(key.recordId()).contains(key.recordId()))
         .forEach(key -> addPrefixRetraction(key, firstByKey, selected));
     return selected;
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Starts the next generation of a large chart, in which {@link ArchivePointer}s replace the old
@@ -66,8 +67,11 @@ final class ChartRollover {
   }
 
   /** Writes the archives, and returns whether the chart needs a new generation. */
-  boolean archiveReadings(Iterable<String> citedRecordIds) {
-    List<StoredFact> facts = listLinkedFacts();
+  boolean archiveReadings(Iterable<String> citedRecordIds, Predicate<String> isArchivableSource) {
+    List<StoredFact> facts =
+        listLinkedFacts().stream()
+            .filter(fact -> isArchivableSource.test(fact.content.getSourceId()))
+            .toList();
     Map<RecordKey, Series> selected =
         ArchivePolicy.selectRecords(Lists.transform(facts, StoredFact::content), citedRecordIds);
     var factsBySeries = new LinkedHashMap<Series, Map<Fact, StoredFact>>();

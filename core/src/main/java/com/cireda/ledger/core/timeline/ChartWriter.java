@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Appends blocks to one partition's charts. Most appends read nothing; a sample of them compacts a
@@ -68,6 +69,7 @@ public final class ChartWriter {
       byte[] suffix,
       int engineVersion,
       Iterable<String> citedRecordIds,
+      Predicate<String> isArchivableSource,
       KeyValueWriter writer) {
     if (Keys.isSampled(holder.hashCode(), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
         || nearlyFullHolders.contains(holder)) {
@@ -77,7 +79,8 @@ public final class ChartWriter {
                       ChartHandle.parseTail(ChartHandle.readTail(reader, Keys.encode(holder)))
                           .getIndex(),
                       StoredChart.listBlocks(suffix).getFirst())
-              ? rollOverChart(holder, systemTime, suffix, citedRecordIds, writer)
+              ? rollOverChart(
+                  holder, systemTime, suffix, citedRecordIds, isArchivableSource, writer)
               : new Appended(appendChecked(holder, suffix, true, writer), false);
       List<Fact> refused = appended.refused();
       quarantineFacts(
@@ -96,6 +99,7 @@ public final class ChartWriter {
       long systemTime,
       byte[] suffix,
       Iterable<String> citedRecordIds,
+      Predicate<String> isArchivableSource,
       KeyValueWriter writer) {
     byte[] key = Keys.encode(holder);
     byte[] tail = ChartHandle.readTail(reader, key);
@@ -107,7 +111,7 @@ public final class ChartWriter {
                   ChartHandle.open(reader, holder),
                   StoredChart.listBlocks(suffix).getFirst(),
                   writer);
-          boolean hasRolledOver = rollover.archiveReadings(citedRecordIds);
+          boolean hasRolledOver = rollover.archiveReadings(citedRecordIds, isArchivableSource);
           var refused = new ArrayList<Fact>();
           ChartCompactor compactor =
               hasRolledOver

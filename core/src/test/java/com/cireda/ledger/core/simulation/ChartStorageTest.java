@@ -178,7 +178,7 @@ class ChartStorageTest {
     List<Fact> refused =
         new ChartWriter(store)
             .appendArrivals(
-                HOLDER, systemTime, suffix, Environment.ENGINE_VERSION, List.of(), store)
+                HOLDER, systemTime, suffix, Environment.ENGINE_VERSION, List.of(), _ -> true, store)
             .refused();
     store.commit();
     return refused;

@@ -16,7 +16,6 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Advice;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -136,17 +135,20 @@ class LongLivedChartTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"report/, false", "'', true"})
-  void aLateRowOfAReplacedReportFiresNoRule(String groupPrefix, boolean isRedelivery) {
+  @CsvSource({
+    "report/, report/, false",
+    "report/, '', true",
+    "report/, '', false",
+    "report-, '', false"
+  })
+  void aLateRowOfAReplacedReportFiresNoRule(
+      String prefix, String groupPrefix, boolean isRedelivery) {
     Fact.Builder row = createRow("w vital loinc:29463-7 300 value=170 unit=lb", 0);
     row.setGroupPrefix(groupPrefix);
-    Fact omitted = row.setRecordId("report/omitted").setRevision(1).build();
-    Fact kept = row.setRecordId("report/kept").setRevision(2).build();
+    Fact omitted = row.setRecordId(prefix + "omitted").setRevision(1).build();
+    Fact kept = row.setRecordId(prefix + "kept").setRevision(2).build();
     Fact retraction =
-        createRow(WEIGHT + " retracted revision=2", 0)
-            .setRecordId("report/")
-            .setPrefix(true)
-            .build();
+        createRow(WEIGHT + " retracted revision=2", 0).setRecordId(prefix).setPrefix(true).build();
     scenario.ingestBatch(
         "home", List.of(retraction, kept, isRedelivery ? omitted : kept), OptionalLong.empty());
     sendReadings(WEIGHT, READING_COUNT - 10_000, READING_COUNT);
@@ -158,9 +160,14 @@ class LongLivedChartTest {
   }
 
   @Test
-  @KnownIssue("NEW18")
-  void aNewRowWithoutAGroupPrefixIsWithdrawnByAnArchivedPrefix() {
-    aLateRowOfAReplacedReportFiresNoRule("", /* isRedelivery= */ false);
+  void aLateLowerRevisionOfAClaimFiresNoRule() {
+    scenario.ingestFacts(
+        "m", "late vital loinc:29463-7 300 value=170 unit=lb source=claims revision=2");
+    sendReadings("claims", WEIGHT, READING_COUNT - 10_000, READING_COUNT);
+
+    scenario.ingestFacts("m", "late vital loinc:29463-7 0.5 value=176 unit=lb source=claims");
+
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
   }
 
   @Test
@@ -197,15 +204,20 @@ class LongLivedChartTest {
   }
 
   private void sendReadings(String notation, int fromIndex, int toIndex) {
+    sendReadings("home", notation, fromIndex, toIndex);
+  }
+
+  private void sendReadings(String sourceId, String notation, int fromIndex, int toIndex) {
     List<Fact> rows =
         IntStream.range(fromIndex, toIndex)
             .mapToObj(index ->
                 createRow(notation + " revision=1", index)
+                    .setSourceId(sourceId)
                     .setDisplay("x".repeat(TEXT_BYTES))
                     .build())
             .toList();
     Lists.partition(rows, 1000)
-        .forEach(batch -> scenario.ingestBatch("home", batch, OptionalLong.empty()));
+        .forEach(batch -> scenario.ingestBatch(sourceId, batch, OptionalLong.empty()));
   }
 
   private static Fact.Builder createRow(String notation, int index) {

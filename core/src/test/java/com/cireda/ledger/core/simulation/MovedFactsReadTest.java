@@ -100,6 +100,7 @@ class MovedFactsReadTest {
               Chart.newBuilder().addBlocks(block).build().toByteArray(),
               engineVersion,
               List.of(),
+              _ -> true,
               store);
       store.commit();
     }

@@ -131,7 +131,7 @@ public final class RecordDirectory {
                 keys ->
                     entries.readRevisions(
                         keys.stream().map(RecordKey::recordId).distinct().toList())));
-    appended.addAll(SupersededRows.listSupersedingFacts(snapshot, accepted, entries));
+    appended.addAll(SupersededRows.listSupersedingFacts(snapshot, accepted, entries, proposal));
     return appended;
   }
 
