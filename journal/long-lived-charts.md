@@ -43,9 +43,12 @@ A late lower revision of an archived reading also fired a rule.
 A split cannot look up a million records in one entry, so it flags both members if an archived reading arrived after a separated alias.
 Partially dated readings, and a prefix retraction that withdraws a reading, are no longer archived.
 
+That missed claims sources, which have no such directory, and rows without `groupPrefix`. A chart now archives only what a gateway can find: no claims,
+and only prefixes that end in `/` or `#`, as all bundled readers' do. The gateway looks up each such prefix of a row's id. Looking up every prefix would cost about
+30 reads a row, and fingerprints in the pointer about 10 MB per million readings.
+
 ## Left open
 
-- The directory knows nothing of claims sources, or of a prefix whose rows have no `groupPrefix`. There, a late row that only an archive supersedes still counts for rules.
 - Readings with equal times are never archived, and rows that an earlier release refused stay quarantined.
 
 ## Refusals

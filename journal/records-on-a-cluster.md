@@ -34,7 +34,11 @@ Once two facilities' differing entries were two records, a date that both correc
 | A change or resend of an early renewal | It erased the current course | It inherits the start, as the renewal does |
 | An A11 and an A01 with different admit times in one second (`records.seed=11`) | The admission was cancelled | Disputed |
 
-A cancellation of an early renewal still withdraws the current course (TX8).
+A cancellation of an early renewal also withdrew the current course (TX8), because its row had no start. It now has one, and the fold keeps the order as it
+was before each renewal.
+
+Release 0.3.0 stored ORC-3 only as a label, so a message with that number alone missed the order. The first use of a filler's number at an upgraded
+source now searches the patient's earlier orders. Releases before 0.3.0 stored no label, so their orders still need ORC-2.
 
 ## What held
 
