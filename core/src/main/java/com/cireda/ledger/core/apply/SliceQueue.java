@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.partition.SyncSlice;
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
@@ -60,6 +61,9 @@ public final class SliceQueue {
       SyncSlice sync = outline.findSync();
       ReplicaHost.Transaction writes =
           sync != null && !isBlocked(outline) ? tryDecideSync(task, sync) : null;
+      if (sync != null) {
+        CacheCounter.HEADS.recordLookup(writes != null);
+      }
       if (writes != null && oldest == null && writes.canCommitWithoutWaiting(task.position())) {
         writes.commit(task.position());
       } else {

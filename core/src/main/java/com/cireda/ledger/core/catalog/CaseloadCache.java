@@ -2,6 +2,7 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Caseload;
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import java.util.concurrent.TimeUnit;
@@ -27,14 +28,15 @@ final class CaseloadCache {
   @Nullable Caseload findCaseload(String clinicianId, long asOf) {
     Caseload caseload =
         Messages.parseNullable(Caseload.parser(), caseloads.get(Keys.encode(clinicianId), true));
-    return caseload != null
+    boolean isHit =
+        caseload != null
             && changeTimes.get(findSlot(clinicianId)) <= caseload.getSystemTime()
             && caseload.getSystemTime() <= asOf
             && asOf
                 <= caseload.getSystemTime()
-                    + (caseload.hasOmittedFrom() ? CUT_LIFETIME_MICROS : LIFETIME_MICROS)
-        ? caseload
-        : null;
+                    + (caseload.hasOmittedFrom() ? CUT_LIFETIME_MICROS : LIFETIME_MICROS);
+    CacheCounter.CASELOADS.recordLookup(isHit);
+    return isHit ? caseload : null;
   }
 
   void putCaseload(String clinicianId, Caseload caseload) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.CacheCounter;
 import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,9 @@ final class HistoryCache<V> {
 
   private byte @Nullable [] findHistory(byte[] key) {
     byte[] history = histories.get(key, true);
-    if (history != null && history.length > 0) {
+    boolean isHit = history != null && history.length > 0;
+    CacheCounter.CATALOG.recordLookup(isHit);
+    if (isHit) {
       return history;
     }
     long countBeforeRead = invalidationCount;

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
 import com.google.common.base.Suppliers;
@@ -266,11 +267,13 @@ public final class SyncService {
       if (commit.rowsByPartition().size() == plan.countPartitions()
           && cluster.getCatalog().getPosition().index() >= position.index()
           && !assembly.get().needsReads()) {
+        CacheCounter.REPLIES.recordLookup(true);
         return CompletableFuture.completedFuture(assembly.get().buildReply());
       }
     } catch (LedgerException _) {
       return CompletableFuture.completedFuture(createIncompleteReply(plan, position));
     }
+    CacheCounter.REPLIES.recordLookup(false);
     return CompletableFuture.supplyAsync(
             () -> {
               try {

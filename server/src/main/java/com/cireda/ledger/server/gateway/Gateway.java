@@ -11,6 +11,7 @@ import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.gateway.sync.VersionLoader;
+import com.cireda.ledger.server.metrics.SyncMetrics;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -34,6 +35,7 @@ public final class Gateway implements AutoCloseable {
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("gateway-backfill-", 0).daemon().factory());
 
+  private final SyncMetrics syncMetrics;
   private final HttpsServer server;
   private final VersionLoader versionLoader;
 
@@ -48,6 +50,7 @@ public final class Gateway implements AutoCloseable {
             System::nanoTime);
     runtime.publishSyncWait(admission::getSyncWait);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    syncMetrics = new SyncMetrics(meters);
     NodeMetrics.registerMeters(meters, runtime, admission);
     VersionCache versionCache = new VersionCache(runtime::getCacheGeneration);
     server =
@@ -80,6 +83,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     versionLoader.close();
     server.close();
+    syncMetrics.close();
     virtualThreads.shutdownNow();
     backfillThreads.shutdownNow();
   }

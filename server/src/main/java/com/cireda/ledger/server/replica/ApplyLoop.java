@@ -2,6 +2,7 @@ package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.metrics.SyncStage;
 import com.cireda.ledger.server.topology.Topology;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
@@ -117,6 +118,7 @@ final class ApplyLoop {
   private void applyRound(LogFollower follower)
       throws InterruptedException, LogTruncatedException, InvalidProtocolBufferException {
     if (follower.awaitEntries(POLL_TIMEOUT)) {
+      long startNanos = System.nanoTime();
       lock.lockInterruptibly();
       try {
         follower.routeEntries(Long.MAX_VALUE);
@@ -124,6 +126,7 @@ final class ApplyLoop {
         lock.unlock();
       }
       rowSink.flushRows();
+      var _ = SyncStage.APPLY_ROUND.recordSince(startNanos);
     }
     if (router.getPosition().index() >= catchUpIndex) {
       catalog.markCaughtUp();

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.sync;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.cluster.LogWriter;
+import com.cireda.ledger.server.metrics.SyncStage;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import java.nio.ByteBuffer;
@@ -49,8 +50,12 @@ public final class SyncSubmitter {
     Responders asked = responders;
     return writer
         .commitProposal(proposal, asked.control())
-        .thenCompose(
-            commit -> collector.collectRows(commit, commit.admitted() ? partitionCount : 0))
+        .thenCompose(commit -> {
+          long committedNanos = SyncStage.COMMIT.recordSince(startNanos);
+          return collector
+              .collectRows(commit, commit.admitted() ? partitionCount : 0)
+              .whenComplete((_, _) -> SyncStage.ROWS.recordSince(committedNanos));
+        })
         .whenComplete((result, _) -> {
           countSync(System.nanoTime() - startNanos);
           if (result != null

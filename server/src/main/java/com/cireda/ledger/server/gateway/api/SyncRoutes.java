@@ -14,6 +14,8 @@ import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.SyncCodec;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
+import com.cireda.ledger.server.metrics.SyncStage;
+import com.cireda.ledger.server.metrics.SyncTimer;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,7 @@ public final class SyncRoutes {
   }
 
   private CompletableFuture<Reply> startSync(Request request, Executor eventLoop) {
+    var timer = new SyncTimer();
     var codec =
         new SyncCodec(
             keyRing,
@@ -55,11 +58,28 @@ public final class SyncRoutes {
             request.findHeader("Content-Type"),
             request.findHeader("Accept"),
             request.getBody());
-    return ledger
-        .getSync()
-        .startSync(request.getCaller(), codec.getRequest(), codec.getRenderedVersions(), eventLoop)
-        .thenCompose(SyncRoutes::moveToWorkerIfLarge)
-        .thenApply(codec::createReply);
+    long parsedNanos = timer.recordParsed();
+    CompletableFuture<SyncReply> assembled =
+        ledger
+            .getSync()
+            .startSync(
+                request.getCaller(),
+                codec.getRequest(),
+                codec.getRenderedVersions(),
+                timer.observeExecutor(eventLoop));
+    var _ = SyncStage.PLAN.recordSince(parsedNanos);
+    // The caller renders the reply within its completion.
+    var result = new CompletableFuture<Reply>();
+    var _ =
+        assembled
+            .thenCompose(SyncRoutes::moveToWorkerIfLarge)
+            .thenAccept(
+                reply -> timer.recordRendering(() -> result.complete(codec.createReply(reply))))
+            .exceptionally(failure -> {
+              result.completeExceptionally(failure);
+              return null;
+            });
+    return result;
   }
 
   private static CompletableFuture<SyncReply> moveToWorkerIfLarge(SyncReply reply) {

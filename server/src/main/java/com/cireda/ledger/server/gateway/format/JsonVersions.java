@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.server.gateway.json.FragmentPacker;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class JsonVersions {
         VersionId::encodeKey,
         RenderedVersions.MAX_HELD_BYTES,
         (id, packed) -> found.put(id, packer.unpackFragment(packed)));
+    CacheCounter.VERSIONS.recordLookups(ids.size(), found.size());
   }
 
   public JsonFragment addVersion(RecommendationVersion version) {

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.InternTable;
@@ -40,6 +41,7 @@ final class CompactVersions {
   /** Adds the entries of those {@code ids} that have one to {@code found}. */
   void findEntries(List<VersionId> ids, Map<VersionId, byte[]> found) {
     cache.getAll(ids, VersionId::encodeKey, RenderedVersions.MAX_HELD_BYTES, found::put);
+    CacheCounter.VERSIONS.recordLookups(ids.size(), found.size());
   }
 
   byte[] addEntry(RecommendationVersion version) {
