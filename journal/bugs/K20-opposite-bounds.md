@@ -25,3 +25,4 @@ with five onset years. The search repeats if an interior reading reaches another
 
 Dates that move together are placed only beside the facts that an evaluation used as a reference. All of the rule's facts would take about 26 instants
 for each date, and flag a list of three diagnoses of this year. The search is tested, not proved complete (`CustomRuleUncertaintyTest`).
+[An exact search](../partial-dates.md) has since replaced it.

@@ -242,88 +242,76 @@ final class CompiledBundle implements RuleBundle {
         outcomes.set(index, combineOutcomes(outcomes.get(index), rule.evaluate(input, other)));
         readSetBits[index] |= other.drainReadSetBits();
         nextChangeAt = Math.min(nextChangeAt, other.getNextChangeAt());
-        if (outcomes.get(index) instanceof RuleOutcome.Unknown unknown && unknown.indeterminate()) {
+        if (isIndeterminate(outcomes.get(index))) {
           break;
         }
       }
-      if (classifier.engineVersion() >= 4) {
-        Assessment interior =
-            evaluateInteriorDates(
+      if (classifier.engineVersion() >= 4 && hasReadPartialDate(rule, readSetBits[index], facts)) {
+        Assessment searched =
+            searchPartialDates(
                 rule,
                 outcomes.get(index),
-                readSetBits[index],
-                input.withFacts(facts),
+                input,
                 dates -> createContext(input, facts, dates, omittedFacts, standing));
-        outcomes.set(index, interior.outcomes().getFirst());
-        readSetBits[index] = interior.readSetBits();
-        nextChangeAt = Math.min(nextChangeAt, interior.nextChangeAt());
+        outcomes.set(index, searched.outcomes().getFirst());
+        readSetBits[index] |= searched.readSetBits();
+        nextChangeAt = Math.min(nextChangeAt, searched.nextChangeAt());
       }
     }
     return new Assessment(outcomes, nextChangeAt, ImmutableLongArray.copyOf(readSetBits));
   }
 
-  /** Continues an evaluation that gave {@code atBounds} and read {@code boundSetBits}. */
-  private Assessment evaluateInteriorDates(
-      CompiledRule rule,
-      RuleOutcome atBounds,
-      long boundSetBits,
-      RuleInput input,
-      Function<DateReading, EvaluationContext> contextFactory) {
-    FactIndex facts = indexFacts(input.facts());
-    List<IndexedFact> recent = listRecentFacts(rule, boundSetBits, facts, input.now());
-    long nextChangeAt =
-        recent.stream().mapToLong(InteriorDates::getExpiryTime).min().orElse(Long.MAX_VALUE);
-    RuleOutcome outcome = atBounds;
-    long readSetBits = boundSetBits;
-    if (recent.size() > DateReading.MAX_GROUP_COUNT) {
-      outcome = outcome.toIndeterminate();
-    } else if (!recent.isEmpty()) {
-      // The instants depend on facts that the rule may not have read.
-      readSetBits = SetBits.ALL;
-      List<Long> otherTimes =
-          facts.getIndexedFacts().reversed().stream()
-              .filter(rule::mayRead)
-              .flatMap(fact -> Stream.of(fact.start(), fact.end()))
-              .filter(time -> time != Long.MAX_VALUE)
-              .distinct()
-              .toList();
-      var search =
-          new Object() {
-            RuleOutcome combined = atBounds;
-            long changesAt = Long.MAX_VALUE;
-            long setBits = boundSetBits;
-
-            boolean addReading(DateReading dates) {
-              EvaluationContext context = contextFactory.apply(dates);
-              combined = combineOutcomes(combined, rule.evaluate(input, context));
-              setBits |= context.drainReadSetBits();
-              changesAt = Math.min(changesAt, context.getNextChangeAt());
-              return !(combined instanceof RuleOutcome.Unknown unknown && unknown.indeterminate());
-            }
-          };
-      boolean isComplete =
-          new InteriorDates(recent, otherTimes, input.now()).testAllReadings(search::addReading);
-      // An interior reading can reach operands that were short-circuited at the bounds.
-      if (isComplete
-          && listRecentFacts(rule, search.setBits, facts, input.now()).size() > recent.size()) {
-        return evaluateInteriorDates(rule, atBounds, search.setBits, input, contextFactory);
-      }
-      outcome = isComplete ? search.combined : search.combined.toIndeterminate();
-      nextChangeAt = Math.min(nextChangeAt, search.changesAt);
-    }
-    return new Assessment(List.of(outcome), nextChangeAt, ImmutableLongArray.of(readSetBits));
+  private static boolean isIndeterminate(RuleOutcome outcome) {
+    return outcome instanceof RuleOutcome.Unknown unknown && unknown.indeterminate();
   }
 
-  private static List<IndexedFact> listRecentFacts(
-      CompiledRule rule, long readSetBits, FactIndex facts, long now) {
-    return facts.getImpreciseFacts().stream()
-        .filter(fact -> now < InteriorDates.getExpiryTime(fact) && rule.hasRead(fact, readSetBits))
-        .toList();
+  private static boolean hasReadPartialDate(CompiledRule rule, long readSetBits, FactIndex facts) {
+    return facts.getImpreciseFacts().stream().anyMatch(fact -> rule.hasRead(fact, readSetBits));
+  }
+
+  /** Combines the outcome {@code atBounds} with those of all other readings of partial dates. */
+  private Assessment searchPartialDates(
+      CompiledRule rule,
+      RuleOutcome atBounds,
+      RuleInput input,
+      Function<DateReading, EvaluationContext> contextFactory) {
+    RuleOutcome combined = atBounds;
+    long readSetBits = 0;
+    long nextChangeAt = Long.MAX_VALUE;
+    for (DateBound birthBound :
+        DateBound.isImprecise(input.demographics().getBirthDate())
+            ? List.of(DateBound.values())
+            : List.of(DateBound.WIDEST)) {
+      var search = new DateSearch(input.now());
+      var dates = new DateReading(birthBound, null, search);
+      for (boolean hasReading = !isIndeterminate(combined); hasReading; ) {
+        EvaluationContext context = contextFactory.apply(dates);
+        context.skipEvidence();
+        RuleOutcome outcome = rule.evaluate(input, context);
+        if (hasLowerSeverity(outcome, combined)) {
+          context = contextFactory.apply(dates);
+          outcome = rule.evaluate(input, context);
+        }
+        combined = combineOutcomes(combined, outcome);
+        readSetBits |= context.drainReadSetBits();
+        nextChangeAt = Math.min(nextChangeAt, context.getNextChangeAt());
+        hasReading = !isIndeterminate(combined) && search.selectNextReading();
+      }
+      nextChangeAt = Math.min(nextChangeAt, search.getNextChangeAt());
+      combined = search.isOverLimit() ? combined.toIndeterminate() : combined;
+    }
+    return new Assessment(List.of(combined), nextChangeAt, ImmutableLongArray.of(readSetBits));
+  }
+
+  private static boolean hasLowerSeverity(RuleOutcome outcome, RuleOutcome other) {
+    return outcome instanceof RuleOutcome.Fires finding
+        && other instanceof RuleOutcome.Fires otherFinding
+        && finding.severity().compareTo(otherFinding.severity()) < 0;
   }
 
   private List<DateReading> listMixedReadings(
       CompiledRule rule, FactIndex facts, Demographics demographics) {
-    return classifier.engineVersion() < 3
+    return classifier.engineVersion() != 3
         ? List.of()
         : DateReading.listMixedReadings(
             facts.getImpreciseFacts().stream().filter(rule::mayRead).toList(),
@@ -332,7 +320,10 @@ final class CompiledBundle implements RuleBundle {
 
   /** Returns what holds under two readings of partial dates. */
   private RuleOutcome combineOutcomes(RuleOutcome first, RuleOutcome second) {
-    if (first.getClass() != second.getClass()) {
+    if (first.getClass() != second.getClass()
+        || (classifier.engineVersion() >= 4
+            && isIndeterminate(second)
+            && !isIndeterminate(first))) {
       return new RuleOutcome.Unknown(
           true,
           Stream.of(first, second)

@@ -208,8 +208,11 @@ record CompiledRule(
         }
         addIgnoredCandidates(clause.findingConditions.get(index), context, candidates);
       }
-      clause.supporting.forEach(item -> evidence.addSupporting(evaluateFacts(item, context)));
-      clause.contradicting.forEach(item -> evidence.addContradicting(evaluateFacts(item, context)));
+      if (!context.skipsEvidence()) {
+        clause.supporting.forEach(item -> evidence.addSupporting(evaluateFacts(item, context)));
+        clause.contradicting.forEach(
+            item -> evidence.addContradicting(evaluateFacts(item, context)));
+      }
     }
     Finding finding = findings.get(findingIndex);
     return new RuleOutcome.Fires(

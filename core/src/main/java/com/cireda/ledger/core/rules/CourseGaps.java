@@ -28,7 +28,8 @@ final class CourseGaps {
     for (int index = 0; index < drug.fact().getQualifiersCount(); index++) {
       Gap gap = parseGap(drug.fact().getQualifiers(index));
       if (gap != null
-          && !context.isUnexpired(drug, gap.start + shiftMicros)
+          && !context.isNonExpiring(drug)
+          && !context.isBefore(gap.start + shiftMicros)
           && context.isBefore(gap.end + shiftMicros)) {
         return true;
       }

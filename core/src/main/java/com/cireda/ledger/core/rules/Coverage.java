@@ -1,9 +1,32 @@
 package com.cireda.ledger.core.rules;
 
+import static com.cireda.ledger.core.rules.TimeFilters.DAY_MICROS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The proportion of time that a series of fills covers, with early refills carried forward. */
 final class Coverage {
+  /** A supply of {@code supplyMicros} that starts from {@code first} through {@code last}. */
+  private record Fill(long first, long last, long supplyMicros) {
+    boolean isExact() {
+      return first == last;
+    }
+
+    Fill withStart(long start) {
+      return new Fill(start, start, supplyMicros);
+    }
+
+    boolean mayShareDay(Fill other) {
+      return truncateToDay(first) <= other.last && truncateToDay(other.first) <= last;
+    }
+  }
+
+  private static final Comparator<Fill> START_ORDER = Comparator.comparingLong(Fill::first);
+
   private Coverage() {}
 
   /** Returns a {@link Boolean} or one of {@link Truth}'s unknowns. */
@@ -11,39 +34,178 @@ final class Coverage {
     if (percent < 1 || percent > 99) {
       throw new IllegalArgumentException("percent is outside 1 to 99: " + percent);
     }
-    List<IndexedFact> fills = list.facts();
+    EvaluationContext context = list.context();
     List<Candidate> candidates = list.candidates();
     // Another fill can close a gap or open one, unless it would be the only fill.
     if (!candidates.isEmpty()
-        && (fills.size() + candidates.size() > 1 || candidates.getFirst().isWildcard())) {
-      return list.context().createUnknown(candidates);
+        && (list.facts().size() + candidates.size() > 1 || candidates.getFirst().isWildcard())) {
+      return context.createUnknown(candidates);
     }
-    if (fills.isEmpty() || getDay(fills.getFirst()) == getDay(fills.getLast())) {
-      return list.withFacts(List.of()).withCandidates(List.of()).exists();
+    Object singleDayResult = list.withFacts(List.of()).withCandidates(List.of()).exists();
+    if (list.facts().size() < 2) {
+      return singleDayResult;
     }
-    long first = fills.getFirst().start();
+    List<Fill> shortest = listFills(list, /* hasLongestSupplies= */ false);
+    Object result = compareFills(shortest, percent, singleDayResult, context);
+    List<Fill> longest =
+        context.getDateSearch() == null
+            ? shortest
+            : listFills(list, /* hasLongestSupplies= */ true);
+    return longest.equals(shortest)
+            || result.equals(compareFills(longest, percent, singleDayResult, context))
+        ? result
+        : Truth.INDETERMINATE;
+  }
+
+  private static Object compareFills(
+      List<Fill> fills, long percent, Object singleDayResult, EvaluationContext context) {
+    if (!listPartial(fills).isEmpty()) {
+      return compareBounds(fills, percent, singleDayResult, context);
+    }
+    List<Fill> daily = mergeExactByDay(fills);
+    return daily.size() == 1 ? singleDayResult : isCoveredBelow(daily, percent, context);
+  }
+
+  /** A supply that lasts until its fact's end depends on the fact's partial dates. */
+  private static List<Fill> listFills(FactList list, boolean hasLongestSupplies) {
+    DateSearch search = list.context().getDateSearch();
+    var fills = new ArrayList<Fill>(list.facts().size());
+    for (IndexedFact fact : list.facts()) {
+      long supply = fact.getSupplyMicros(list.context().getFormat());
+      if (search == null || !fact.hasImpreciseDate()) {
+        fills.add(new Fill(fact.start(), fact.start(), supply));
+        continue;
+      }
+      DateSearch.Range start = search.getRange(FactTime.ofStart(fact));
+      if (fact.isSuppliedUntilEnd(list.context().getFormat())) {
+        DateSearch.Range end = search.getRange(FactTime.ofEnd(fact));
+        supply = hasLongestSupplies ? end.last() - start.first() : end.first() - start.last();
+      }
+      fills.add(
+          new Fill(
+              start.first(),
+              start.last(),
+              Math.clamp(supply, 0, TimeFilters.MAX_DAYS * DAY_MICROS)));
+    }
+    return fills;
+  }
+
+  /**
+   * Coverage is no comparison of two times, so {@link DateSearch} cannot split a region by it. The
+   * result is certain if the highest and the lowest coverage of the region agree.
+   */
+  private static Object compareBounds(
+      List<Fill> fills, long percent, Object singleDayResult, EvaluationContext context) {
+    long latestOrigin = fills.stream().mapToLong(Fill::last).min().orElseThrow();
+    long originDay = truncateToDay(latestOrigin);
+    long nextDay = originDay + DAY_MICROS;
+    if (fills.stream().allMatch(fill -> fill.first >= originDay && fill.last < nextDay)) {
+      return singleDayResult;
+    }
+    List<Fill> highest = mergeExactByDay(fills);
+    listPartial(fills)
+        .forEach(fill -> highest.add(fill.withStart(Math.max(fill.first, latestOrigin))));
+    boolean isBelow = isCoveredBelow(highest, percent, context);
+    if ((singleDayResult.equals(isBelow) || fills.stream().anyMatch(fill -> fill.first >= nextDay))
+        && listPartial(fills).size() <= DateSearch.MAX_VARIABLE_COUNT
+        && streamLowestCoverages(fills, latestOrigin)
+            .allMatch(lowest -> isCoveredBelow(lowest, percent, context) == isBelow)) {
+      return isBelow;
+    }
+    // A window's edge narrows the region continuously.
+    var _ = context.isBefore(truncateToDay(context.getNow()) + DAY_MICROS);
+    return Truth.INDETERMINATE;
+  }
+
+  /** The first fill is as early as it can be, alone or on the earliest day of another. */
+  private static Stream<List<Fill>> streamLowestCoverages(List<Fill> fills, long latestOrigin) {
+    return fills.stream()
+        .filter(fill -> fill.first <= latestOrigin)
+        .distinct()
+        .flatMap(fill ->
+            LongStream.concat(
+                    LongStream.of(fill.first),
+                    fills.stream().mapToLong(other -> truncateToDay(other.first)))
+                .filter(origin -> origin >= fill.first && origin <= latestOrigin)
+                .distinct()
+                .mapToObj(fill::withStart)
+                .flatMap(origin -> requireSecondDay(replaceFill(fills, fill, origin), origin)))
+        .map(Coverage::postponePartial);
+  }
+
+  /** Returns restrictions of {@code fills} in which one is on a later day than {@code origin}. */
+  private static Stream<List<Fill>> requireSecondDay(List<Fill> fills, Fill origin) {
+    long nextDay = truncateToDay(origin.first) + DAY_MICROS;
+    if (fills.stream().anyMatch(fill -> fill.first >= nextDay)) {
+      return Stream.of(fills);
+    }
+    return fills.stream()
+        .filter(fill -> fill.last >= nextDay)
+        .distinct()
+        .map(fill -> replaceFill(fills, fill, new Fill(nextDay, fill.last, fill.supplyMicros)));
+  }
+
+  /**
+   * Gives each partial date its last instant, and only the supply that no shared day can absorb.
+   */
+  private static List<Fill> postponePartial(List<Fill> fills) {
+    List<Fill> postponed = mergeExactByDay(fills);
+    var counted = new ArrayList<>(postponed);
+    for (Fill fill :
+        listPartial(fills).stream().sorted(Comparator.comparingLong(Fill::last)).toList()) {
+      long absorbed =
+          counted.stream().filter(fill::mayShareDay).mapToLong(Fill::supplyMicros).max().orElse(0);
+      postponed.add(new Fill(fill.last, fill.last, Math.max(0, fill.supplyMicros - absorbed)));
+      counted.add(fill);
+    }
+    return postponed;
+  }
+
+  private static List<Fill> replaceFill(List<Fill> fills, Fill removed, Fill added) {
+    var replaced = new ArrayList<>(fills);
+    replaced.set(fills.indexOf(removed), added);
+    return replaced;
+  }
+
+  private static List<Fill> listPartial(List<Fill> fills) {
+    return FactList.selectItems(fills, fill -> !fill.isExact());
+  }
+
+  /** A pharmacy and a payer both report one fill, so a day's fills count once. */
+  private static List<Fill> mergeExactByDay(List<Fill> fills) {
+    var exact = new ArrayList<>(FactList.selectItems(fills, Fill::isExact));
+    exact.sort(START_ORDER);
+    var daily = new ArrayList<Fill>();
+    for (Fill fill : exact) {
+      Fill day =
+          !daily.isEmpty() && daily.getLast().mayShareDay(fill)
+              ? daily.removeLast()
+              : new Fill(fill.first, fill.first, 0);
+      daily.add(new Fill(day.first, day.first, Math.max(day.supplyMicros, fill.supplyMicros)));
+    }
+    return daily;
+  }
+
+  /** Sorts {@code fills}, which must be exact. */
+  private static boolean isCoveredBelow(List<Fill> fills, long percent, EvaluationContext context) {
+    fills.sort(START_ORDER);
+    long first = fills.getFirst().first;
     long supplyEnd = first;
     long uncovered = 0;
-    for (int index = 0; index < fills.size(); ) {
-      // A pharmacy and a payer both report one fill, so a day's fills count once.
-      IndexedFact fill = fills.get(index);
-      long supply = 0;
-      for (; index < fills.size() && getDay(fills.get(index)) == getDay(fill); index++) {
-        supply = Math.max(supply, fills.get(index).getSupplyMicros(list.context().getFormat()));
-      }
-      uncovered += Math.max(0, fill.start() - supplyEnd);
-      supplyEnd = Math.addExact(Math.max(supplyEnd, fill.start()), supply);
+    for (Fill fill : fills) {
+      uncovered += Math.max(0, fill.first - supplyEnd);
+      supplyEnd = Math.addExact(Math.max(supplyEnd, fill.first), fill.supplyMicros);
     }
     // Coverage rises until supplyEnd and falls after it, so it meets percent in one interval.
     long covered = supplyEnd - first - uncovered;
     long meetsFrom = first + Math.ceilDiv(Math.multiplyExact(uncovered, 100), 100 - percent);
     long meetsThrough = first + Math.multiplyExact(covered, 100) / percent;
     return meetsFrom > supplyEnd
-        || list.context().isBefore(meetsFrom)
-        || !list.context().isBefore(meetsThrough + 1);
+        || context.isBefore(meetsFrom)
+        || !context.isBefore(meetsThrough + 1);
   }
 
-  private static long getDay(IndexedFact fill) {
-    return Math.floorDiv(fill.start(), TimeFilters.DAY_MICROS);
+  private static long truncateToDay(long time) {
+    return time - Math.floorMod(time, DAY_MICROS);
   }
 }

@@ -11,19 +11,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bound that of the birth date
  * @param narrowedFacts selects by arrival order; null if all facts have {@code bound}
- * @param interior moves some dates between their bounds
+ * @param search if not null, selects the dates of all facts instead
  */
 record DateReading(
-    DateBound bound, @Nullable LongPredicate narrowedFacts, @Nullable InteriorDates interior) {
+    DateBound bound, @Nullable LongPredicate narrowedFacts, @Nullable DateSearch search) {
   static final DateReading WIDEST = new DateReading(DateBound.WIDEST, null, null);
   static final DateReading NARROWEST = new DateReading(DateBound.NARROWEST, null, null);
 
   /** Each further group doubles the number of evaluations. */
-  static final int MAX_GROUP_COUNT = 4;
+  private static final int MAX_GROUP_COUNT = 4;
 
   /**
-   * Lists the combinations of bounds other than the two uniform ones. If there are too many {@code
-   * facts}, those of the same value sets share a bound.
+   * Lists the combinations of bounds, other than the two uniform ones, that engine version 3
+   * evaluates. If there are too many {@code facts}, those of the same value sets share a bound.
    */
   static List<DateReading> listMixedReadings(
       List<IndexedFact> facts, boolean hasImpreciseBirthDate) {

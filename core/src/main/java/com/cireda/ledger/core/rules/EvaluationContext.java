@@ -44,6 +44,7 @@ final class EvaluationContext {
   private @Nullable Object @Nullable [] strictBindingValues;
 
   private boolean hasIgnoredCandidates;
+  private boolean skipsEvidence;
   private @Nullable Set<RecordKey> standingRecords;
   private @Nullable Object age;
   private long nextChangeAt = Long.MAX_VALUE;
@@ -71,7 +72,9 @@ final class EvaluationContext {
     format = classifier.format();
     engineVersion = classifier.engineVersion();
     index =
-        dates.bound() == DateBound.NARROWEST && dates.narrowedFacts() == null
+        dates.bound() == DateBound.NARROWEST
+                && dates.narrowedFacts() == null
+                && dates.search() == null
             ? inputFacts.getNarrowIndex()
             : inputFacts;
     visibleFactsBySet = new FactList[setCount];
@@ -85,8 +88,8 @@ final class EvaluationContext {
 
   private List<IndexedFact> readIndexes(Function<FactIndex, List<IndexedFact>> reader) {
     List<IndexedFact> facts = readAtBounds(reader);
-    if (dates.interior() != null) {
-      facts = dates.interior().moveFacts(facts);
+    if (dates.search() != null) {
+      facts = dates.search().moveFacts(facts);
     }
     return omittedFacts.isEmpty()
         ? facts
@@ -183,9 +186,9 @@ final class EvaluationContext {
     return hasNonExpiringFacts() && nonExpiringFacts.contains(fact.fact());
   }
 
-  /** Returns whether {@code fact}, which expires at {@code expiryTime}, still counts. */
-  boolean isUnexpired(IndexedFact fact, long expiryTime) {
-    return isNonExpiring(fact) || isBefore(expiryTime);
+  /** Returns whether the fact that expires at {@code expiryTime} still counts. */
+  boolean isUnexpired(FactTime expiryTime) {
+    return isNonExpiring(expiryTime.fact()) || isBefore(expiryTime);
   }
 
   void beginClause(boolean isBehind) {
@@ -199,9 +202,6 @@ final class EvaluationContext {
 
   /** Returns whether the system time is before {@code deadline}, and if so schedules it. */
   boolean isBefore(long deadline) {
-    if (dates.interior() != null) {
-      dates.interior().recordDeadline(deadline);
-    }
     if (input.now() >= deadline) {
       return false;
     }
@@ -209,9 +209,30 @@ final class EvaluationContext {
     return true;
   }
 
-  /** Returns null unless this evaluation moves partial dates between their bounds. */
-  @Nullable InteriorDates getInteriorDates() {
-    return dates.interior();
+  /** As {@link #isBefore(long)}, for a deadline that moves with a fact's partial date. */
+  boolean isBefore(FactTime deadline) {
+    if (dates.search() == null) {
+      return isBefore(deadline.toMicros());
+    }
+    dates.search().recordDeadline(deadline);
+    return input.now() < deadline.toMicros();
+  }
+
+  /**
+   * Returns the search that this evaluation is part of, if any. A function must report to it each
+   * comparison of two facts' times on which its result depends.
+   */
+  @Nullable DateSearch getDateSearch() {
+    return dates.search();
+  }
+
+  /** Makes a finding omit its evidence, whose comparisons would only lengthen a search. */
+  void skipEvidence() {
+    skipsEvidence = true;
+  }
+
+  boolean skipsEvidence() {
+    return skipsEvidence;
   }
 
   /** Returns the facts in {@code valueSet} that have started. */

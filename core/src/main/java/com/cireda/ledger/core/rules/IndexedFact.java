@@ -67,13 +67,22 @@ record IndexedFact(
   }
 
   /** From format 2, a supply of zero is a missing one: something was handed over. */
+  private boolean hasStatedSupply(BundleFormat format) {
+    return fact.hasDaysSupply() && (fact.getDaysSupply() != 0 || !format.usesTerminology());
+  }
+
+  boolean isSuppliedUntilEnd(BundleFormat format) {
+    return !hasStatedSupply(format)
+        && fact.hasValidTo()
+        && (fact.getValidTo() > fact.getValidFrom() || !format.usesTerminology());
+  }
+
   long getSupplyMicros(BundleFormat format) {
-    if (fact.hasDaysSupply() && (fact.getDaysSupply() != 0 || !format.usesTerminology())) {
+    if (hasStatedSupply(format)) {
       long days = Integer.toUnsignedLong(fact.getDaysSupply());
       return Math.min(days, TimeFilters.MAX_DAYS) * TimeFilters.DAY_MICROS;
     }
-    if (!fact.hasValidTo()
-        || (fact.getValidTo() <= fact.getValidFrom() && format.usesTerminology())) {
+    if (!isSuppliedUntilEnd(format)) {
       return DEFAULT_SUPPLY_DAYS * TimeFilters.DAY_MICROS;
     }
     // The latest reading of a partial start can follow the end, and must not postpone it.

@@ -109,18 +109,29 @@ final class Selectors {
             /* newestFirst= */ true,
             fact -> {
               if ((!includesTopical && isTopical(fact, codes))
-                  || context.isBefore(fact.start() + shift)
+                  || context.isBefore(FactTime.ofStart(fact).plus(shift))
                   || (readsGaps && CourseGaps.isInGap(fact, shift, context))) {
                 return false;
               }
               if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {
-                long supply = fact.getSupplyMicros(context.getFormat());
                 return context.isRetainedFill(fact)
-                    || context.isBefore(fact.start() + supply + grace + shift);
+                    || context.isBefore(findSupplyEnd(fact, context).plus(grace + shift));
               }
-              return !fact.fact().hasValidTo() || context.isUnexpired(fact, fact.end() + shift);
+              return !fact.fact().hasValidTo()
+                  || context.isUnexpired(FactTime.ofEnd(fact).plus(shift));
             });
     return addUndatedStops(separateUnconfirmedOrders(current, shift), codes, shift);
+  }
+
+  private static FactTime findSupplyEnd(IndexedFact fill, EvaluationContext context) {
+    FactTime supplyEnd = FactTime.ofStart(fill).plus(fill.getSupplyMicros(context.getFormat()));
+    DateSearch search = context.getDateSearch();
+    if (search == null || !fill.isSuppliedUntilEnd(context.getFormat())) {
+      return supplyEnd;
+    }
+    // In format 1, the later of the start and the end ends the supply.
+    search.recordOrder(Stream.of(FactTime.ofEnd(fill)), FactTime.ofStart(fill));
+    return supplyEnd.toMicros() == fill.end() ? FactTime.ofEnd(fill) : supplyEnd;
   }
 
   /** A course that was stopped at an unknown time may have lasted until the stop was saved. */
@@ -133,8 +144,8 @@ final class Selectors {
         drug ->
             (drug.fact().getType() == Fact.Type.MEDICATION_ORDER || drug.hasQualifier("stopped"))
                 && !isTopical(drug, codes)
-                && !context.isBefore(drug.start() + shift)
-                && context.isBefore(Math.min(drug.end(), drug.fact().getSystemTime()) + shift);
+                && !context.isBefore(FactTime.ofStart(drug).plus(shift))
+                && precedesEndAndArrival(drug, shift, context);
     FactList stops =
         selectStatements(codes, IndexedFact::isMedication, /* negated= */ true)
             .filter(mayBeCurrent);
@@ -145,6 +156,14 @@ final class Selectors {
                         new Candidate(drug, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED)),
                 stops.candidates().stream().filter(candidate -> !candidate.isWildcard()))
             .toList());
+  }
+
+  private static boolean precedesEndAndArrival(
+      IndexedFact drug, long shift, EvaluationContext context) {
+    long arrival = drug.fact().getSystemTime();
+    return (context.getDateSearch() != null && drug.fact().hasValidTo())
+        ? context.isBefore(arrival + shift) && context.isBefore(FactTime.ofEnd(drug).plus(shift))
+        : context.isBefore(Math.min(drug.end(), arrival) + shift);
   }
 
   /** Either the code or the route of a tablet that is said to be topical is wrong. */
@@ -197,7 +216,7 @@ final class Selectors {
         fact ->
             fact.fact().getType() == Fact.Type.MEDICATION_ORDER
                 && !fact.fact().hasValidTo()
-                && !current.context().isUnexpired(fact, fact.start() + expiry + shift));
+                && !current.context().isUnexpired(FactTime.ofStart(fact).plus(expiry + shift)));
   }
 
   private static FactList convertToCandidates(
@@ -220,10 +239,9 @@ final class Selectors {
             codes
                 .context()
                 .isUnexpired(
-                    fact,
                     fact.fact().getType() == Fact.Type.CLAIM
-                        ? fact.start() + CLAIM_DIAGNOSIS_MICROS
-                        : fact.end()));
+                        ? FactTime.ofStart(fact).plus(CLAIM_DIAGNOSIS_MICROS)
+                        : FactTime.ofEnd(fact)));
   }
 
   /** From format 2 a claim's allergy status counts too, and does not end with the service. */
@@ -235,7 +253,7 @@ final class Selectors {
             fact.fact().getType() == Fact.Type.CLAIM
                 // A drug's own code on a claim means that it was given.
                 ? fact.classification().ingredients().isEmpty()
-                : codes.context().isUnexpired(fact, fact.end()));
+                : codes.context().isUnexpired(FactTime.ofEnd(fact)));
   }
 
   static FactList selectResults(FactList codes) {
@@ -260,7 +278,7 @@ final class Selectors {
             .filterMemoized(() -> "stopped", drug -> drug.hasQualifier("stopped"))
             .facts()
             .stream()
-            .filter(drug -> !context.isUnexpired(drug, drug.end()))
+            .filter(drug -> !context.isUnexpired(FactTime.ofEnd(drug)))
             .map(drug -> drug.withPeriod(drug.end(), Long.MAX_VALUE))
             .toList();
     return negated.union(negated.withFacts(stops));
@@ -307,13 +325,18 @@ final class Selectors {
     if (list.facts().size() < 2) {
       return list.filter(isCurrent);
     }
-    var selectedStarts = new HashMap<SourceCode, Long>();
+    DateSearch search = list.context().getDateSearch();
+    var firstByKey = new HashMap<SourceCode, IndexedFact>();
     List<IndexedFact> selected = new ArrayList<>();
     for (IndexedFact fact : newestFirst ? list.facts().reversed() : list.facts()) {
       var key = new SourceCode(fact.fact().getSourceId(), fact.getCode());
-      Long selectedStart = selectedStarts.get(key);
-      if ((selectedStart == null || selectedStart == fact.start()) && isCurrent.test(fact)) {
-        selectedStarts.put(key, fact.start());
+      IndexedFact first = firstByKey.get(key);
+      if (first != null && search != null) {
+        FactTime start = FactTime.ofStart(fact);
+        search.recordOrder(Stream.of(start, start.plus(-1)), FactTime.ofStart(first));
+      }
+      if ((first == null || first.start() == fact.start()) && isCurrent.test(fact)) {
+        firstByKey.putIfAbsent(key, fact);
         selected.add(fact);
       }
     }

@@ -3,8 +3,12 @@ package com.cireda.ledger.core.rules;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Filters by valid time. Each one that reads the clock schedules the next change of its result. */
 final class TimeFilters {
@@ -29,8 +33,8 @@ final class TimeFilters {
   static FactList selectWithin(FactList list, long days) {
     long window = convertDaysToMicros(days);
     Predicate<IndexedFact> isRecent =
-        fact -> list.context().isUnexpired(fact, fact.start() + window);
-    if (list.context().hasNonExpiringFacts() || list.context().getInteriorDates() != null) {
+        fact -> list.context().isUnexpired(FactTime.ofStart(fact).plus(window));
+    if (list.context().hasNonExpiringFacts() || list.context().getDateSearch() != null) {
       return list.filter(isRecent);
     }
     FactList recent =
@@ -44,7 +48,7 @@ final class TimeFilters {
   }
 
   static FactList selectActive(FactList list) {
-    return list.filter(fact -> list.context().isUnexpired(fact, fact.end()));
+    return list.filter(fact -> list.context().isUnexpired(FactTime.ofEnd(fact)));
   }
 
   static FactList selectLatest(FactList list) {
@@ -52,12 +56,16 @@ final class TimeFilters {
     if (facts.isEmpty()) {
       return list;
     }
+    recordPosition(list, facts.getLast());
     return selectStartingFrom(list, facts.getLast());
   }
 
   private static FactList selectStartingFrom(FactList list, IndexedFact first) {
     long time = first.start();
-    recordComparison(list, first, time, 0);
+    recordOrder(
+        list,
+        fact -> FactTime.ofStart(fact).shiftTo(getLastStart(fact, first)),
+        FactTime.ofStart(first));
     return list.context().getEngineVersion() < 3
         ? list.filterByStart(time, Long.MAX_VALUE)
         : list.filterByStart(time - DAY_MICROS, Long.MAX_VALUE)
@@ -70,16 +78,18 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long time = reference.facts().getLast().start();
-    recordComparison(list, reference.facts().getLast(), time, window);
     FactList preceding = list.filterByStart(time - window, time);
     if (list.context().getEngineVersion() < 3) {
       return preceding.addDependencyOn(reference);
     }
     preceding = preceding.filter(fact -> !hasEqualDate(fact, reference.facts().getLast()));
     var latestByPrecision = new HashMap<Boolean, IndexedFact>();
-    selectLatest(reference)
-        .facts()
-        .forEach(fact -> latestByPrecision.put(fact.hasDateOnlyStart(), fact));
+    FactList latestFacts = selectLatest(reference);
+    latestFacts.facts().forEach(fact -> latestByPrecision.put(fact.hasDateOnlyStart(), fact));
+    for (IndexedFact latest : latestByPrecision.values()) {
+      recordPosition(latestFacts, latest);
+      recordWindow(list, latest, window);
+    }
     FactList possible =
         list.filterByStart(time - window - 2 * DAY_MICROS, time + DAY_MICROS)
             .filter(fact ->
@@ -120,6 +130,7 @@ final class TimeFilters {
     if (reference.isEmpty()) {
       return reference.addDependencyOn(reference);
     }
+    recordPosition(reference, reference.facts().getFirst());
     return selectStartingFrom(list, reference.facts().getFirst()).addDependencyOn(reference);
   }
 
@@ -129,11 +140,12 @@ final class TimeFilters {
     FactList ended =
         list.filter(fact ->
             !(readsQualifiers && (fact.hasQualifier("died") || fact.hasQualifier("notDischarged")))
-                && !list.context().isBefore(fact.getFirstInstantOfEnd()));
+                && !list.context().isBefore(getEarliestEnd(fact)));
     long lastEnd = findLastEnd(ended);
+    recordOrderToLastEnd(ended, TimeFilters::getEarliestEnd, ended);
     return ended.filter(fact ->
         fact.getFirstInstantOfEnd() >= lastEnd
-            && list.context().isUnexpired(fact, fact.getFirstInstantOfEnd() + window));
+            && list.context().isUnexpired(getEarliestEnd(fact).plus(window)));
   }
 
   static FactList selectAfterEndOf(FactList list, FactList reference) {
@@ -141,23 +153,68 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long lastEnd = findLastEnd(reference);
-    recordComparison(
-        list,
-        Collections.max(
-            reference.facts(), Comparator.comparingLong(IndexedFact::getFirstInstantOfEnd)),
-        lastEnd,
-        0);
+    recordOrderToLastEnd(
+        list, fact -> FactTime.ofStart(fact).shiftTo(fact.getLastInstantOfStart()), reference);
     // A candidate may end later than all of these facts start.
     return list.filter(
             fact -> reference.candidates().isEmpty() && fact.getLastInstantOfStart() >= lastEnd)
         .addDependencyOn(reference);
   }
 
-  private static void recordComparison(
-      FactList list, IndexedFact reference, long time, long window) {
-    InteriorDates interior = list.context().getInteriorDates();
-    if (interior != null) {
-      interior.recordComparison(reference, time, window);
+  private static FactTime getEarliestEnd(IndexedFact fact) {
+    return FactTime.ofEnd(fact).shiftTo(fact.getFirstInstantOfEnd());
+  }
+
+  /** Reports for the time of each fact and candidate whether it precedes {@code pivot}. */
+  private static void recordOrder(
+      FactList list, Function<IndexedFact, FactTime> getTime, FactTime pivot) {
+    DateSearch search = list.context().getDateSearch();
+    if (search != null) {
+      search.recordOrder(
+          Stream.concat(list.facts().stream(), list.candidates().stream().map(Candidate::fact))
+              .map(getTime),
+          pivot);
+    }
+  }
+
+  /** Reports which facts of {@code list} are sorted before its fact {@code pivot}. */
+  private static void recordPosition(FactList list, IndexedFact pivot) {
+    DateSearch search = list.context().getDateSearch();
+    if (search != null) {
+      search.recordOrder(
+          list.facts().stream()
+              .map(fact ->
+                  FactTime.ofStart(fact).plus(fact.arrivalOrder() < pivot.arrivalOrder() ? -1 : 0)),
+          FactTime.ofStart(pivot));
+    }
+  }
+
+  /** Reports the comparisons of {@link #selectHoursBefore} with one {@code latest} reference. */
+  private static void recordWindow(FactList list, IndexedFact latest, long window) {
+    if (list.context().getDateSearch() == null) {
+      return;
+    }
+    for (ToLongFunction<IndexedFact> getEdge :
+        List.<ToLongFunction<IndexedFact>>of(
+            IndexedFact::getEarliestStart,
+            fact -> fact.start() + window,
+            fact -> fact.getEarliestStart() - (getLastStart(latest, fact) - latest.start()),
+            fact -> getLastStart(fact, latest) + window)) {
+      recordOrder(
+          list,
+          fact -> FactTime.ofStart(fact).shiftTo(getEdge.applyAsLong(fact)),
+          FactTime.ofStart(latest));
+    }
+  }
+
+  private static void recordOrderToLastEnd(
+      FactList list, Function<IndexedFact, FactTime> getTime, FactList reference) {
+    DateSearch search = list.context().getDateSearch();
+    if (search != null && !reference.isEmpty()) {
+      List<FactTime> ends = reference.facts().stream().map(TimeFilters::getEarliestEnd).toList();
+      FactTime lastEnd = Collections.max(ends, Comparator.comparingLong(FactTime::toMicros));
+      search.recordOrder(ends.stream().map(end -> end.plus(-1)), lastEnd);
+      recordOrder(list, getTime, lastEnd);
     }
   }
 

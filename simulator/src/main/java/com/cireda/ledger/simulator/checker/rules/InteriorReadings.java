@@ -60,15 +60,14 @@ final class InteriorReadings {
   }
 
   /**
-   * Whether a node may list the rule for the number of its {@code recent} partial dates. It need
-   * not, because it counts only those that it has read. Four dates can have too many combinations,
-   * and so can three in a rule that compares the times of two results.
+   * Whether a node may list the rule although {@link #visitReadings} finds one outcome: ten {@code
+   * recent} dates can exceed the node's limit, and this search is incomplete for several movable
+   * ones.
    */
   boolean mayExceedLimit(List<Fact> recent) {
-    return switch (rule) {
-      case METFORMIN_RENAL, HYPERKALEMIA_RAAS, HEART_FAILURE_WEIGHT -> recent.size() >= 3;
-      default -> recent.size() >= 4;
-    };
+    return recent.size() >= 10
+        || Terms.filterFacts(recent, scope::containsFact).size()
+            >= (rule == Rule.HEART_FAILURE_WEIGHT ? 3 : 4);
   }
 
   /** Moves the dates of {@code recent} alone and together, until {@code visitor} returns false. */
