@@ -64,9 +64,17 @@ It ran 49 histories on three nodes, one import per step. These lost a row withou
 Still open: a lead of under five minutes hides a correction within those minutes; of two equal draws under one number, a correction of the second replaces
 the first too; and an undated deletion that repeats an earlier one is ignored after a steward kept the content between them.
 
+## Equal records of two members
+
+An A08, A06 or `XO` with a known number, code and start, or an equal final result, moved the record to the patient that it named, with no item.
+That is an inference: visit numbers may count within a patient, a start may be only a date, and a message may itself name the wrong patient. The first
+person then lost a stay or a potassium of 6.8 and read as clear. All seven inputs of `DisputedRecordTest.anEqualRecordOfAnotherPatientIsDisputed` did so.
+
+Both records now stay, disputed. A result still moves if the later report is a correction, or if the first is withdrawn (`W`), and ids that the source has merged
+open no item. Two test cases had asserted the move, and now expect the dispute. The cost: a result that is resent under the surviving id before its A40 arrives needs a steward.
+
 ## Left as they were
 
-- An HL7 result that is sent later for another patient, with equal number, time and value, moves without a mark.
 - An undated final that follows a correction, with no original known, is saved below it and flagged. Making it effective needs a way to undo that when the original arrives.
 
 ## Earlier releases' losses

@@ -59,9 +59,7 @@ abstract class NumberedRecordReducer extends Reducer {
         disputeRestart(record, event);
         addStatement(record, event);
       } else {
-        if (!context.isSameMember(record.getPatientId(), event.getPatientId())) {
-          record.origin = event;
-        }
+
         changeRecord(record, event);
         addStatement(record, event);
       }
@@ -143,8 +141,13 @@ abstract class NumberedRecordReducer extends Reducer {
     if (event.isOriginal() && isRepeat && patient != Patient.OTHER_MEMBER) {
       return true; // A resend under the member's other id.
     }
-    // A change that restates the code and the start may correct the patient.
-    boolean restatesRecord = isRepeat && !event.inheritsStart() && record.isEffective();
+    // Two people's records can have one number, code and start, so these identify only a member's
+    // own.
+    boolean restatesRecord =
+        patient != Patient.OTHER_MEMBER
+            && isRepeat
+            && !event.inheritsStart()
+            && record.isEffective();
     Mark mark =
         event.isOriginal() ? Mark.ORIGINAL : restatesRecord ? Mark.PATIENT_CORRECTION : Mark.CHANGE;
     Content content =

@@ -45,7 +45,8 @@ class ReductionTest {
           1 START I start=1; 2 START E start=2 patient=b | a I 1; b E 2
           1 START I start=1; 2 START I start=1 patient=b | a I 1 OTHER_PATIENT; b I 1 OTHER_PATIENT
           1 START I start=1; 2 START I start=1 patient=b; 3 CANCEL | b I 1
-          1 START I start=1; 2 CHANGE I start=1 patient=b | b I 1
+          1 START I start=1; 2 CHANGE I start=1 patient=b | a I 1 OTHER_PATIENT; b I 1 OTHER_PATIENT
+          1 START I start=1; 2 CHANGE I start=1 patient=b; 3 CANCEL | b I 1
           1 START I start=1; 2 CANCEL patient=b | a I 1 OTHER_PATIENT
           1 START E start=1; 1 CHANGE E start=1 end=2; 1 REOPEN E start=1 | a E 1 UNKNOWN_ORDER; a E 1..2 UNKNOWN_ORDER
           """)

@@ -9,9 +9,13 @@ import com.cireda.ledger.client.api.ObservationBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that are saved, but flag their patients because they may be wrong. */
@@ -177,6 +181,55 @@ class DisputedRecordTest {
                 null));
 
     assertThat(feed.readQuarantine()).singleElement().asString().contains("the right date");
+  }
+
+  private static Stream<Arguments> listEqualRecords() {
+    String visit = "PV1 2=I 19=1 44=20260301";
+    String result = "OBR 3=1 7=20260301 / OBX 2=NM 3=K 5=6.8 11=F";
+    String order = "2=1 / RXE 2=met / TQ1 7=20260301";
+    return Stream.of(
+        Arguments.of("02 ADT^A01 a " + visit, "03 ADT^A08 b " + visit),
+        Arguments.of("02 ADT^A01 a " + visit, "03 ADT^A06 b " + visit),
+        Arguments.of("03 ADT^A08 b " + visit, "02 ADT^A01 a " + visit),
+        Arguments.of("02 RDE a ORC 1=NW " + order, "03 RDE b ORC 1=XO " + order),
+        Arguments.of("02 ORU a " + result, "03 ORU b " + result),
+        Arguments.of("03 ORU b " + result, "02 ORU a " + result));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEqualRecords")
+  @CsvSource(
+      "02 ORU a OBR 3=1 7=20260301 / OBX 2=NM 3=K 5=7 11=C, 03 ORU b OBR 3=1 7=20260301 / OBX 2=NM 3=K 5=7 11=F")
+  void anEqualRecordOfAnotherPatientIsDisputed(String first, String second) throws IOException {
+    importRecords(feed, first, second);
+
+    assertThat(feed.readFacts("@a")).hasSize(1);
+    assertThat(feed.readFacts("@b")).hasSize(1);
+    assertBothFlagged();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEqualRecords")
+  void anEqualRecordOfAMergedPatientOpensNoItem(String first, String second) throws IOException {
+    importRecords(feed, "01 ADT^A28 a EVN 1=A28", "01 ADT^A28 b EVN 1=A28");
+    importRecords(feed, first, "021200 ADT^A40 b MRG 1=%a", second);
+
+    assertThat(feed.readFacts("@b")).hasSize(1);
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012", "021"})
+  void aResultThatIsWithdrawnAndSentForAnotherPatientLeavesNoItem(String order) throws IOException {
+    String result = " OBR 3=1 7=20260301 / OBX 2=NM 3=K 5=6.8 11=";
+    List<String> messages =
+        List.of("02 ORU a" + result + "F", "03 ORU a" + result + "W", "04 ORU b" + result + "F");
+    importRecords(
+        feed, order.chars().mapToObj(digit -> messages.get(digit - '0')).toArray(String[]::new));
+
+    assertThat(feed.readFacts("@a")).isEmpty();
+    assertThat(feed.readFacts("@b")).hasSize(1);
+    assertThat(feed.readQuarantine()).isEmpty();
   }
 
   @Test

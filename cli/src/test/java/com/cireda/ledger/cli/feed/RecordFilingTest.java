@@ -335,8 +335,7 @@ class RecordFilingTest {
   }
 
   @Test
-  void onlyACorrectionOrAnEqualResultTakesARecordWithoutANamespaceFromItsPatient()
-      throws IOException {
+  void onlyACorrectionTakesARecordWithoutANamespaceFromItsPatient() throws IOException {
     importMessages(createResult("@", "1", 1, "6.8", "F"), createResult("@", "2", 1, "24", "F"));
     importMessages(
         createResult("@2", "1^WEST", 1, "4.1", "F"), createResult("@2", "2^EAST", 2, "24", "C"));

@@ -15,7 +15,11 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   public static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
 
   public boolean isChange() {
-    return row.getRole() == Role.UPDATE || row.getRole() == Role.CORRECTION;
+    return isChange(row);
+  }
+
+  private static boolean isChange(RecordInstance instance) {
+    return instance.getRole() == Role.UPDATE || instance.getRole() == Role.CORRECTION;
   }
 
   /** Selects from {@code own}, the instances of the row's member. */
@@ -54,12 +58,7 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   public List<RecordInstance> matchOthers(List<RecordInstance> others) {
     List<RecordInstance> numbered = select(others, this::hasSameSentId);
     List<RecordInstance> equal =
-        select(
-            numbered,
-            known ->
-                row.getSentAt() != 0
-                    && row.getContentDigest() != 0
-                    && known.getContentDigest() == row.getContentDigest());
+        select(numbered, known -> hasSameContent(known) && isLaterOneChange(known));
     if (!equal.isEmpty()) {
       return equal;
     }
@@ -68,6 +67,18 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
         : select(
             select(numbered, this::mayBeRedated),
             known -> known.getRole() == Role.CORRECTION && isStageOf(known, others));
+  }
+
+  public boolean hasSameContent(RecordInstance known) {
+    return row.getSentAt() != 0
+        && row.getContentDigest() != 0
+        && known.getContentDigest() == row.getContentDigest();
+  }
+
+  /** Two people can have equal results, so only a marked change takes one from its patient. */
+  private boolean isLaterOneChange(RecordInstance known) {
+    return (isChange() && row.getSentAt() >= known.getSentAt())
+        || (isChange(known) && known.getSentAt() >= row.getSentAt());
   }
 
   public boolean isNear(RecordInstance known) {

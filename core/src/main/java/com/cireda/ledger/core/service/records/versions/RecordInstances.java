@@ -434,6 +434,7 @@ public final class RecordInstances {
             others,
             other ->
                 matcher.isChange()
+                    || matcher.hasSameContent(other)
                     || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)));
     if (doubtful.isEmpty() && instance.hasTime() && matcher.isRecurring() == matcher.isChange()) {
       cause =
