@@ -10,6 +10,8 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -93,6 +96,31 @@ final class StubGateways implements AutoCloseable {
             .await()
             .actualPort();
     return URI.create("https://127.0.0.1:" + port);
+  }
+
+  /**
+   * Starts a proxy that connects each tunnel to {@code target}, and reports the requested
+   * authority.
+   */
+  InetSocketAddress startHttpProxy(URI target, Consumer<String> onConnect) {
+    NetClient client = vertx.createNetClient();
+    int port =
+        vertx
+            .createHttpServer()
+            .requestHandler(request -> {
+              onConnect.accept(request.uri());
+              client
+                  .connect(target.getPort(), target.getHost())
+                  .onSuccess(upstream ->
+                      request
+                          .toNetSocket()
+                          .onSuccess(socket ->
+                              Future.all(socket.pipeTo(upstream), upstream.pipeTo(socket))));
+            })
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
   }
 
   private static byte[] decodeBody(HttpServerRequest request, Buffer body) {

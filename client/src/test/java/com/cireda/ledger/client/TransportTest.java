@@ -16,7 +16,11 @@ import com.github.luben.zstd.Zstd;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.ProxySelector;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -25,8 +29,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -266,6 +272,54 @@ class TransportTest {
       assertThat(attempt.reply()).isNull();
       assertThat(attempt.failure()).hasMessageContaining("closed");
     }
+  }
+
+  @Test
+  void streamedReplyIsReadableUpToItsTruncation() throws IOException {
+    var response = new CompletableFuture<HttpServerResponse>();
+    URI gateway =
+        stubs.startGateway((request, _) ->
+            request
+                .response()
+                .putHeader("Content-Length", "9")
+                .write("ab")
+                .onComplete(_ -> response.complete(request.response())));
+    try (var transport = new Transport(createOptions(gateway));
+        InputStream body = transport.openStream(WRITE).body()) {
+      assertThat(body.readNBytes(2)).containsExactly('a', 'b');
+
+      response.join().reset();
+      assertThatThrownBy(body::read).isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
+  void requestsWithOneAffinityKeyShareAConnection() {
+    var clientPorts = new CopyOnWriteArraySet<Integer>();
+    URI gateway =
+        stubs.startGateway((request, _) -> {
+          clientPorts.add(request.remoteAddress().port());
+          sendJson(request, 200, Map.of());
+        });
+    try (var transport = new Transport(createOptions(gateway))) {
+      transport.execute(WRITE.withAffinityKey("d-1"));
+      transport.execute(WRITE.withAffinityKey("d-1"));
+    }
+    assertThat(clientPorts).hasSize(1);
+  }
+
+  @Test
+  void connectsThroughTheHttpProxyOfTheJvm() {
+    URI gateway = startHealthyGateway();
+    var targets = new CopyOnWriteArrayList<String>();
+    ProxySelector original = ProxySelector.getDefault();
+    ProxySelector.setDefault(ProxySelector.of(stubs.startHttpProxy(gateway, targets::add)));
+    try (var transport = new Transport(createOptions(gateway))) {
+      assertThat(transport.execute(WRITE).status()).isEqualTo(200);
+    } finally {
+      ProxySelector.setDefault(original);
+    }
+    assertThat(targets).containsExactly(gateway.getAuthority());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A hedge must not compete with an upload that is still crossing a slow link, and socket buffers
  * hide how far an upload has come. So a hedge first opens a new connection. The duration of that
  * handshake bounds the link's rate from below, and with it the time that the upload can take.
+ *
+ * <p>A gateway's kernel completes the TCP handshake even if its process is paused, so that
+ * handshake measures the link alone. Both hedges wait for the round trips that the link needs.
  */
 final class Call {
   private static final long BACKOFF_MIN_MILLIS = 50;
@@ -46,6 +52,9 @@ final class Call {
   /** More lost connections than the failure of one or two gateways explains. */
   private static final int LOST_CONNECTION_COUNT_BEFORE_SPLIT = 3;
 
+  /** One for an exchange, and up to three for the retransmission of a lost packet. */
+  private static final int HEDGE_ROUND_TRIP_COUNT = 4;
+
   /** This request's state at one gateway. */
   private static final class Target {
     final int index;
@@ -54,6 +63,7 @@ final class Call {
     long notBeforeMillis;
     long handshakeMillis;
     long sentAtMillis;
+    boolean isConnected;
     Connector.@Nullable Exchange exchange;
 
     /** Present from when the attempt in flight has connected. */
@@ -77,6 +87,10 @@ final class Call {
   private final Request request;
   private final CompletableFuture<Reply> result;
   private final List<Target> targets;
+
+  /** If present, the call ends when a reply of status 200 begins, and this receives its body. */
+  private final @Nullable ReplyBody body;
+
   private final long startNanos = System.nanoTime();
 
   /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
@@ -88,6 +102,8 @@ final class Call {
    */
   private Duration sentTimeout;
 
+  private @Nullable Target streamingTarget;
+  private boolean hasMeasuredLink;
   private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
@@ -100,7 +116,9 @@ final class Call {
       Gateways gateways,
       TransportOptions options,
       Request request,
-      CompletableFuture<Reply> result) {
+      CompletableFuture<Reply> result,
+      @Nullable ReplyBody body) {
+    this.body = body;
     this.connector = connector;
     this.gateways = gateways;
     this.options = options;
@@ -142,7 +160,7 @@ final class Call {
     if (result.isDone()) {
       // A closed connection frees the link, and saves its gateway a key exchange or a duplicate.
       for (Target target : targets) {
-        if (target.exchange != null) {
+        if (target.exchange != null && !target.equals(streamingTarget)) {
           target.exchange.cancel();
         }
       }
@@ -156,13 +174,14 @@ final class Call {
     if (next.isPresent()
         && nowMillis < timeoutMillis
         && (inFlightCount == 0 || request.idempotent())) {
-      long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
+      long dueMillis =
+          Math.max(Math.max(next.get().notBeforeMillis, hedgeAtMillis), getLinkIdleMillis());
       if (dueMillis <= nowMillis) {
         long delayMillis =
             hasConnection()
                 ? hedgeDelayMillis
                 : Math.min(hedgeDelayMillis, getConnectDelayMillis());
-        hedgeAtMillis = nowMillis + (delayMillis << inFlightCount);
+        hedgeAtMillis = nowMillis + (delayMillis << inFlightCount) + getLinkDelayMillis();
         startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
@@ -175,6 +194,17 @@ final class Call {
             .schedule(this::scheduleAttempts, wakeMillis - nowMillis, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns until when the link alone explains the silence of the attempts that have sent. */
+  private long getLinkIdleMillis() {
+    return targets.stream().anyMatch(Target::hasSent)
+        ? getLastProgressMillis() + getLinkDelayMillis()
+        : 0;
+  }
+
+  private long getLinkDelayMillis() {
+    return HEDGE_ROUND_TRIP_COUNT * gateways.getRoundTripMillis();
+  }
+
   private boolean isUpload() {
     return request.getWireBody().length > HANDSHAKE_BYTES;
   }
@@ -185,7 +215,10 @@ final class Call {
 
   /** Returns how long a handshake may take on this link before a second gateway is tried. */
   private long getConnectDelayMillis() {
-    return hedgeDelayMillis / 10 + 2 * gateways.getUsualHandshakeMillis();
+    Optional<Long> usualMillis = gateways.findUsualHandshakeMillis();
+    return usualMillis.isEmpty() && !hasMeasuredLink
+        ? hedgeDelayMillis
+        : hedgeDelayMillis / 10 + 2 * usualMillis.orElse(0L);
   }
 
   /** Returns when the attempts that have sent can no longer be filling the link. */
@@ -230,7 +263,24 @@ final class Call {
             ++attemptCount,
             options.gateways().get(target.index),
             headers,
-            progress -> requestPermit(target, progress, getElapsedMillis() - startMillis));
+            new Connector.SendGate() {
+              @Override
+              public void onConnected(long roundTripMillis) {
+                recordConnection(target, roundTripMillis);
+              }
+
+              @Override
+              public CompletableFuture<Boolean> requestPermit(ProgressMonitor progress) {
+                return createPermit(target, progress, getElapsedMillis() - startMillis);
+              }
+
+              @Override
+              public void onBodyChunk(boolean isCompressed, ByteBuf chunk) {
+                if (body != null) {
+                  streamChunk(target, body, isCompressed, chunk);
+                }
+              }
+            });
     target.exchange.setSentTimeout(sentTimeout);
     var _ =
         target
@@ -245,7 +295,55 @@ final class Call {
             });
   }
 
-  private CompletableFuture<Boolean> requestPermit(
+  /** The call's first TCP connection ends the attempts that only the link's delay has caused. */
+  private void recordConnection(Target connected, long connectMillis) {
+    connected.isConnected = true;
+    if (hasMeasuredLink || hasConnection()) {
+      return;
+    }
+    hasMeasuredLink = true;
+    gateways.recordRoundTrip(connectMillis);
+    markEarlierAttemptsSuspect(connected);
+    for (Target other : targets) {
+      if (other.exchange != null && !other.isConnected) {
+        other.exchange.cancel();
+      }
+    }
+
+    hedgeAtMillis =
+        getElapsedMillis()
+            + Math.min(getConnectDelayMillis(), hedgeDelayMillis)
+            + getLinkDelayMillis();
+    scheduleAttempts();
+  }
+
+  private void streamChunk(Target target, ReplyBody receiver, boolean isCompressed, ByteBuf chunk) {
+    if (!result.isDone()) {
+      streamingTarget = target;
+      Connector.Exchange exchange = Objects.requireNonNull(target.exchange);
+      receiver.setCancellation(() -> connector.getEventLoop().execute(exchange::cancel));
+      completeRequest(target, new Reply(200, Duration.ZERO, isCompressed, new byte[0]));
+      scheduleAttempts();
+    }
+    if (target.equals(streamingTarget)) {
+      receiver.addChunk(ByteBufUtil.getBytes(chunk));
+    }
+  }
+
+  private void completeRequest(Target target, Reply reply) {
+    // Attempts that started earlier and are still unanswered point to a stalled gateway.
+    markEarlierAttemptsSuspect(target);
+    result.complete(reply);
+  }
+
+  private void markEarlierAttemptsSuspect(Target target) {
+    targets.stream()
+        .takeWhile(earlier -> earlier.index != target.index)
+        .filter(earlier -> earlier.inFlight)
+        .forEach(earlier -> gateways.markSuspect(earlier.index));
+  }
+
+  private CompletableFuture<Boolean> createPermit(
       Target target, ProgressMonitor progress, long handshakeMillis) {
     if (!hasConnection()) {
       gateways.recordHandshake(handshakeMillis);
@@ -266,17 +364,16 @@ final class Call {
     target.exchange = null;
     target.progress = null;
     target.permit = null;
-    if (result.isDone()) {
+    target.isConnected = false;
+    if (body != null && target.equals(streamingTarget)) {
+      body.finishBody(attempt.failure());
+    }
+    if (result.isDone() || attempt.failure() instanceof CancellationException) {
       return;
     }
     Reply reply = attempt.reply();
     if (reply != null && !reply.isRetryLater() && reply.status() != 502 && reply.status() != 504) {
-      // Attempts that started earlier and are still unanswered point to a stalled gateway.
-      targets.stream()
-          .takeWhile(other -> other.index != target.index)
-          .filter(other -> other.inFlight)
-          .forEach(other -> gateways.markSuspect(other.index));
-      result.complete(reply);
+      completeRequest(target, reply);
       return;
     }
     lastFailure = attempt;

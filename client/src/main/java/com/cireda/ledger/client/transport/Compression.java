@@ -27,10 +27,16 @@ public final class Compression {
   }
 
   private static byte[] decompressStream(byte[] frames) throws IOException {
-    try (InputStream input =
-        new ZstdInputStreamNoFinalizer(
-            new ByteArrayInputStream(frames), RecyclingBufferPool.INSTANCE)) {
+    try (InputStream input = openDecoder(new ByteArrayInputStream(frames))) {
       return input.readAllBytes();
+    }
+  }
+
+  public static InputStream openDecoder(InputStream frames) {
+    try {
+      return new ZstdInputStreamNoFinalizer(frames, RecyclingBufferPool.INSTANCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,9 +1,11 @@
 package com.cireda.ledger.client.transport;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -15,19 +17,26 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection over TLS, with one exchange at a time. Confined to its event loop. */
@@ -37,12 +46,23 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
+  /** Observes one exchange. */
+  interface Listener {
+    /** Called when TCP has connected, before the TLS handshake. */
+    default void onConnected(long roundTripMillis) {}
+
+    /** Called for each part of the body of a reply of status 200. */
+    default void onBodyChunk(boolean isCompressed, ByteBuf chunk) {}
+  }
+
   private final EventLoop eventLoop;
   private final SslContext tls;
   private final URI gateway;
+  private final @Nullable InetSocketAddress proxy;
   private final ProgressMonitor progress = new ProgressMonitor();
   private final CompletableFuture<Connection> established = new CompletableFuture<>();
   private CompletableFuture<Reply> reply = new CompletableFuture<>();
+  private Listener listener = new Listener() {};
   private @Nullable Channel channel;
 
   /** Present while a reply is expected. */
@@ -54,15 +74,21 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.gateway = gateway;
+    Proxy selected = ProxySelector.getDefault().select(gateway).getFirst();
+    proxy = selected.type() == Proxy.Type.HTTP ? (InetSocketAddress) selected.address() : null;
   }
 
-  /** The result completes once the gateway's certificate is verified. */
-  CompletableFuture<Connection> open() {
+  /**
+   * The result completes once the gateway's certificate is verified.
+   *
+   * @param addressIndex selects among the addresses of the gateway's or the proxy's name
+   */
+  CompletableFuture<Connection> open(int addressIndex) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(gateway.getHost());
-    if (literal != null) {
+    if (literal != null && proxy == null) {
       connectTo(literal);
     } else {
-      Thread.startVirtualThread(this::resolveHost);
+      Thread.startVirtualThread(() -> resolveHost(addressIndex));
     }
     return established;
   }
@@ -72,6 +98,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     reply = new CompletableFuture<>();
     upload = openChannel.writeAndFlush(request).addListener(this::abortIfFailed);
     return reply;
+  }
+
+  void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   ProgressMonitor getProgress() {
@@ -137,9 +167,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   }
 
   /** Blocks, so it runs on a thread of its own. */
-  private void resolveHost() {
+  private void resolveHost(int addressIndex) {
     try {
-      InetAddress address = InetAddress.getAllByName(gateway.getHost())[0];
+      InetAddress[] addresses =
+          InetAddress.getAllByName(proxy == null ? gateway.getHost() : proxy.getHostString());
+      InetAddress address = addresses[addressIndex % addresses.length];
       eventLoop.execute(() -> connectTo(address));
     } catch (IOException e) {
       eventLoop.execute(() -> abort(e));
@@ -160,6 +192,13 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel created) {
+                    if (proxy != null) {
+                      created
+                          .pipeline()
+                          .addLast(
+                              new HttpProxyHandler(
+                                  new InetSocketAddress(address, proxy.getPort())));
+                    }
                     addHandlers(created, tls.newHandler(created.alloc(), gateway.getHost(), port));
                   }
                 });
@@ -172,7 +211,27 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     } else {
       bootstrap.channelFactory(NioSocketChannel::new);
     }
-    channel = bootstrap.connect(address, port).addListener(this::abortIfFailed).channel();
+    ChannelFuture connecting =
+        bootstrap.connect(
+            proxy == null
+                ? new InetSocketAddress(address, port)
+                : InetSocketAddress.createUnresolved(gateway.getHost(), port));
+    long startNanos = System.nanoTime();
+    channel = connecting.channel();
+    connecting
+        .addListener(this::abortIfFailed)
+        .addListener(_ -> {
+          if (!isClosed) {
+            listener.onConnected(measureRoundTripMillis(connecting.channel(), startNanos));
+          }
+        });
+  }
+
+  /** The kernel's measurement excludes a lost SYN and the delays of a busy client. */
+  private static long measureRoundTripMillis(Channel connected, long startNanos) {
+    return connected instanceof EpollSocketChannel socket
+        ? TimeUnit.MICROSECONDS.toMillis(socket.tcpInfo().rtt())
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   private void addHandlers(Channel created, SslHandler tlsHandler) {
@@ -193,6 +252,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             tlsHandler,
             new HttpClientCodec(
                 new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
+            new BodyObserver(),
             new HttpObjectAggregator(Integer.MAX_VALUE),
             this);
   }
@@ -200,6 +260,24 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private void abortIfFailed(Future<?> operation) {
     if (!operation.isSuccess()) {
       abort(operation.cause());
+    }
+  }
+
+  private final class BodyObserver extends ChannelInboundHandlerAdapter {
+    private boolean isSuccess;
+    private boolean isCompressed;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpResponse head) {
+        isSuccess =
+            upload != null && head.decoderResult().isSuccess() && head.status().code() == 200;
+        isCompressed = HttpMessages.isCompressed(head.headers());
+      }
+      if (isSuccess && message instanceof HttpContent chunk) {
+        listener.onBodyChunk(isCompressed, chunk.content());
+      }
+      context.fireChannelRead(message);
     }
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Performs single HTTP exchanges on one event loop. */
 final class Connector {
   /** Decides whether and when an attempt that has connected sends its request. */
-  interface SendGate {
+  interface SendGate extends Connection.Listener {
     /** A result of false ends the attempt without sending. */
     CompletableFuture<Boolean> requestPermit(ProgressMonitor progress);
   }
@@ -30,6 +30,12 @@ final class Connector {
   private final SslContext tls;
   private final TransportOptions options;
   private final Map<URI, ConnectionPool> pools = new HashMap<>();
+
+  /**
+   * Advances when an attempt does not connect, so that the next tries another address of the name.
+   */
+  private final Map<URI, Integer> addressIndexes = new HashMap<>();
+
   private final Set<Exchange> inFlight = ConcurrentHashMap.newKeySet();
 
   Connector(EventLoop eventLoop, SslContext tls, TransportOptions options) {
@@ -110,8 +116,11 @@ final class Connector {
       }
       Connection idle = pool == null ? null : pool.pollConnection();
       connection = idle != null ? idle : new Connection(eventLoop, tls, gateway);
+      connection.setListener(gate);
       var _ =
-          (idle != null ? CompletableFuture.completedFuture(idle) : connection.open())
+          (idle != null
+                  ? CompletableFuture.completedFuture(idle)
+                  : connection.open(addressIndexes.getOrDefault(gateway, 0)))
               .thenCompose(this::sendWhenPermitted)
               .whenComplete((reply, failure) ->
                   finish(
@@ -161,6 +170,9 @@ final class Connector {
         return;
       }
       isFinished = true;
+      if (!isSent && !(failure instanceof CancellationException)) {
+        addressIndexes.merge(gateway, 1, Integer::sum);
+      }
       var attempt =
           new Attempt(
               request, number, gateway, isSent, startNanos, System.nanoTime(), reply, failure);

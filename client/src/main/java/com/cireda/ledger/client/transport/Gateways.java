@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -17,6 +18,7 @@ final class Gateways {
   private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final AtomicLongArray suspectUntilNanos;
   private final long suspectNanos;
+  private volatile long roundTripMillis;
   private final ArrayDeque<Long> handshakeMillis = new ArrayDeque<>();
 
   Gateways(TransportOptions options) {
@@ -58,12 +60,17 @@ final class Gateways {
    * Returns the recent median, which a slow link or a busy cluster raises, but not one slow
    * gateway.
    */
-  synchronized long getUsualHandshakeMillis() {
-    return handshakeMillis.stream()
-        .sorted()
-        .skip(handshakeMillis.size() / 2)
-        .findFirst()
-        .orElse(0L);
+  synchronized Optional<Long> findUsualHandshakeMillis() {
+    return handshakeMillis.stream().sorted().skip(handshakeMillis.size() / 2).findFirst();
+  }
+
+  /** Returns the link's round trip at its last TCP handshake. */
+  long getRoundTripMillis() {
+    return roundTripMillis;
+  }
+
+  void recordRoundTrip(long durationMillis) {
+    roundTripMillis = durationMillis;
   }
 
   synchronized void recordHandshake(long durationMillis) {

@@ -58,8 +58,12 @@ final class HttpMessages {
     return new Reply(
         response.status().code(),
         parseRetryAfter(headers.get(HttpHeaderNames.RETRY_AFTER)),
-        headers.contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true),
+        isCompressed(headers),
         ByteBufUtil.getBytes(response.content()));
+  }
+
+  static boolean isCompressed(HttpHeaders headers) {
+    return headers.contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true);
   }
 
   /** Gateways send seconds. Any other form leaves the wait to the exponential back-off. */

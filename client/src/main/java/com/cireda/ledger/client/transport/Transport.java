@@ -12,6 +12,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -60,8 +62,29 @@ public final class Transport implements AutoCloseable {
    * Status 429, 502, 503 and 504 and connection failures are retried. The future completes on an
    * event loop; it fails with {@link UnavailableException} at {@code requestTimeout}.
    */
-  @SuppressWarnings("UndefinedEquals") // pending holds futures by identity.
   public CompletableFuture<Reply> send(Request request) {
+    return startCall(request, null);
+  }
+
+  /**
+   * Like {@link #execute}, but returns once a reply of status 200 has begun. The caller closes its
+   * body, and decides what to resend if it is truncated.
+   */
+  public StreamedReply openStream(Request request) {
+    var streamed = new ReplyBody();
+    Reply reply = awaitResult(startCall(request, streamed)).requireSuccess();
+    InputStream body =
+        reply.status() == 200 ? streamed : new ByteArrayInputStream(reply.wireBody());
+    return new StreamedReply(
+        reply.status(), reply.compressed() ? Compression.openDecoder(body) : body);
+  }
+
+  public TransportOptions getOptions() {
+    return options;
+  }
+
+  @SuppressWarnings("UndefinedEquals") // pending holds futures by identity.
+  private CompletableFuture<Reply> startCall(Request request, @Nullable ReplyBody body) {
     var result = new CompletableFuture<Reply>();
     pending.add(result);
     var _ = result.whenComplete((_, _) -> pending.remove(result));
@@ -69,8 +92,10 @@ public final class Transport implements AutoCloseable {
       failPending();
     } else {
       runOnEventLoop(
+          request,
           result,
-          connector -> new Call(connector, gateways, options, request, result).scheduleAttempts());
+          connector ->
+              new Call(connector, gateways, options, request, result, body).scheduleAttempts());
     }
     return result;
   }
@@ -79,6 +104,7 @@ public final class Transport implements AutoCloseable {
   public CompletableFuture<Attempt> sendOnce(Request request, URI gateway) {
     var result = new CompletableFuture<Attempt>();
     runOnEventLoop(
+        request,
         result,
         connector -> {
           var _ =
@@ -117,10 +143,18 @@ public final class Transport implements AutoCloseable {
     pending.forEach(result -> result.completeExceptionally(createClosedException()));
   }
 
-  /** An exception of {@code task} fails {@code result}. */
-  private void runOnEventLoop(CompletableFuture<?> result, Consumer<Connector> task) {
-    Connector connector =
-        connectors.get(Math.floorMod(nextConnectorIndex.getAndIncrement(), connectors.size()));
+  /**
+   * An exception of {@code task} fails {@code result}. Requests with one affinity key share their
+   * connections.
+   */
+  private void runOnEventLoop(
+      Request request, CompletableFuture<?> result, Consumer<Connector> task) {
+    String affinityKey = request.affinityKey();
+    int index =
+        affinityKey == null || !options.connections().reuse()
+            ? nextConnectorIndex.getAndIncrement()
+            : affinityKey.hashCode();
+    Connector connector = connectors.get(Math.floorMod(index, connectors.size()));
     try {
       connector
           .getEventLoop()
