@@ -2,6 +2,7 @@ package com.cireda.ledger.server.config;
 
 import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A node's configuration file. Optional fields take their values from {@code node-defaults.json}.
  *
  * @param node this node; one that is absent from {@code initialNodes} waits until it is added
+ * @param logDir holds the log instead of {@code dataDir}, in a directory with the id of the node
  * @param bindHost interface to listen on and to connect to other nodes from
  * @param initialNodes the members at cluster creation, identical on all of them; later membership
  *     changes are recorded in the log
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     NodeAddress node,
     Path dataDir,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path logDir,
     String bindHost,
     List<NodeAddress> initialNodes,
     List<String> initialVoters,
@@ -126,6 +129,9 @@ public record NodeConfig(
       ObjectNode fields =
           readDefaults().setAll(MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class));
       NodeConfig parsed = MAPPER.treeToValue(fields, NodeConfig.class);
+      if (parsed.logDir != null) {
+        parsed = parsed.withSetting("logDir", directory.resolve(parsed.logDir));
+      }
       return parsed
           .withSetting("dataDir", directory.resolve(parsed.dataDir))
           .withSetting("backupDir", directory.resolve(parsed.backupDir))

@@ -26,13 +26,18 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Creates {@code root}, readable only by its owner, if it is missing, and locks it. */
   public static DataDirectory lock(Path root) throws IOException {
-    Files.createDirectories(
-        root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    DurableFiles.syncPath(root.resolve(".."));
+    createPrivateDirectory(root);
     if (Files.exists(root.resolve(RESTORE_MARKER_FILE))) {
       throw new IOException(root + " holds an incomplete restore; delete it and restore again");
     }
     return new DataDirectory(root, new DirectoryLock(root));
+  }
+
+  static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    DurableFiles.syncPath(directory.resolve(".."));
   }
 
   public Path getLogPath() {

@@ -1,0 +1,44 @@
+package com.cireda.ledger.server.replica;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.cireda.ledger.io.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the log on a disk of its own, where flushes and merges cannot delay its fsync. A symbolic
+ * link in the data directory records the location, so that neither a changed setting nor an
+ * unmounted disk starts a node without its log.
+ */
+public final class LogDisk {
+  private LogDisk() {}
+
+  /** Links {@code logPath} to the node's directory in {@code logDir}, unless that is null. */
+  public static void linkLog(Path logPath, @Nullable Path logDir, String nodeId)
+      throws IOException {
+    if (Files.isSymbolicLink(logPath) && !Files.exists(logPath)) {
+      throw new IOException(
+          "the log %s is missing; mount its disk, or delete the link %s if the log is lost or was moved"
+              .formatted(Files.readSymbolicLink(logPath), logPath));
+    }
+    if (logDir == null) {
+      return;
+    }
+    if (!Files.isDirectory(logDir)) {
+      throw new IOException("logDir " + logDir + " is not a directory; mount or create it");
+    }
+    Path target = logDir.resolve(nodeId).toAbsolutePath();
+    if (!Files.exists(logPath, NOFOLLOW_LINKS)) {
+      DataDirectory.createPrivateDirectory(target);
+      Files.createSymbolicLink(logPath, target);
+      DurableFiles.syncPath(logPath.resolveSibling("."));
+    } else if (!Files.exists(target) || !Files.isSameFile(logPath, target)) {
+      throw new IOException(
+          "the log is in %s; move that directory to %s, or remove logDir"
+              .formatted(logPath.toRealPath(), target));
+    }
+  }
+}
