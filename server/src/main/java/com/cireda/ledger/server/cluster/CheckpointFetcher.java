@@ -5,6 +5,7 @@ import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.CheckpointSource;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.PartialCopy;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.Topology;
@@ -41,6 +42,7 @@ public final class CheckpointFetcher implements CheckpointSource {
   private final PeerTransport transport;
   private final Reports reports;
   private final BackgroundBudget budget;
+  private final CopyPacer pacer;
 
   public CheckpointFetcher(
       NodeConfig config,
@@ -55,6 +57,7 @@ public final class CheckpointFetcher implements CheckpointSource {
     this.transport = transport;
     this.reports = reports;
     this.budget = budget;
+    pacer = new CopyPacer((long) config.copyMiBPerSecond() << 20, System.nanoTime());
   }
 
   @Override
@@ -66,12 +69,13 @@ public final class CheckpointFetcher implements CheckpointSource {
   public void copyCheckpoint(int storeId, StoreDirectory target)
       throws IOException, InterruptedException {
     var failures = new ArrayList<String>();
-    for (NodeAddress source : listSources(storeId)) {
-      Path directory = Files.createDirectory(target.newTemporaryPath());
+    PartialCopy partial = target.getPartialCopy(storeId);
+    var sources = new ArrayList<>(listSources(storeId));
+    sources.sort(Comparator.comparing(source -> !partial.isFrom(source.id())));
+    for (NodeAddress source : sources) {
       try {
         long startNanos = System.nanoTime();
-        long byteCount = downloadCheckpoint(source, storeId, directory);
-        target.installStore(storeId, directory);
+        long byteCount = copyFromSource(source, storeId, target);
         LOG.info(
             "Copied {} from {}: {} bytes in {} ms",
             Replica.formatName(storeId),
@@ -81,8 +85,9 @@ public final class CheckpointFetcher implements CheckpointSource {
         return;
       } catch (IOException | StoreException e) {
         failures.add(source.id() + ": " + e.getMessage());
-      } finally {
-        StoreDirectory.deleteRecursively(directory);
+        if (target.isDiskNearlyFull()) {
+          partial.deleteFiles();
+        }
       }
     }
     throw new IOException("no node provided " + Replica.formatName(storeId) + " " + failures);
@@ -109,13 +114,33 @@ public final class CheckpointFetcher implements CheckpointSource {
     return shuffled;
   }
 
-  private long downloadCheckpoint(NodeAddress source, int storeId, Path directory)
+  /**
+   * Returns the bytes that the last attempt transferred. An attempt that made progress is resumed.
+   */
+  private long copyFromSource(NodeAddress source, int storeId, StoreDirectory target)
+      throws IOException, InterruptedException {
+    PartialCopy partial = target.getPartialCopy(storeId);
+    while (true) {
+      long keptBytes = partial.countTableBytes(source.id());
+      try {
+        return installCheckpoint(source, storeId, target);
+      } catch (IOException e) {
+        if (partial.countTableBytes(source.id()) <= keptBytes) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private long installCheckpoint(NodeAddress source, int storeId, StoreDirectory target)
       throws IOException, InterruptedException {
     CheckpointListing listing =
         transport.callBulk(
             source,
             PeerRequest.newBuilder().setOpenCheckpointStoreId(storeId),
             CheckpointListing::parseFrom);
+    PartialCopy partial = target.getPartialCopy(storeId);
+    Path directory = partial.prepareDirectory(source.id(), listing.getFileSizesMap());
     long byteCount = 0;
     for (Map.Entry<String, Long> file : listing.getFileSizesMap().entrySet()) {
       var request =
@@ -123,22 +148,29 @@ public final class CheckpointFetcher implements CheckpointSource {
               .setCheckpointId(listing.getCheckpointId())
               .setFileName(file.getKey());
       Path path = directory.resolve(Path.of(file.getKey()).getFileName());
-      downloadFile(source, request, file.getValue(), path);
-      byteCount += file.getValue();
+      byteCount += downloadFile(source, request, file.getValue(), path);
     }
     transport.callBulk(
         source,
         PeerRequest.newBuilder().setCloseCheckpointId(listing.getCheckpointId()),
         reply -> reply);
+    try {
+      target.installStore(storeId, directory);
+    } finally {
+      partial.deleteFiles();
+    }
     return byteCount;
   }
 
-  private void downloadFile(NodeAddress source, ChunkRequest.Builder request, long size, Path path)
+  /** Returns the number of bytes that {@code path} lacked. */
+  private long downloadFile(NodeAddress source, ChunkRequest.Builder request, long size, Path path)
       throws IOException, InterruptedException {
     // Syncing each chunk avoids a burst of dirty pages, which would delay the log's fsync.
     try (var output =
-        Files.newOutputStream(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC)) {
-      for (long offset = 0; offset < size; ) {
+        Files.newOutputStream(
+            path, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC)) {
+      long keptBytes = Files.size(path);
+      for (long offset = keptBytes; offset < size; ) {
         long startNanos = System.nanoTime();
         byte[] chunk =
             transport.callBulk(
@@ -150,14 +182,15 @@ public final class CheckpointFetcher implements CheckpointSource {
         }
         output.write(chunk);
         offset += chunk.length;
-        TimeUnit.NANOSECONDS.sleep(
-            startNanos + getTransferNanos(source, chunk.length) - System.nanoTime());
+        long endNanos =
+            pacer.reserveTransfer(
+                source.id(),
+                chunk.length,
+                startNanos,
+                nanos -> budget.scaleDuration(nanos, reports.getLast(source.id())));
+        TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
       }
+      return size - keptBytes;
     }
-  }
-
-  private long getTransferNanos(NodeAddress source, int byteCount) {
-    long nanos = TimeUnit.SECONDS.toNanos(byteCount) / ((long) config.copyMiBPerSecond() << 20);
-    return budget.scaleDuration(nanos, reports.getLast(source.id()));
   }
 }

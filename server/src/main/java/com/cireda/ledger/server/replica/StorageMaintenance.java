@@ -9,7 +9,7 @@ import java.util.WeakHashMap;
 /** Flushes replicas as the log grows, and watches compaction backlog and free disk space. */
 public final class StorageMaintenance {
   /** Below this, bulk requests are refused so that the remaining space goes to syncs. */
-  private static final long MIN_FREE_BYTES = 512 << 20;
+  static final long MIN_FREE_BYTES = 512 << 20;
 
   private final LocalReplicas replicas;
   private final StoreDirectory directory;
@@ -48,7 +48,7 @@ public final class StorageMaintenance {
   }
 
   public void measurePressure() throws IOException {
-    diskNearlyFull = directory.getUsableBytes() < MIN_FREE_BYTES;
+    diskNearlyFull = directory.isDiskNearlyFull();
     compactionDebt =
         replicas.listReplicas().stream()
             .mapToDouble(replica -> replica.getStore().getCompactionDebt())

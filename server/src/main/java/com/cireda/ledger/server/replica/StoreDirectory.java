@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 public final class StoreDirectory {
   private static final String TEMPORARY_DIRECTORY = "tmp";
+  private static final String PARTIAL_PREFIX = "partial-";
 
   private final Path root;
   private final Path temporary;
@@ -39,9 +40,23 @@ public final class StoreDirectory {
     temporary = Files.createDirectories(root.resolve(TEMPORARY_DIRECTORY));
   }
 
-  /** Deletes the temporary files that an earlier process left among the stores in {@code root}. */
+  /**
+   * Deletes the temporary files that an earlier process left among the stores in {@code root}, and
+   * its partial copies if the disk is nearly full.
+   */
   public static void deleteTemporaryFiles(Path root) throws IOException {
     deleteRecursively(root.resolve(TEMPORARY_DIRECTORY));
+    if (Files.exists(root) && isDiskNearlyFull(root)) {
+      for (Path path : listFiles(root)) {
+        if (path.getFileName().toString().startsWith(PARTIAL_PREFIX)) {
+          deleteRecursively(path);
+        }
+      }
+    }
+  }
+
+  public PartialCopy getPartialCopy(int storeId) {
+    return new PartialCopy(root.resolve(PARTIAL_PREFIX + Replica.formatName(storeId)));
   }
 
   /** Returns a view in which {@link #installStore} moves the replaced store to {@code foreign}. */
@@ -112,8 +127,12 @@ public final class StoreDirectory {
     return new ServedDigests(root);
   }
 
-  public long getUsableBytes() throws IOException {
-    return Files.getFileStore(root).getUsableSpace();
+  public boolean isDiskNearlyFull() throws IOException {
+    return isDiskNearlyFull(root);
+  }
+
+  private static boolean isDiskNearlyFull(Path root) throws IOException {
+    return Files.getFileStore(root).getUsableSpace() < StorageMaintenance.MIN_FREE_BYTES;
   }
 
   private Path getPath(int storeId) {

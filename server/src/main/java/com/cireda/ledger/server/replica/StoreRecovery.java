@@ -26,6 +26,7 @@ final class StoreRecovery implements AutoCloseable {
   private static final long MAX_REPLAY_ENTRY_COUNT = 1000;
 
   private static final int PERSISTENT_FAULT_COUNT = 4;
+  private static final int MAX_COPY_COUNT = 4;
 
   private final ReplicatedLog log;
   private final StoreDirectory directory;
@@ -36,7 +37,8 @@ final class StoreRecovery implements AutoCloseable {
   private final Set<Integer> copying = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Store> openedAhead = new ConcurrentHashMap<>();
   private final ExecutorService copier =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("copier").daemon().factory());
+      Executors.newFixedThreadPool(
+          MAX_COPY_COUNT, Thread.ofPlatform().name("copier-", 0).daemon().factory());
 
   StoreRecovery(
       ReplicatedLog log,
@@ -69,6 +71,11 @@ final class StoreRecovery implements AutoCloseable {
   void clearFault(int storeId) {
     if (faults.remove(storeId) != null) {
       LOG.info("{} has recovered", Replica.formatName(storeId));
+      try {
+        directory.getPartialCopy(storeId).deleteFiles();
+      } catch (IOException e) {
+        LOG.warn("Cannot delete the partial copy of {}", Replica.formatName(storeId), e);
+      }
     }
   }
 
@@ -184,6 +191,7 @@ final class StoreRecovery implements AutoCloseable {
     if (!copying.contains(storeId)) {
       Optional.ofNullable(openedAhead.remove(storeId)).ifPresent(Store::close);
       directory.deleteStore(storeId);
+      directory.getPartialCopy(storeId).deleteFiles();
       faults.remove(storeId);
     }
   }
