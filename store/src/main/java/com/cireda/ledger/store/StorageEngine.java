@@ -25,6 +25,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -48,6 +49,7 @@ public final class StorageEngine implements AutoCloseable {
 
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 4 << 10;
+  private static final int METADATA_BLOCK_BYTES = 16 << 10;
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int WRITE_BUFFERS_PER_BUDGET = 128;
   private static final int CATALOG_BUFFERS_PER_BUDGET = 12;
@@ -72,9 +74,9 @@ public final class StorageEngine implements AutoCloseable {
   private final CompressionOptions compressionOptions;
 
   /**
-   * Write buffers take up to half of {@code memoryBudgetBytes} and the block cache a quarter. The
-   * rest allows for {@code malloc}, which keeps an evicted block's memory in the arena of the
-   * thread that loaded it (journal/storage-layout.md).
+   * Write buffers take up to half of {@code memoryBudgetBytes} and the cache of data, filter and
+   * index blocks a quarter. The rest allows for {@code malloc}, which keeps an evicted block's
+   * memory in the arena of the thread that loaded it (journal/storage-layout.md).
    *
    * @param maxStoreCount the open stores among which a share of the heap is divided
    * @param background runs the drains of commits to RocksDB. The threads that compact inherit the
@@ -192,9 +194,12 @@ public final class StorageEngine implements AutoCloseable {
                 .setBlockCache(blockCache)
                 .setBlockSize(blockBytes)
                 .setFilterPolicy(bloomFilter)
-                // Whole filters and indexes stay with their open files, outside the budget, for
-                // lookups that never search or load a partition (journal/ingestion.md).
-                .setCacheIndexAndFilterBlocks(false))
+                // Filters and indexes grow with the data. In partitions, a miss loads only one
+                // block.
+                .setCacheIndexAndFilterBlocks(true)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setMetadataBlockSize(METADATA_BLOCK_BYTES))
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setWriteBufferSize(bufferBytes)
