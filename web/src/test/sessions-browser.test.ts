@@ -101,6 +101,19 @@ describe("the tablet's session", { concurrency: 4 }, () => {
     });
   }
 
+  test("a link that replaces a session ends the token of the earlier link", async (context) => {
+    const { tablet, callApi, registerDevice, signIn, id } = await openCaseload(context, browser);
+    const { token } = await registerDevice(`${id}-b`, `${id}-2`);
+    const link = `${tablet.url()}#device=${id}-2&token=${token}`;
+    await tablet.goto(link);
+    await waitForText(tablet, `Signed in as ${id}-b`);
+
+    await Promise.all([tablet.waitForResponse("**/v1/session/revocation"), signIn(id)]);
+    await assert.rejects(callApi(`/v1/devices/${id}-2/sync`, {}, { token }), /unauthenticated/);
+    await tablet.goto(link);
+    await waitForText(tablet, "The link ended with a sign-out");
+  });
+
   test("long-expired packages are erased offline", async (context) => {
     const { tablet, link } = await openCaseload(context, browser);
     link.setConnected(false);

@@ -92,6 +92,22 @@ test("a session under another storage key leaves a sealed action intact", () => 
   assert.deepEqual([entry.action.note, entry.memberName], ["first", "Member"]);
 });
 
+test("a sealed action that the cluster could not decrypt never expires", () => {
+  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
+  appendNote(outbox, "first");
+  sealEntry(outbox.entries[0] ?? assert.fail(), Buffer.alloc(32).toString("base64"));
+  recordResults(outbox, {
+    systemTime: "2028-01-01T00:00:00Z",
+    acknowledgedThrough: 1,
+    results: [
+      { sequence: 1, outcome: "rejected", reason: "invalid", systemTime: "2027-01-01T00:00:00Z" },
+    ],
+  });
+
+  rewindOutbox(outbox, 0, "other");
+  assert(listPending(outbox)[0]?.sealedAction);
+});
+
 test("a sign-in under another device id requests every unread notice", () => {
   const state = createState({ status: "signedOut" });
   const key = {

@@ -7,6 +7,8 @@ import type { Schemas } from "./schemas";
  * its revocation is unconfirmed.
  */
 const KEY_PREFIX = "cireda-linked-token:";
+/** The tablet's current token, if it was in a link. The browser's history has it too. */
+const TABLET_TOKEN_KEY = "cireda-tablet-linked-token";
 const IN_USE = "inUse";
 const SIGNED_OUT = "signedOut";
 
@@ -70,6 +72,19 @@ export async function endLinkedToken(token: string): Promise<void> {
   if (localStorage.getItem(key) === IN_USE) {
     localStorage.setItem(key, token);
     void sendPendingRevocations();
+  }
+}
+
+/** Call when the tablet signs in with `token`, or signs out. Ends the link of the replaced token. */
+export async function replaceTabletToken(token?: string): Promise<void> {
+  const previous = localStorage.getItem(TABLET_TOKEN_KEY);
+  if (previous && previous !== token) {
+    await endLinkedToken(previous);
+  }
+  if (token && localStorage.getItem(await computeKey(token)) === IN_USE) {
+    localStorage.setItem(TABLET_TOKEN_KEY, token);
+  } else {
+    localStorage.removeItem(TABLET_TOKEN_KEY);
   }
 }
 

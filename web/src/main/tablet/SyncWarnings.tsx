@@ -1,6 +1,6 @@
 import { Notice } from "../shared/components";
 import { formatCount, formatTime } from "../shared/format";
-import { listPending } from "./outbox";
+import { isUndelivered, listPending } from "./outbox";
 import type { SyncStatus } from "./scheduler";
 import type { ActiveState } from "./state";
 
@@ -19,6 +19,7 @@ export function SyncWarnings(props: {
       : outboxes.filter(
           (outbox) => outbox.deviceId !== session.deviceId && listPending(outbox).length > 0,
         );
+  const undeliveredCount = outboxes.flatMap(({ entries }) => entries.filter(isUndelivered)).length;
   return (
     <>
       {failure && !session.worksOffline && (
@@ -34,6 +35,12 @@ export function SyncWarnings(props: {
           here.
         </Notice>
       ))}
+      {undeliveredCount > 0 && (
+        <Notice tone="warning">
+          Not sent: {formatCount(undeliveredCount, "earlier decision")} that the restored server
+          cannot decrypt. Tell an administrator.
+        </Notice>
+      )}
       {props.invalidCount > 0 && (
         <Notice tone="critical">
           Hidden after a failed signature check: {formatCount(props.invalidCount, "package")}. Sync

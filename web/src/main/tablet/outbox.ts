@@ -116,12 +116,20 @@ function describeLostAction(sequence: number): Details {
   return { memberName: "Unknown member", summary: `Action ${sequence}` };
 }
 
+/** Whether a cluster with other keys, as after a restore, saved a placeholder instead of `entry`. */
+export function isUndelivered({ sealedDetails, result }: OutboxEntry): boolean {
+  return !!sealedDetails && result?.reason === "invalid";
+}
+
 /** Retention follows system time, so that a wrong device clock cannot discard actions. */
 export function removeExpired(outbox: Outbox, systemTime: string): void {
   const horizon = Date.parse(systemTime) - RETENTION_MS;
   outbox.entries = outbox.entries.filter(
     (entry) =>
-      !entry.result || isUnreadVerdict(entry) || Date.parse(entry.result.systemTime) >= horizon,
+      !entry.result ||
+      isUndelivered(entry) ||
+      isUnreadVerdict(entry) ||
+      Date.parse(entry.result.systemTime) >= horizon,
   );
 }
 

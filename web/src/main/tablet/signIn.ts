@@ -1,5 +1,5 @@
 import { ApiError } from "../shared/http";
-import { endLinkedToken } from "../shared/signInLinks";
+import { replaceTabletToken } from "../shared/signInLinks";
 import { type Credentials, fetchStorageKey } from "./protocol";
 import { type ActiveSession, closeSession, listOwnEntries, openSession } from "./state";
 import { runExclusively, updateSession, updateState } from "./storage";
@@ -20,12 +20,13 @@ export function signIn(credentials: Credentials): Promise<void> {
       throw code === "unauthenticated" || code === "forbidden" ? refusal : failure;
     });
     await updateState((state) => openSession(state, credentials, key));
+    await replaceTabletToken(credentials.token);
   });
 }
 
 /** Refuses while the session has unsent decisions, which would wait for the next sign-in. */
 export async function signOut(session: ActiveSession): Promise<void> {
-  const { deviceId, token } = session;
+  const { deviceId } = session;
   await runExclusively(() =>
     updateSession(session, (state) => {
       if (listOwnEntries(state).some((entry) => entry.deviceId === deviceId && !entry.result)) {
@@ -34,5 +35,5 @@ export async function signOut(session: ActiveSession): Promise<void> {
       closeSession(state, { status: "signedOut", deviceId });
     }),
   );
-  await endLinkedToken(token);
+  await replaceTabletToken();
 }
