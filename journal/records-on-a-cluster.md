@@ -18,6 +18,14 @@ A model that had not written the reducers sent about 80 directed histories, and 
 
 Once two facilities' differing entries were two records, a date that both corrected left the old entry behind, once per correction. A facility now leaves the shared entry that it corrects.
 
+## Ordinary lists that opened items
+
+| Input | Now | Rejected, not built |
+|---|---|---|
+| An RDE that repeats only some allergies | Outside ADT messages, a list's omissions mean nothing | |
+| Another admitting diagnosis for a visit | It replaces the first | |
+| Final diagnoses without the admitting one | It stays, with the qualifier `admitting` | Withdrawing it: a sender of partial lists would lose it unflagged |
+
 ## Left as it is
 
 - An EVN-2 that is earlier than a denial, with a later MSH-7, is read as a resend. So is a time without seconds in the denial's minute.

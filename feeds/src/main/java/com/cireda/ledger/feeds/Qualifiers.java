@@ -45,6 +45,9 @@ public final class Qualifiers {
   private static final Pattern HEMOLYSIS =
       Pattern.compile("(?i)(?<!\\bno |\\bnot |\\bnon-|\\bwithout )\\bha?emoly(?:[sz]ed|sis)");
 
+  /** The diagnosis that a visit was admitted with. */
+  public static final String ADMITTING = "admitting";
+
   private Qualifiers() {}
 
   /** Whether a route's code or text means application to the skin. */

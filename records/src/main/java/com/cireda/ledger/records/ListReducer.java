@@ -14,18 +14,23 @@ import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Folds the additions, updates, deletions and repeats of allergies, diagnoses or procedures. */
 final class ListReducer extends Reducer {
+  private static final String ADMITTING_QUALIFIER = "admitting";
+
   private final List<RowEvent> events;
   private final Map<Long, List<RowEvent>> eventsBySecond;
 
@@ -337,8 +342,17 @@ final class ListReducer extends Reducer {
   void finishFold() {
     var listTimes = new HashMap<List<String>, StatementTime>();
     var rowTimes = new HashMap<List<Object>, StatementTime>();
+    var listedIds = new HashSet<List<String>>();
+    var admittingRows = new HashMap<List<String>, RowEvent>();
     for (RowEvent event : events) {
       if (event.getAction() == RecordEvent.Action.SNAPSHOT) {
+        listedIds.add(List.of(event.getRecordId(), event.getDetails().getSender()));
+        if (isAdmitting(event)) {
+          admittingRows.merge(
+              List.of(event.getPatientId(), event.getDetails().getSender()),
+              event,
+              BinaryOperator.maxBy(Comparator.comparing(StatementTime::of)));
+        }
         StatementTime time = StatementTime.of(event);
         rowTimes.merge(getRowKey(event), time, Comparators::max);
         for (String sender : List.of("", event.getDetails().getSender())) {
@@ -358,6 +372,9 @@ final class ListReducer extends Reducer {
       RowEvent latest = item.latest;
       boolean isListed =
           latest.getAction() == RecordEvent.Action.SNAPSHOT
+              || (latest.getAction() == RecordEvent.Action.MENTION
+                  && listedIds.contains(
+                      List.of(latest.getRecordId(), latest.getDetails().getSender())))
               || (latest.getAction() == RecordEvent.Action.SEED && latest.getDetails().getListed());
       if (isListed
           && item.doubt == null
@@ -368,9 +385,21 @@ final class ListReducer extends Reducer {
                           List.of(item.getPatientId(), latest.getDetails().getSender()),
                           StatementTime.NONE))
               < 0) {
-        item.addDoubt(Dispute.Cause.OMITTED, latest);
+        RowEvent replacement =
+            admittingRows.get(List.of(item.getPatientId(), latest.getDetails().getSender()));
+        if (!isAdmitting(latest)) {
+          item.addDoubt(Dispute.Cause.OMITTED, latest);
+        } else if (replacement != null
+            && StatementTime.of(replacement).compareTo(getTime.apply(item)) > 0) {
+          withdrawItem(item, replacement);
+        }
       }
     }
+  }
+
+  /** Only another admitting diagnosis replaces one. A list without any says nothing about it. */
+  private static boolean isAdmitting(RowEvent event) {
+    return event.fact().getQualifiersList().contains(ADMITTING_QUALIFIER);
   }
 
   /** Equal for the rows that state one item at one recorded time. */

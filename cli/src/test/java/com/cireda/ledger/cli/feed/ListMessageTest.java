@@ -32,6 +32,36 @@ class ListMessageTest {
   }
 
   @Test
+  void theAllergiesOfAnOrderMessageAreNoCompleteList() throws IOException {
+    importRecords(
+        feed,
+        "01 ADT^A08 a AL1 3=pen / AL1 3=mor",
+        "02 RDE a AL1 3=mor / ORC 1=NW 2=% / RXE 2=met");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("pen", "mor", "met");
+    assertThat(feed.readQuarantine()).isEmpty();
+
+    importRecords(feed, "03 ADT^A08 a AL1 3=pen");
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012", "021", "210", "102"})
+  void onlyAnotherAdmittingDiagnosisReplacesOne(String arrivalOrder) throws IOException {
+    String[] messages = {
+      "01 ADT^A31 a PV1 19=1 / DG1 3=E11 6=A",
+      "02 ADT^A31 a PV1 19=1 / DG1 3=I50 6=A",
+      "03 ADT^A31 a PV1 19=1 / DG1 3=W19 6=F"
+    };
+    for (char index : arrivalOrder.repeat(2).toCharArray()) {
+      importRecords(feed, messages[index - '0']);
+    }
+
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("I50", "W19");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
   void aDenialInAnOrderMessageIsNeitherAnAllergyNorAList() throws IOException {
     importRecords(feed, "01 ADT^A08 a AL1 3=pen", "02 RDE a AL1 3=NKDA / ORC 1=NW 2=% / RXE 2=met");
 

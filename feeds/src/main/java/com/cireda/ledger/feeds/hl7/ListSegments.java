@@ -114,13 +114,19 @@ final class ListSegments {
     if (isAllergy && Set.of("FA", "EA", "AA", "PA", "LA").contains(segment.getCode(2))) {
       fact.qualifier(Qualifiers.NON_DRUG);
     }
+    if (segment.name().equals("DG1") && segment.getCode(6).equals("A")) {
+      fact.qualifier(Qualifiers.ADMITTING);
+    }
     addEvent(fact, isEnded ? "change" : chooseAction());
   }
 
   private String chooseAction() {
-    // Procedures, and diagnoses without a visit, are not one list.
+    // Procedures, and diagnoses without a visit, are not one list. An order or a result repeats
+    // only the items that concern it.
     boolean mayBeComplete =
-        isAllergy || (segment.name().equals("DG1") && !VisitSegments.getVisitId(context).isEmpty());
+        isAdtMessage()
+            && (isAllergy
+                || (segment.name().equals("DG1") && !VisitSegments.getVisitId(context).isEmpty()));
     return switch (actionCode.isEmpty() && segment.name().equals("IAM") ? "A" : actionCode) {
       case "A" -> "start";
       case "", "S" -> mayBeComplete ? "snapshot" : "mention";
@@ -161,6 +167,10 @@ final class ListSegments {
         : Objects.equals(first.label(), second.label());
   }
 
+  private boolean isAdtMessage() {
+    return context.getSegment("MSH").getCode(9).equals("ADT");
+  }
+
   private boolean hasAllergen(Pattern pattern) {
     return Stream.of(segment.getText(3), segment.getText(3, 2))
         .anyMatch(pattern.asMatchPredicate());
@@ -172,7 +182,7 @@ final class ListSegments {
    */
   private void addNoKnownAllergy() {
     if (!segment.name().equals("AL1")
-        || !context.getSegment("MSH").getCode(9).equals("ADT")
+        || !isAdtMessage()
         || !Set.of("", "DA", "DRUG").contains(segment.getCode(2))
         || segment.getText(3, 2).matches("(?i).*(food|environment|latex).*")) {
       context.translation.addUnsupported("no known allergy that does not replace the list");
