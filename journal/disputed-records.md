@@ -34,7 +34,9 @@ facts that the rule reads is therefore limited to 2^18, and the rule is flagged 
 
 | Input | Chosen | Not built |
 |---|---|---|
-| An original under five minutes ahead, then its correction (TW10) | Disputed if the change has a higher rank, is on time, and is dated at most five minutes before the original arrived. | No skew tolerance: every reordered delivery from a slightly fast clock would open an item. Two versions of one rank therefore still follow their times. |
+| An original under five minutes ahead, then its correction (TW10) | Disputed if the change has no lower rank, is on time, and is dated at most five minutes before the original arrived. | No skew tolerance: every reordered delivery from a slightly fast clock would open an item. |
 | Equal finals with two times, then a correction of one (TW11) | The correction moves the other time to its own record, and both are disputed. | Disputing the second final flags every resend that restates its time. A reading at the correction's revision would be lost to the next correction. |
-| An undated deletion after a kept reading (TW8) | Disputed again, unless the record has an open item. | Withdrawing: a resend of the first deletion would undo the steward's choice. |
-| A wrong future time in FHIR or CSV that has passed by its import (TW4) | Ordered by its time. | A dispute: without a sending time, the input equals a right version followed by a late older one. |
+| An undated deletion after a kept reading (TW8) | Disputed again, unless the record has an open item. The item's id was a hash of the row, so the third was dropped as known; it is now numbered. The cost: a repeated import of that deletion opens an item too. | Withdrawing: a resend of the first deletion would undo the steward's choice. |
+| A wrong future time in FHIR or CSV that has passed by its import (TW4) | Disputed if `versionId` or the exports' times give the opposite order, or if a correction is dated before its only original. Otherwise ordered by its time. | Disputing every late older version: two corrections without such evidence are byte for byte a reordered delivery, which must open no item. |
+| Equal finals with two times, then a deletion of one (TW11) | The other time moves to its own disputed record, in any order of arrival. | Keeping it unflagged: it may be one result whose time was restated. |
+| An undated final after a correction without an original (TW12) | A disputed reading at the correction's revision. If an equal original arrives late, the ledger withdraws that reading, unless a steward has chosen. | Storing it at its reissue revision would hide the correction. |

@@ -28,4 +28,7 @@ waits; a delivery per connection would dispute a sender that reconnects for each
 **Not covered.** Bytes that are still in the network when every socket is empty; and a connection that is made, written and closed between a stopping listener's last `accept` and its `close`,
 after 200 ms without any.
 
+The first gap was examined again, by reading the code. A `ZWM` on the connection of its messages is safe, because TCP orders it. One on another connection or over HTTP can pass messages in the
+sender's buffer, until they arrive or a reset opens an item. A stalled link looks like an idle one, so a quiet period would only narrow the gap, and waiting for a further frame would stop the watermark of every idle sender.
+
 The tests of the waits now assert that the watermark is not effective before the messages are saved, instead of the order of commits.

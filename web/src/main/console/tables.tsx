@@ -107,11 +107,9 @@ function DerivationNote(derivation: NonNullable<Schemas["Fact"]["derivation"]>) 
   const { kind, actor, quarantineId, patientId, recordId, revision } = derivation;
   return (
     <small>
-      <Badge tone="info">
-        {kind === "resolution" ? "Steward's decision" : "Derived by the ledger"}
-      </Badge>{" "}
+      <Badge tone="info">{actor ? "Steward's decision" : "Derived by the ledger"}</Badge>{" "}
       {kind === "resolution"
-        ? `Withdrawn by ${actor?.replace(/^user:/, "")} to resolve quarantine item ${quarantineId}`
+        ? `Withdrawn by ${actor ? actor.replace(/^user:/, "") : "a later row"} to resolve quarantine item ${quarantineId}`
         : `${DERIVATION_TEXTS[kind]} (patient ${patientId}, record ${recordId}, revision ${revision})`}
     </small>
   );

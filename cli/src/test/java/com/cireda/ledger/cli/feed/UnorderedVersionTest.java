@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.QuarantineClient;
 import com.cireda.ledger.client.QuarantineClient.Choice;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.OffsetDateTime;
@@ -184,13 +183,14 @@ class UnorderedVersionTest {
     assertThat(feed.readQuarantine()).isEmpty();
   }
 
-  @Test
-  void aVersionFourMinutesAheadHidesNoCorrection() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"final", "corrected"})
+  void aVersionFourMinutesAheadHidesNoCorrection(String status) throws IOException {
     String resource =
         "Observation a 'status':'%s','meta':{'lastUpdated':'%s'},'valueQuantity':{'value':%s}";
     importRecords(
         feed,
-        resource.formatted("final", now.plusMinutes(4).toInstant(), "4.2"),
+        resource.formatted(status, now.plusMinutes(4).toInstant(), "4.2"),
         resource.formatted("corrected", now.toInstant(), "6.8"));
 
     assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
@@ -213,7 +213,6 @@ class UnorderedVersionTest {
   }
 
   @Test
-  @KnownIssue("TW12")
   void anUndatedFinalAfterACorrectionWithoutAnOriginalIsEffective() throws IOException {
     importRecords(feed, formatDraw("02", "1100", "4.2", "C"), formatDraw("03", "1100", "6.8", "F"));
 
@@ -222,6 +221,96 @@ class UnorderedVersionTest {
 
     resolveItem(Choice.KEEP, "6.8");
     assertThat(feed.readFactField("@a", "value")).containsExactly("6.8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"01, 6.8, F, 4.2", "01, 5.1, F, 6.8", "03, 5.1, C, 5.1 6.8", "05, 5.1, C, 5.1"})
+  void aFurtherVersionDecidesOrRenewsTheDisputeOfAFinalAfterACorrection(
+      String sentDay, String value, String status, String expectedText) throws IOException {
+    String[] expectedValues = expectedText.split(" ", -1);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importRecords(
+          feed,
+          formatDraw("02", "1100", "4.2", "C"),
+          formatDraw("04", "1100", "6.8", "F"),
+          formatDraw(sentDay, "1100", value, status));
+
+      assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder(expectedValues);
+      assertThat(feed.readQuarantine()).hasSize(expectedValues.length - 1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fhir, lab", "csv, lab", "csv, claims"})
+  void aCorrectionThatIsDatedBeforeItsOnlyOriginalIsDisputedInABackfill(
+      String format, String sourceKind) throws IOException {
+    feed.createSource(sourceKind);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importResult(format, -100, false, "4.2");
+      importResult(format, -106, true, "6.8");
+
+      assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+      assertThat(feed.readQuarantine()).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 2, 1", "1, 1, 0"})
+  void aVersionIdThatContradictsTheUpdateTimesIsDisputed(
+      int versionId, int expectedFactCount, int expectedItemCount) throws IOException {
+    String resource =
+        "Observation a 'status':'corrected','meta':{'versionId':'%d','lastUpdated':'2026-03-01T%s:00:00Z'},'valueQuantity':{'value':%s}";
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importRecords(
+          feed, resource.formatted(2, "18", "4.2"), resource.formatted(versionId, "13", "6.8"));
+
+      assertThat(feed.readFacts("@a")).hasSize(expectedFactCount);
+      assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"012, 1100", "012, 0100", "021, 1100", "021, 0100", "201, 1100", "210, 1100"})
+  void aDeletionOfOneOfTwoEqualDrawsKeepsTheOther(String arrivalOrder, String deletedTime)
+      throws IOException {
+    String keptTime = deletedTime.equals("1100") ? "0100" : "1100";
+    String[] messages = {
+      formatDraw("02", "1100", "6.8", "F"),
+      formatDraw("03", "0100", "6.8", "F"),
+      formatDraw("04", deletedTime, "6.8", "D")
+    };
+    for (char index : arrivalOrder.repeat(2).toCharArray()) {
+      importRecords(feed, messages[index - '0']);
+    }
+    assertThat(feed.readFactField("@a", "validFrom"))
+        .singleElement()
+        .asString()
+        .contains("T" + keptTime.substring(0, 2));
+    assertThat(feed.readQuarantine()).hasSize(1);
+
+    importRecords(feed, formatDraw("05", keptTime, "6.8", "D"));
+    assertThat(feed.readFacts("@a")).isEmpty();
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void everyUndatedDeletionOfAKeptReadingIsDisputed() throws IOException {
+    String resource = "Observation a 'status':'%s','valueQuantity':{'value':%s}";
+    String deletion = resource.formatted("entered-in-error", "6.8");
+    importRecords(
+        feed, resource.formatted("final", "4.2"), deletion, resource.formatted("final", "6.8"));
+    for (int repeat = 0; repeat < 4; repeat++) {
+      resolveItem(Choice.KEEP, "6.8");
+      importRecords(feed, deletion, deletion);
+
+      assertThat(feed.readFactField("@a", "value")).containsExactly("6.8");
+      assertThat(feed.readQuarantine()).hasSize(1);
+    }
+
+    resolveItem(Choice.WITHDRAW, "6.8");
+    importRecords(feed, deletion);
+    assertThat(feed.readFacts("@a")).isEmpty();
+    assertThat(feed.readQuarantine()).isEmpty();
   }
 
   @Test

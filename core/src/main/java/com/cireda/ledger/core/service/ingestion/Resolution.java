@@ -1,11 +1,10 @@
 package com.cireda.ledger.core.service.ingestion;
 
-import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.timeline.FormerReadings;
+import com.cireda.ledger.core.service.records.UnorderedRows;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -62,23 +61,10 @@ public record Resolution(String reason, @Nullable Choice choice, List<String> re
               + "': "
               + currentIds);
     }
-    var derivation =
-        Derivation.newBuilder()
-            .setKind(Derivation.Kind.RESOLUTION)
-            .setActor(actor)
-            .setQuarantineId(item.getQuarantineId());
     return readings.stream()
         .filter(reading -> selectedIds.contains(reading.readingId()) == (choice == Choice.WITHDRAW))
         .flatMap(reading -> reading.facts().stream())
-        .map(fact ->
-            Fact.newBuilder()
-                .setSourceId(sourceId)
-                .setPatientId(fact.getPatientId())
-                .setRecordId(fact.getRecordId())
-                .setRevision(fact.getRevision())
-                .setStatus(Fact.Status.RETRACTED)
-                .setDerivation(derivation.setReadingDigest(FormerReadings.computeDigest(fact)))
-                .build())
+        .map(fact -> UnorderedRows.createRetraction(fact, item.getQuarantineId(), actor))
         .toList();
   }
 }

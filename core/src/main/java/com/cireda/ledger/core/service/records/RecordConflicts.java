@@ -76,6 +76,11 @@ public final class RecordConflicts {
     return findItemId(snapshot, sourceId, firstId, DECIDED_RESOLUTION::equals);
   }
 
+  /** Returns the id for a dispute that can arise again after any resolution. */
+  public static String findUnresolvedId(Snapshot snapshot, String sourceId, String firstId) {
+    return findItemId(snapshot, sourceId, firstId, resolution -> !resolution.isEmpty());
+  }
+
   /** Numbers {@code firstId} past the items whose resolution passes {@code isSkipped}. */
   static String findItemId(
       Snapshot snapshot, String sourceId, String firstId, Predicate<String> isSkipped) {

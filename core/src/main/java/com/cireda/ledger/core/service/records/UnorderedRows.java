@@ -3,10 +3,12 @@ package com.cireda.ledger.core.service.records;
 import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.records.Derivations;
 import com.cireda.ledger.records.FactContents;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Keeps both readings of a record whose latest version the input does not determine. */
 public final class UnorderedRows {
@@ -18,6 +20,12 @@ public final class UnorderedRows {
    * content.
    */
   public static Optional<Fact> disputeOrder(Fact row, List<Fact> revisions, Proposal proposal) {
+    return disputeOrder(row, revisions, UnaryOperator.identity(), proposal);
+  }
+
+  /** {@code mapItemId} receives the id that every delivery of {@code row} has. */
+  public static Optional<Fact> disputeOrder(
+      Fact row, List<Fact> revisions, UnaryOperator<String> mapItemId, Proposal proposal) {
     long revision = revisions.stream().mapToLong(Fact::getRevision).max().orElse(row.getRevision());
     Fact reading = createReading(row, revision);
     String cause =
@@ -26,7 +34,7 @@ public final class UnorderedRows {
             : "was withdrawn, but nothing tells whether before or after its latest version, which stays effective. Send the withdrawal with a later time, or keep or withdraw the record";
     RecordConflicts.proposeItem(
         RecordConflicts.createDispute(
-                RecordConflicts.formatItemId(reading),
+                mapItemId.apply(RecordConflicts.formatItemId(reading)),
                 row,
                 revisions.stream()
                     .filter(
@@ -39,6 +47,26 @@ public final class UnorderedRows {
         row,
         proposal);
     return Optional.of(reading).filter(FactContents::isActive);
+  }
+
+  /**
+   * Returns the fact that withdraws only the variant {@code reading}, as the resolution of {@code
+   * itemId}. {@code actor} is empty if the source's rows decided the item.
+   */
+  public static Fact createRetraction(Fact reading, String itemId, String actor) {
+    return Fact.newBuilder()
+        .setSourceId(reading.getSourceId())
+        .setPatientId(reading.getPatientId())
+        .setRecordId(reading.getRecordId())
+        .setRevision(reading.getRevision())
+        .setStatus(Fact.Status.RETRACTED)
+        .setDerivation(
+            Derivation.newBuilder()
+                .setKind(Derivation.Kind.RESOLUTION)
+                .setActor(actor)
+                .setQuarantineId(itemId)
+                .setReadingDigest(FormerReadings.computeDigest(reading)))
+        .build();
   }
 
   public static boolean isReading(Fact fact) {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a quarantine item open for each report that {@link Reissues} cannot classify. Unlike
@@ -27,7 +28,7 @@ public final class AmbiguousReports {
 
   /**
    * Opens items for the reports that became ambiguous, and closes those that no longer are. Returns
-   * the facts that make each such report of a withdrawn record effective.
+   * the facts that make each such report effective, or withdraw it again.
    */
   public static List<Fact> disputeReports(
       Snapshot snapshot, RecordEntries entries, Proposal proposal) {
@@ -41,7 +42,7 @@ public final class AmbiguousReports {
       Fact latest = getLatest(entry);
       after.forEach((itemId, report) -> {
         RecordConflicts.proposeItem(createItem(itemId, report, latest), report, proposal);
-        if (!FactContents.isActive(latest)
+        if (!(FactContents.isActive(latest) && isEarlierItem(findItem(snapshot, report, itemId)))
             && entries.readRevisions(List.of(recordId)).stream()
                 .noneMatch(stored ->
                     stored.getRevision() == latest.getRevision()
@@ -55,10 +56,43 @@ public final class AmbiguousReports {
           .forEach((itemId, report) -> {
             if (!after.containsKey(itemId)) {
               RecordConflicts.proposeResolution(itemId, report, proposal);
+              if (FactContents.isActive(latest)) {
+                readings.addAll(
+                    withdrawResend(
+                        itemId, report, latest, entries.readRevisions(List.of(recordId))));
+              }
             }
           });
     });
     return readings;
+  }
+
+  /** Earlier releases flagged a report after a correction with an item that has no readings. */
+  private static boolean isEarlierItem(@Nullable QuarantineItem item) {
+    return item != null && item.getDisputedRecordIdsCount() == 0;
+  }
+
+  private static @Nullable QuarantineItem findItem(Snapshot snapshot, Fact report, String itemId) {
+    return snapshot.catalog().getQuarantine().get(report.getSourceId(), itemId, snapshot.asOf());
+  }
+
+  /**
+   * Retracts the reading of {@code report} beside {@code correction}, once its original shows that
+   * it was a resend. A steward's choice among the readings stands.
+   */
+  private static List<Fact> withdrawResend(
+      String itemId, Fact report, Fact correction, List<Fact> revisions) {
+    List<Fact> variants =
+        revisions.stream()
+            .filter(stored -> stored.getRevision() == correction.getRevision())
+            .toList();
+    if (variants.stream().anyMatch(stored -> !stored.getDerivation().getActor().isEmpty())) {
+      return List.of();
+    }
+    return variants.stream()
+        .filter(stored -> UnorderedRows.isReading(stored) && Reissues.isSameReport(stored, report))
+        .map(reading -> UnorderedRows.createRetraction(reading, itemId, /* actor= */ ""))
+        .toList();
   }
 
   /** Names the item of each redelivered report again, so that its sender gets the same reply. */
@@ -95,7 +129,7 @@ public final class AmbiguousReports {
                     report.getSourceId(), latest.getPatientId(), report.getPatientId()))
         .collect(
             Collectors.toMap(
-                report -> formatItemId(report, entry.getReissues()),
+                report -> findItemId(snapshot, report, entry),
                 report -> report,
                 (first, _) -> first,
                 LinkedHashMap::new));
@@ -108,6 +142,18 @@ public final class AmbiguousReports {
         .setRevision(
             Math.max(state.getLatestSent().getRevision(), state.getLatestDerived().getRevision()))
         .build();
+  }
+
+  /** A change closes the dispute of a lower revision, so its own dispute needs another id. */
+  private static String findItemId(Snapshot snapshot, Fact report, RecordHolders entry) {
+    String itemId = formatItemId(report, entry.getReissues());
+    QuarantineItem stored = findItem(snapshot, report, itemId);
+    long revision = getLatest(entry).getRevision();
+    return stored != null
+            && stored.hasDisputedRevision()
+            && stored.getDisputedRevision() != revision
+        ? itemId + "-at-" + revision
+        : itemId;
   }
 
   private static String formatItemId(Fact report, ReissueState state) {
@@ -128,28 +174,16 @@ public final class AmbiguousReports {
   }
 
   private static QuarantineItem createItem(String itemId, Fact report, Fact latest) {
-    if (!FactContents.isActive(latest)) {
-      return RecordConflicts.createDispute(
-              itemId,
-              report,
-              List.of(),
-              List.of(report.getRecordId()),
-              "was sent after its retraction, and is effective. Keep it if it is a new report, and withdraw it if it is a resend")
-          .setDisputedRevision(latest.getRevision())
-          .build();
-    }
-    return RecordConflicts.createItem(
-        itemId,
-        report,
-        List.of(),
-        "revision "
-            + report.getRevision()
-            + " of record '"
-            + report.getRecordId()
-            + "' for patient '"
-            + report.getPatientId()
-            + "' is saved but not effective. It was sent after a correction, so it is"
-            + " either a resend of the corrected report or a new report. Send a new"
-            + " report again as a correction; for a resend, resolve this item");
+    boolean isCorrected = FactContents.isActive(latest);
+    return RecordConflicts.createDispute(
+            itemId,
+            report,
+            isCorrected ? List.of(latest) : List.of(),
+            List.of(report.getRecordId()),
+            "was sent after "
+                + (isCorrected ? "a correction" : "its retraction")
+                + ", and is effective. Keep it if it is a new report, and withdraw it if it is a resend")
+        .setDisputedRevision(latest.getRevision())
+        .build();
   }
 }

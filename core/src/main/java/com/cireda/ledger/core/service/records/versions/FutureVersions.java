@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.LatestVersion;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.records.RecordEntries;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Finds the versions that lose only to one whose time had not come when it arrived. That time is
@@ -114,7 +116,7 @@ public final class FutureVersions {
       List<Fact> rows, Function<Fact, K> getKey, Function<Fact, List<Fact>> readStored) {
     var batchByKey = new HashMap<K, List<Fact>>();
     rows.stream()
-        .filter(row -> isDated(row) && isAhead(row))
+        .filter(row -> isDated(row) && (isAhead(row) || isClaimAdjustment(row)))
         .forEach(row -> batchByKey.put(getKey.apply(row), new ArrayList<>()));
     var result = new ArrayList<Fact>(rows.size());
     for (Fact row : rows) {
@@ -163,13 +165,35 @@ public final class FutureVersions {
       return (rankLead >= 0 || wasDisputed || !FactContents.isActive(latest))
           && ((isFuture(latest, row) && !isFuture(row, row))
               || wasSentEarly(latest, row)
-              || (rankLead > 0 && isWithinClockSkew(latest, row)));
+              || isWithinClockSkew(latest, row)
+              || (isClaimAdjustment(row)
+                  && precedesOriginal(row, latest.getRevision(), () -> versions)));
     }
     return rankLead < 0
         && FactContents.isActive(latest)
         && isFuture(row, row)
         && Math.abs(computeLeadMicros(latest, row)) < MAX_LEAD_MICROS
         && !isFuture(latest, row);
+  }
+
+  /**
+   * Whether {@code row} is a correction, and every version that it may correct is dated after it.
+   */
+  static boolean precedesOriginal(Fact row, long latestRevision, Supplier<List<Fact>> versions) {
+    return FactContents.isActive(row)
+        && !row.getNegated()
+        && row.getRevision() % RANK_COUNT > latestRevision % RANK_COUNT
+        && versions.get().stream()
+            .filter(version -> !version.hasDerivation())
+            .allMatch(version ->
+                FactContents.isActive(version) && version.getRevision() > row.getRevision());
+  }
+
+  /** Such a row has no {@code order}, so {@link RecordVersions} does not compare it. */
+  private static boolean isClaimAdjustment(Fact row) {
+    return !row.getFiling().hasOrder()
+        && FactContents.isActive(row)
+        && row.getFiling().getInstance().getRole() == RecordInstance.Role.CORRECTION;
   }
 
   /** Whether {@code row} is its patient's latest version, and only a restoration outranks it. */

@@ -129,11 +129,16 @@ public final class RecordInstances {
       result.add(filed);
       if (instance.getRole() == Role.CORRECTION && row.getType() == Fact.Type.LAB) {
         separateEqualDraws(
-            filed, instance, select(known, other -> other.getStoredSuffix().equals(suffix)));
+            filed,
+            baseId,
+            instance,
+            select(known, other -> other.getStoredSuffix().equals(suffix)));
       }
       addInstance(baseId, instance.toBuilder().setStoredSuffix(suffix).build());
       if (!stated.getId().isEmpty()) {
         trackSecondId(filed);
+      } else if (known.size() > 1) {
+        separateUndeletedDraws(filed, baseId, suffix);
       }
     }
   }
@@ -144,7 +149,7 @@ public final class RecordInstances {
    * moves the others to disputed records.
    */
   private void separateEqualDraws(
-      Fact row, RecordInstance correction, List<RecordInstance> instances) {
+      Fact row, String baseId, RecordInstance correction, List<RecordInstance> instances) {
     List<RecordInstance> finals = select(instances, known -> known.getRole() != Role.PROVISIONAL);
     List<RecordInstance> draws = select(finals, known -> known.getTime() != correction.getTime());
     if (draws.isEmpty()
@@ -162,17 +167,85 @@ public final class RecordInstances {
                     && known.getSentAt() < correction.getSentAt())) {
       return;
     }
+    List<Fact> versions = listVersions(row);
+    if (!versions.stream().allMatch(FactContents::isActive)) {
+      return;
+    }
+    var recordIds = new LinkedHashSet<>(List.of(row.getRecordId()));
+    recordIds.addAll(moveDraws(row, baseId, draws, versions));
+    if (recordIds.size() > 1) {
+      RecordConflicts.proposeItem(
+          RecordConflicts.createDispute(
+                  RecordConflicts.formatItemId(row),
+                  row,
+                  List.of(),
+                  recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
+                  "was sent with one value and several times, and corrected for one time, so all are effective. If it is one result, keep the correction")
+              .setDisputesDuplicates(true)
+              .build(),
+          row,
+          proposal);
+    }
+  }
+
+  /**
+   * As {@link #separateEqualDraws}, for the draws at whose time the record of {@code row} has no
+   * deletion. The row may be a deletion, or a final that arrives after one.
+   */
+  private void separateUndeletedDraws(Fact row, String baseId, String suffix) {
+    List<RecordInstance> instances =
+        select(
+            entries.getEntry(baseId).getInstancesList(),
+            known -> known.getStoredSuffix().equals(suffix) && known.getRole() != Role.PROVISIONAL);
+    List<RecordInstance> deletions = select(instances, known -> known.getContentDigest() == 0);
+    List<RecordInstance> finals = select(instances, known -> known.getContentDigest() != 0);
+    Set<Long> deletedTimes =
+        deletions.stream().map(RecordInstance::getTime).collect(Collectors.toSet());
+    long deletedAt = deletions.stream().mapToLong(RecordInstance::getSentAt).min().orElse(0);
+    List<RecordInstance> draws = select(finals, known -> !deletedTimes.contains(known.getTime()));
+    if (draws.isEmpty()
+        || draws.size() == finals.size()
+        || !instances.stream()
+            .allMatch(known -> known.hasTime() && known.getPatientId().equals(row.getPatientId()))
+        || !finals.stream()
+            .allMatch(known ->
+                known.getRole() == Role.ORIGINAL
+                    && known.getSentAt() != 0
+                    && known.getSentAt() <= deletedAt)) {
+      return;
+    }
+    List<Fact> versions =
+        listVersions(row).stream()
+            .filter(version -> FactContents.isActive(version) && version.getType() == Fact.Type.LAB)
+            .toList();
+    Set<String> recordIds = moveDraws(row, baseId, draws, versions);
+    if (!recordIds.isEmpty()) {
+      RecordConflicts.proposeDispute(
+          row,
+          versions,
+          recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
+          "was sent with one value and several times, and deleted for one time, so the others are effective. If it is one result, withdraw them",
+          proposal);
+    }
+  }
+
+  /** Returns the stored versions of the record of {@code row}, and the batch's so far. */
+  private List<Fact> listVersions(Fact row) {
     entries.loadEntries(List.of(row.getRecordId()));
     entries.countComparedRevisions(result.size());
     var versions = new ArrayList<>(entries.readRevisions(List.of(row.getRecordId())));
     result.stream()
         .filter(fact -> fact.getRecordId().equals(row.getRecordId()))
         .forEach(versions::add);
-    if (!versions.stream().allMatch(FactContents::isActive)) {
-      return;
-    }
-    String baseId = getBaseId(row);
-    var recordIds = new LinkedHashSet<>(List.of(row.getRecordId()));
+    return versions;
+  }
+
+  /**
+   * Copies each of {@code draws} from {@code versions} to its own record, and returns their ids.
+   */
+  private Set<String> moveDraws(
+      Fact row, String baseId, List<RecordInstance> draws, List<Fact> versions) {
+    var recordIds = new LinkedHashSet<String>();
     for (RecordInstance draw : draws) {
       String suffix = draw.getSentSuffix() + formatSuffix(draw);
       versions.stream()
@@ -197,19 +270,7 @@ public final class RecordInstances {
                     .build());
           });
     }
-    if (recordIds.size() > 1) {
-      RecordConflicts.proposeItem(
-          RecordConflicts.createDispute(
-                  RecordConflicts.formatItemId(row),
-                  row,
-                  List.of(),
-                  recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
-                  "was sent with one value and several times, and corrected for one time, so all are effective. If it is one result, keep the correction")
-              .setDisputesDuplicates(true)
-              .build(),
-          row,
-          proposal);
-    }
+    return recordIds;
   }
 
   private void trackJoin(String baseId, RecordInstance known, Fact row) {

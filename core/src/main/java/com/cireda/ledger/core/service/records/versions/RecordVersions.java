@@ -304,7 +304,12 @@ public final class RecordVersions {
             .map(itemId ->
                 snapshot.catalog().getQuarantine().get(row.getSourceId(), itemId, snapshot.asOf()))
             .noneMatch(item -> item != null && item.getResolution().isEmpty())) {
-      UnorderedRows.disputeOrder(row, listRevisions(), proposal).ifPresent(this::addFact);
+      UnorderedRows.disputeOrder(
+              row,
+              listRevisions(),
+              itemId -> RecordConflicts.findUnresolvedId(snapshot, row.getSourceId(), itemId),
+              proposal)
+          .ifPresent(this::addFact);
     }
   }
 
@@ -374,6 +379,9 @@ public final class RecordVersions {
     if (isIncomparable) {
       return compareSendings(row, current, relation);
     }
+    if (contradictsTimeOrder(row, current, relation)) {
+      return Relation.UNKNOWN;
+    }
     // Earlier releases accepted revisions from future times, which no correction can outrank.
     if (relation != Relation.OLDER || !isCorrectionOfUnorderedVersion(row, current)) {
       return relation;
@@ -387,6 +395,35 @@ public final class RecordVersions {
             .anyMatch(deletion ->
                 hasContent(row, stored -> stored.getSystemTime() > deletion.getSystemTime()));
     return isRepeat(row) && !followsDeletion ? Relation.OLDER : Relation.UNKNOWN;
+  }
+
+  /**
+   * Whether other evidence contradicts {@code timeRelation}, the order of two dated versions. This
+   * shows a wrong future time that had passed when its version arrived.
+   */
+  private boolean contradictsTimeOrder(Fact row, LatestVersion current, Relation timeRelation) {
+    VersionOrder own = row.getFiling().getOrder();
+    VersionOrder other = current.getOrder();
+    if (!own.getDated() || !other.getDated()) {
+      return false;
+    }
+    boolean hasOppositeExportOrder =
+        own.getCurrentAt() != 0
+            && other.getCurrentAt() != 0
+            && compareNumbers(other.getCurrentAt(), own.getCurrentAt()) == timeRelation;
+    boolean hasHigherCounter = other.getCounter() != 0 && own.getCounter() > other.getCounter();
+    return (hasOppositeExportOrder
+            || (timeRelation == Relation.OLDER
+                && (hasHigherCounter
+                    || FutureVersions.precedesOriginal(
+                        row, current.getSentRevision(), this::listRevisions))))
+        && !isRedelivery(row)
+        && !hasContent(
+            row,
+            stored ->
+                !stored.hasDerivation()
+                    && (stored.getRevision() == highestRevision
+                        || stored.getRevision() == row.getRevision()));
   }
 
   /** Release 0.1.0 stored a deletion without a time far above every dated version. */
