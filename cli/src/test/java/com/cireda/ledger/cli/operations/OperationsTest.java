@@ -210,17 +210,16 @@ class OperationsTest {
 
   @Test
   void restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches() throws Exception {
-    cluster.stopNode("n1");
     cluster.stopNode("n2");
-    // Without this file, the stop counts as a crash.
-    Files.delete(cluster.readConfig("n1").dataDir().resolve("log/clean-stop"));
-    cluster.startNodes("n1");
+    cluster.stopNode("n1");
+    cluster.stopNode("n3"); // It would otherwise be the witness of n1.
+    cluster.startNodes("n1", "n3");
     JsonNode waiting =
         cluster.waitForStatus("n1", status -> status.path("waitingFor").toString().contains("n2"));
     assertThat(waiting.required("ready").asBoolean()).isFalse();
     assertThat(cluster.readGauge("n1", "cireda_unreachable_nodes")).isPositive();
 
-    changeNodes("vouch", "n1").requireSuccess();
+    changeNodes("vouch", "n1", "n3").requireSuccess();
     writer.assertFacts(cluster, "n1", writer.writeBatch());
     restartAndAssertFacts("n2");
   }

@@ -51,7 +51,7 @@ public final class ClusterView implements NodeMonitor {
   private static final int MAX_ROUNDS_PER_POLL = 4;
 
   private final long incarnation = new SecureRandom().nextLong();
-  private final Incarnations callerIncarnations = new Incarnations();
+  private final ExclusionWitness witness = new ExclusionWitness();
   private final FailureDetector detector;
   private final Peer self;
   private final List<Peer> initialVoters;
@@ -139,8 +139,12 @@ public final class ClusterView implements NodeMonitor {
     if (reply.getAttachmentVersion() == request.getAttachmentVersion()) {
       reply.clearAttachment();
     }
-    callerIncarnations.recordPoll(request, Protos.listMembers(ownStatus.getVoters()), reply);
-    return reply.build();
+    witness.updateVoters(Protos.listMembers(knownVoters.getVoterSet()));
+    return reply
+        .setCallerRunId(request.getRunId())
+        .setCallerExclusion(
+            witness.recordPoll(request.getNodeId(), request.getRunId(), System.nanoTime()))
+        .build();
   }
 
   @Override
@@ -177,11 +181,6 @@ public final class ClusterView implements NodeMonitor {
   /** Whether the node has long been far slower than the others, or has not answered at all. */
   public boolean isPersistentlySlow(String nodeId) {
     return detector.isPersistentlySlow(nodeId);
-  }
-
-  /** Returns the random number that identifies this process to the nodes that it polls. */
-  public long getIncarnation() {
-    return incarnation;
   }
 
   /** Brings the next poll forward, because the leader may have changed. */
@@ -255,8 +254,7 @@ public final class ClusterView implements NodeMonitor {
 
   private NodeStatus.Builder addMeasurements(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
-    NodeStatus.Builder status =
-        ownStatus.toBuilder().setIncarnation(incarnation).setMonotonicNanos(nowNanos);
+    NodeStatus.Builder status = ownStatus.toBuilder().setIncarnation(incarnation);
     for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {
       status.putRoundTripNanos(
           voter.getNodeId(), getContact(voter.getNodeId()).roundTrip.getPeakNanos(nowNanos));
@@ -298,7 +296,7 @@ public final class ClusterView implements NodeMonitor {
     var request =
         StatusRequest.newBuilder()
             .setNodeId(self.nodeId())
-            .setIncarnation(incarnation)
+            .setRunId(getContact(self.nodeId()).getLastStatus().getRunId())
             .setVoters(knownVoters.getVoterSet())
             .setAttachmentVersion(last.getAttachmentVersion());
     long requestedNanos = System.nanoTime();
@@ -330,6 +328,8 @@ public final class ClusterView implements NodeMonitor {
 
   private void recordReport(Peer peer, NodeStatus status, long requestedNanos, long receivedNanos) {
     knownVoters.offerVoterSet(status.getVoters());
+    witness.updateVoters(Protos.listMembers(knownVoters.getVoterSet()));
+    witness.recordReply(status, requestedNanos);
     raiseCommittedIndex(status.getAppliedIndex());
     Contact contact = getContact(status.getNodeId());
     contact.report =

@@ -20,9 +20,7 @@ public record StatusReport(
       long receivedNanos,
       @Nullable StatusReport previous) {
     long restartSeenNanos =
-        previous != null
-                && previous.status.getIncarnation() == status.getIncarnation()
-                && previous.status.getClosedSessionCount() == status.getClosedSessionCount()
+        previous != null && previous.status.getRunId() == status.getRunId()
             ? previous.restartSeenNanos
             : receivedNanos;
     return new StatusReport(peer, status, requestedNanos, receivedNanos, restartSeenNanos);

@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -66,7 +67,7 @@ public final class RatisLog implements ReplicatedLog {
     this.directory = directory;
     this.transport = transport;
     view = new ClusterView(config, knownVoters, transport);
-    voter = new Voter(config, directory, transport, view);
+    voter = new Voter(config, directory, transport, view, System::nanoTime);
     submitter = new Submitter(config, view, voter, transport);
     barriers = new BarrierCoalescer(() -> submit(LogEntry.EMPTY));
     administration = new Administration(config, view, voter, transport);
@@ -150,6 +151,8 @@ public final class RatisLog implements ReplicatedLog {
     LogStatus.Role role = toRole(own);
     if (role == LogStatus.Role.RECOVERING) {
       waitingFor.add(Objects.requireNonNullElse(voter.getWaitReason(), "this node's log to open"));
+    } else if (role == LogStatus.Role.FOLLOWER && leader == null) {
+      Optional.ofNullable(voter.getWaitReason()).ifPresent(waitingFor::add);
     }
     if (leader == null) {
       List<String> failures = view.listFailures();
@@ -211,19 +214,16 @@ public final class RatisLog implements ReplicatedLog {
       LOG.info("Stopping without transferring leadership: {}", e.getMessage());
     }
     voter.prepareStop();
-    stop(voter::closeGracefully);
+    stop();
   }
 
   /** Stops without a handover, which other nodes see as a crash. */
   void stop() {
-    stop(voter::close);
-  }
 
-  private void stop(Runnable closeVoter) {
     submitter.close();
     timers.close();
     transport.close();
-    closeVoter.run();
+    voter.close();
     try {
       directory.close();
     } catch (IOException e) {

@@ -70,7 +70,7 @@ final class RequestDispatcher implements RpcHandler {
 
   private byte[] answerPoll(StatusRequest request) {
     view.getKnownVoters().offerVoterSet(request.getVoters());
-    return view.answerPoll(request, voter.getStatus()).toByteArray();
+    return view.answerPoll(request, voter.getStatusFor(request.getNodeId())).toByteArray();
   }
 
   private byte[] handleRead(ReadRequest request)

@@ -184,8 +184,8 @@ final class AppendStream {
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(log.getLastCommittedIndex(), lastIndex);
     // Checked after reading the log, which a later leader may have overwritten.
-    if (!appender.isLeading()) {
-      throw new IOException("no longer the leader");
+    if (!appender.isLeading() || appender.isFollowerExcluded()) {
+      throw new IOException("no longer the leader of this follower");
     }
     if (previous == null) {
       snapshotNeeded.complete(null);

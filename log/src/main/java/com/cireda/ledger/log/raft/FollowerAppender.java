@@ -49,6 +49,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private final RpcTransport transport;
   private final ClusterView view;
+  private final VoteGate gate;
   private final long term;
   private final RaftRpcRequestProto header;
   private volatile @Nullable AppendStream stream;
@@ -58,8 +59,10 @@ final class FollowerAppender extends LogAppenderBase {
       LeaderState state,
       FollowerInfo follower,
       RpcTransport transport,
-      ClusterView view) {
+      ClusterView view,
+      VoteGate gate) {
     super(server, state, follower);
+    this.gate = gate;
     this.transport = transport;
     this.view = view;
     this.term = server.getInfo().getCurrentTerm();
@@ -109,6 +112,10 @@ final class FollowerAppender extends LogAppenderBase {
     getServer().getStateMachine().event().notifyLogFailed(cause, null);
   }
 
+  boolean isFollowerExcluded() {
+    return gate.isExcluded(getFollowerId().toString());
+  }
+
   boolean isLeading() {
     return isRunning() && getServer().getInfo().getCurrentTerm() == term;
   }
@@ -121,7 +128,7 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setAttemptedToInstallSnapshot();
     try {
       while (isRunning()) {
-        if (!isFollowerCatchingUp() || isFollowerAnnounced()) {
+        if (!isFollowerExcluded() && (!isFollowerCatchingUp() || isFollowerAnnounced())) {
           replicateLog(thread.next());
         }
         if (isFollowerCatchingUp()) {
@@ -219,6 +226,7 @@ final class FollowerAppender extends LogAppenderBase {
       }
       throw e;
     }
+    gate.requireNotExcluded(getFollowerId().toString());
     LOGGER.info("Installing the snapshot at index {} on {}", snapshot.getIndex(), getFollowerId());
     for (InstallSnapshotRequestProto request :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -51,6 +52,7 @@ public final class RaftInbox {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(body).newCodedInput();
     input.enableAliasing(true);
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(input);
+    requireNotExcluded(request.getServerRequest());
     // Ratis would log a warning for each of the hundreds of requests that a deposed leader has
     // sent.
     long minTerm = Math.max(requireMinTerm(), division.getInfo().getCurrentTerm());
@@ -139,6 +141,7 @@ public final class RaftInbox {
 
   public synchronized byte[] installSnapshot(byte[] body) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
+    requireNotExcluded(request.getServerRequest());
     if (request.getLeaderTerm() < Math.max(requireMinTerm(), division.getInfo().getCurrentTerm())) {
       throw new IOException("term " + request.getLeaderTerm() + " has ended");
     }
@@ -161,6 +164,7 @@ public final class RaftInbox {
    */
   public synchronized byte[] requestVote(byte[] body) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
+    requireNotExcluded(request.getServerRequest());
     LogPosition candidateLastEntry =
         Protos.toPosition(
             request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
@@ -254,6 +258,10 @@ public final class RaftInbox {
         LOG.debug("The next heartbeat will repeat the commit index", e);
       }
     }
+  }
+
+  private void requireNotExcluded(RaftRpcRequestProto header) throws IOException {
+    gate.requireNotExcluded(header.getRequestorId().toStringUtf8());
   }
 
   private long requireMinTerm() throws IOException {

@@ -138,7 +138,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    return new FollowerAppender(server, state, follower, transport, view);
+    return new FollowerAppender(server, state, follower, transport, view, gate);
   }
 
   @Override
@@ -172,7 +172,8 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public void handleException(RaftPeerId serverId, Exception cause, boolean reconnect) {}
 
-  private RpcConnection getConnection(RaftRpcRequestProto request) {
+  private RpcConnection getConnection(RaftRpcRequestProto request) throws IOException {
+    gate.requireNotExcluded(request.getReplyId().toStringUtf8());
     return view.getControlConnection(
         Objects.requireNonNull(peers.get(RaftPeerId.valueOf(request.getReplyId()))));
   }

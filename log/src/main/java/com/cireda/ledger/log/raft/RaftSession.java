@@ -1,6 +1,5 @@
 package com.cireda.ledger.log.raft;
 
-import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.RpcTransport;
@@ -59,6 +58,7 @@ public final class RaftSession implements AutoCloseable {
   private final PeakDelay syncDelay = new PeakDelay();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final long tickIntervalNanos;
+  private final boolean startedAsSoleVoter;
   private long sampledIndex;
 
   /**
@@ -120,6 +120,7 @@ public final class RaftSession implements AutoCloseable {
             stateMachine::getLoggedClockMicros,
             leadership::isAccepting);
     tickIntervalNanos = config.electionTimeout().toNanos() / 3;
+    startedAsSoleVoter = isSoleVoter();
   }
 
   /** Returns the id of the Raft group, which names its directory. */
@@ -184,10 +185,11 @@ public final class RaftSession implements AutoCloseable {
     }
   }
 
-  /** Syncs the name of the term file, which Ratis does not, and returns the last synced index. */
-  public long syncStorage() throws IOException {
-    DurableFiles.syncPath(division.getRaftStorage().getStorageDir().getCurrentDir().toPath());
-    return division.getRaftLog().getFlushIndex();
+  /** Returns a status that reflects every request that has passed the gate. */
+  public NodeStatus getStatusAfterPendingMessages() {
+    synchronized (inbox) {
+      return getNodeStatus().build();
+    }
   }
 
   /** Returns why this session cannot continue, if that is so. */
@@ -205,6 +207,10 @@ public final class RaftSession implements AutoCloseable {
   public boolean isSoleVoter() {
     RaftConfiguration voters = division.getRaftConf();
     return voters.getAllPeers().size() == 1 && voters.getPeer(division.getId()) != null;
+  }
+
+  public boolean hasStartedAsSoleVoter() {
+    return startedAsSoleVoter;
   }
 
   public LogPosition getLastEntry() {

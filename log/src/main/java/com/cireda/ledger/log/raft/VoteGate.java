@@ -2,14 +2,32 @@ package com.cireda.ledger.log.raft;
 
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a voter that may have lost writes is allowed to acknowledge and vote for. */
 public final class VoteGate {
   private volatile @Nullable RecoveryTerms terms;
   private volatile boolean recovered;
+  private volatile Set<String> excludedIds = Set.of();
+
+  /** Sets the voters with which this one exchanges no entries and no votes. */
+  public void setExcludedIds(Set<String> nodeIds) {
+    excludedIds = Set.copyOf(nodeIds);
+  }
+
+  public boolean isExcluded(String nodeId) {
+    return excludedIds.contains(nodeId);
+  }
+
+  void requireNotExcluded(String nodeId) throws IOException {
+    if (isExcluded(nodeId)) {
+      throw new IOException("voter " + nodeId + " is excluded until a witness has seen its return");
+    }
+  }
 
   /** Every set of terms is sufficient by itself, so the least demanding parts are kept. */
   public void offerTerms(RecoveryTerms offered) {

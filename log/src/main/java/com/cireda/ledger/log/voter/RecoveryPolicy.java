@@ -3,10 +3,9 @@ package com.cireda.ledger.log.voter;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
-import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
-import com.cireda.ledger.log.format.proto.CleanStop;
+import com.cireda.ledger.log.format.proto.Exclusion;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.PeerAddress;
@@ -15,8 +14,10 @@ import com.cireda.ledger.log.raft.RecoveryTerms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The returning-voter protocol, as a function of the voters' replies. See docs/log.md. */
@@ -82,11 +83,7 @@ final class RecoveryPolicy {
    * @param earlierVotesExpired whether no candidate can still count a vote from before the restart
    */
   static Decision decideRecovery(
-      NodeStatus own,
-      List<NodeStatus> others,
-      boolean earlierVotesExpired,
-      HistoryId history,
-      CleanStop cleanStop) {
+      NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired, HistoryId history) {
     VoterSet voters = own.getVoters();
     Map<String, NodeStatus> replies = new HashMap<>();
     Stream.concat(others.stream(), Stream.of(own))
@@ -108,7 +105,7 @@ final class RecoveryPolicy {
     if (own.getVouched() && mayCreateSuccessor) {
       return decideCreation(own, statuses, history, new RecoveryTerms(term, target, false));
     }
-    if ((own.getVouched() && !isEmpty(own)) || isDiskCurrent(own, statuses, cleanStop)) {
+    if (own.getVouched() && !isEmpty(own)) {
       return new Decision.Proceed(new RecoveryTerms(term, own.getLastEntry(), false));
     }
     boolean hasLeader =
@@ -118,13 +115,20 @@ final class RecoveryPolicy {
             .map(Peer::nodeId)
             .filter(id -> !replies.containsKey(id))
             .toList();
-    if (silentIds.isEmpty() && Protos.isMember(voters, own.getNodeId())) {
+    Optional<Exclusion> exclusion =
+        findConfirmedExclusion(own, statuses, silentIds)
+            .filter(
+                confirmed -> Protos.POSITION_ORDER.compare(target, confirmed.getLastEntry()) >= 0);
+    if ((silentIds.isEmpty() || exclusion.isPresent())
+        && Protos.isMember(voters, own.getNodeId())) {
+      long minTerm = Math.max(term, exclusion.map(Exclusion::getTerm).orElse(0L));
       return decideWithAllReplies(
           own,
           statuses,
           hasLeader,
           history,
-          new RecoveryTerms(term, target, !hasQuorum(voters, statuses, NodeStatus::getRecovered)));
+          new RecoveryTerms(
+              minTerm, target, !hasQuorum(voters, statuses, NodeStatus::getRecovered)));
     }
     // The leader's reply is needed because it may still count this voter's lost acknowledgements.
     // A majority without this voter shares another voter with every quorum that included it.
@@ -139,20 +143,35 @@ final class RecoveryPolicy {
   }
 
   /**
-   * Of three voters, an incarnation recovers only after polling both others, or the witness of the
-   * latest graceful stop. So if that witness has seen no incarnation between the one that stopped
-   * and this one, none can have voted or acknowledged since the disk was written. With two possible
-   * witnesses, an incarnation could have recovered through the other one.
+   * Returns an exclusion of all {@code silentIds} that every witness holds. No earlier run has
+   * exchanged a Raft message with those voters since its last entry, so their replies add nothing.
    */
-  private static boolean isDiskCurrent(NodeStatus own, List<NodeStatus> statuses, CleanStop stop) {
-    return Protos.listMembers(own.getVoters()).size() == LogConfig.MIN_REPLICATED_VOTER_COUNT
-        && !own.getIncomplete()
-        && own.getLastEntry().getIndex() >= stop.getSyncedIndex()
-        && statuses.stream()
-            .anyMatch(status ->
-                status.getNodeId().equals(stop.getWitnessId())
-                    && status.hasPreviousCallerIncarnation()
-                    && status.getPreviousCallerIncarnation() == stop.getIncarnation());
+  private static Optional<Exclusion> findConfirmedExclusion(
+      NodeStatus own, List<NodeStatus> statuses, List<String> silentIds) {
+    return statuses.stream()
+        .map(NodeStatus::getCallerExclusion)
+        .filter(exclusion ->
+            !silentIds.isEmpty() && exclusion.getExcludedIdsList().containsAll(silentIds))
+        .filter(exclusion -> hasSameVoters(own, exclusion))
+        .filter(exclusion ->
+            statuses.stream()
+                .filter(status ->
+                    status.getRecovered() && status.getCallerExclusion().equals(exclusion))
+                .map(NodeStatus::getNodeId)
+                .toList()
+                .containsAll(exclusion.getWitnessIdsList()))
+        .findAny();
+  }
+
+  private static boolean hasSameVoters(NodeStatus own, Exclusion exclusion) {
+    return Stream.of(
+            exclusion.getExcludedIdsList(), exclusion.getWitnessIdsList(), List.of(own.getNodeId()))
+        .flatMap(List::stream)
+        .collect(Collectors.toSet())
+        .equals(
+            Protos.listMembers(own.getVoters()).stream()
+                .map(Peer::nodeId)
+                .collect(Collectors.toSet()));
   }
 
   private static Decision decideWithAllReplies(

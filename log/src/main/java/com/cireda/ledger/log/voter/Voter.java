@@ -11,6 +11,7 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.Exclusion;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
@@ -18,35 +19,34 @@ import com.cireda.ledger.log.format.proto.StateSnapshot;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.raft.RecoveryTerms;
-import com.cireda.ledger.log.raft.VoteGate;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Supervises this node's copy of the log. It starts a Ratis server when the node is or becomes a
- * voter, takes it through recovery, and starts over after any storage failure.
+ * voter, takes it through recovery, and starts over after any storage failure. {@link VoterState}
+ * has the states.
  */
 public final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-  private static final long MIN_USABLE_BYTES = 64 << 20;
+
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** How long after a leader's last request a node outside the voter set keeps its copy. */
   private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Long enough to notice that a voter has just become silent, and to exclude it. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration EXPORT_COMMIT_TIMEOUT = Duration.ofSeconds(2);
@@ -57,51 +57,55 @@ public final class Voter implements AutoCloseable {
   private final ClusterView view;
   private final OptionalInt initialStateHash;
   private final SuccessorFence successorFence;
-  private final GracefulStop gracefulStop;
-  private final LogRepair repair;
+  private final LongSupplier nanoClock;
+  private final ExclusionFile exclusionFile;
+  private final SessionOpener opener;
   private final Truncator truncator = new Truncator();
-  private final AtomicLong closedSessionCount = new AtomicLong();
-  private volatile VoteGate gate = new VoteGate();
-  private volatile @Nullable RaftSession session;
+  private final CountDownLatch readyToStop = new CountDownLatch(1);
+  private volatile VoterState state;
   private volatile @Nullable String waitReason;
-  private volatile boolean vouched;
-  private volatile boolean isStopping;
-  private volatile boolean startedAsSoleVoter;
+  private volatile @Nullable Long stopRequestedNanos;
   private volatile long retainedBytes;
-  private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
-
-  private boolean hasSearchedDamagedLogs;
-
+  private volatile long lastReplicationNanos;
   private boolean housekeepingFailing;
-  private long recoveryStartNanos = System.nanoTime();
-  private long nextStartNanos = System.nanoTime();
+  private long nextStartNanos;
 
-  public Voter(LogConfig config, LogDirectory directory, RpcTransport transport, ClusterView view)
+  /** {@code nanoClock} is the monotonic clock that also dates the reports of {@code view}. */
+  public Voter(
+      LogConfig config,
+      LogDirectory directory,
+      RpcTransport transport,
+      ClusterView view,
+      LongSupplier nanoClock)
       throws IOException {
     this.config = config;
     this.directory = directory;
     this.transport = transport;
     this.view = view;
     this.successorFence = new SuccessorFence(config);
-    this.gracefulStop = new GracefulStop(config, view);
-    this.repair = new LogRepair(directory);
+    this.nanoClock = nanoClock;
+    exclusionFile = new ExclusionFile(config.directory().resolve("exclusions"));
+    opener = new SessionOpener(config, directory, transport, view);
+    nextStartNanos = nanoClock.getAsLong();
+    lastReplicationNanos = nextStartNanos - REPLICATION_TIMEOUT_NANOS;
+    state = new VoterState.Closed(new VoterRun(exclusionFile, nextStartNanos));
     LogState initialState = config.initialState();
     this.initialStateHash =
         initialState == null ? OptionalInt.empty() : OptionalInt.of(initialState.hashCode());
   }
 
   public @Nullable RaftSession getSession() {
-    return session;
+    return state instanceof VoterState.Open open ? open.session() : null;
   }
 
   /** Returns the session for a leader's request, which also makes a non-voter start one. */
   public RaftSession acceptReplication() throws IOException {
-    lastReplicationNanos = System.nanoTime();
+    lastReplicationNanos = nanoClock.getAsLong();
     return requireSession();
   }
 
   public RaftSession requireSession() throws IOException {
-    RaftSession current = session;
+    RaftSession current = getSession();
     if (current == null) {
       throw new IOException("this node has no running copy of the log");
     }
@@ -109,24 +113,24 @@ public final class Voter implements AutoCloseable {
   }
 
   public NodeStatus getStatus() {
-    // In this order, a new session is never reported with the gate of its predecessor.
-    RaftSession current = session;
-    VoteGate currentGate = gate;
+    VoterState currentState = state;
+    VoterRun run = currentState.run();
+    RaftSession current = currentState instanceof VoterState.Open open ? open.session() : null;
     long commitMark = directory.getCommitMark().getIndex();
     NodeStatus.Builder status = NodeStatus.newBuilder();
     if (current == null) {
       status
           .setAvailable(!directory.hasRaftDirectory())
           .setLastEntry(Protos.EMPTY_LOG)
-          .setVouched(vouched && awaitsSuccessorLog());
+          .setVouched(run.isVouched() && awaitsSuccessorLog());
     } else if (current.findFailure() == null && !predatesOtherVoters(current)) {
-      RecoveryTerms terms = currentGate.getTerms();
+      RecoveryTerms terms = run.getGate().getTerms();
       status =
           current
               .getNodeStatus()
               .setAvailable(true)
-              .setRecovered(currentGate.isRecovered())
-              .setVouched(vouched && gracefulStop.findVouchWaitReason() == null);
+              .setRecovered(run.getGate().isRecovered())
+              .setVouched(run.isVouched());
       status.setTerm(Math.max(status.getTerm(), terms == null ? 0 : terms.minTerm()));
       view.getKnownVoters().offerVoterSet(status.getVoters());
     }
@@ -143,15 +147,23 @@ public final class Voter implements AutoCloseable {
         .setClockMicros(view.getClock().readLocalMicros())
         .setVoters(voters)
         .setCommitMark(commitMark)
-        .setStopping(isStopping)
+        .setStopping(stopRequestedNanos != null)
         .setSavedAnnouncement(view.getKnownVoters().getSavedAnnouncement())
-        .setClosedSessionCount(closedSessionCount.get()) // Read after the state that it dates.
+        .setRunId(run.getId())
         .setIncomplete(
             !status.getRecovered()
                 && (directory.isMarkedIncomplete()
                     || status.getLastEntry().getIndex() < commitMark))
         .setDamaged(!status.getRecovered() && directory.hasDamagedCopy())
         .build();
+  }
+
+  /** Returns the status for the reply to a poll, with this voter's exclusion. */
+  public NodeStatus getStatusFor(String callerId) {
+    Exclusion exclusion = state.run().getExclusions().advertiseTo(callerId, nanoClock.getAsLong());
+    return exclusion == null
+        ? getStatus()
+        : getStatus().toBuilder().setExclusion(exclusion).build();
   }
 
   /** Returns what keeps this node from being a healthy voter, if it is meant to be one. */
@@ -200,13 +212,13 @@ public final class Voter implements AutoCloseable {
   }
 
   public void vouchForDisk() {
-    RaftSession current = session;
+    RaftSession current = getSession();
     if ((!directory.hasRaftDirectory() && !awaitsSuccessorLog())
         || (current != null && current.getLastEntry().getIndex() < 0)) {
       throw new IllegalStateException("node " + config.self().nodeId() + " has no copy of the log");
     }
     LOG.warn("An operator has vouched for the disk of {}", config.self().nodeId());
-    vouched = true;
+    state.run().setVouched(true);
   }
 
   /** Whether this node has no log, in a grown cluster of whose first election it has not heard. */
@@ -219,7 +231,7 @@ public final class Voter implements AutoCloseable {
   /** One thread calls this periodically. */
   public void superviseSession() {
     try {
-      RaftSession current = session;
+      RaftSession current = getSession();
       String failure = current == null ? null : current.findFailure();
       if (successorFence.isClosed()) {
         if (current != null) {
@@ -239,10 +251,14 @@ public final class Voter implements AutoCloseable {
             config.self().nodeId());
         close();
         directory.moveRaftDirectoryAside(LogDirectory.Reason.SUPERSEDED);
-      } else if (current != null) {
-        superviseSession(current);
-      } else if (System.nanoTime() - nextStartNanos >= 0) {
-        startSessionIfNeeded();
+      } else {
+        state =
+            switch (state) {
+              case VoterState.Closed closed -> openSessionIfNeeded(closed);
+              case VoterState.AwaitingReplies awaiting -> continueRecovery(awaiting);
+              case VoterState.CatchingUp catchingUp -> continueRecovery(catchingUp);
+              case VoterState.Voting voting -> continueVoting(voting);
+            };
       }
     } catch (IOException | RuntimeException e) {
       String reason = "the log's storage to work again: " + Futures.describeFailure(e);
@@ -253,14 +269,14 @@ public final class Voter implements AutoCloseable {
         LOG.debug("Cause", e);
       }
       waitReason = reason;
-      nextStartNanos = System.nanoTime() + RESTART_DELAY_NANOS;
+      nextStartNanos = nanoClock.getAsLong() + RESTART_DELAY_NANOS;
       close();
     }
   }
 
   /** Writes snapshots and the voter set. One thread calls this periodically. */
   public void performHousekeeping() {
-    RaftSession current = session;
+    RaftSession current = getSession();
     retainedBytes = directory.countRaftBytes();
     try {
       view.getKnownVoters().saveVoterSet();
@@ -280,112 +296,125 @@ public final class Voter implements AutoCloseable {
   /** Stops the session. Whatever it had not synced may be lost, so the next one must recover. */
   @Override
   public void close() {
-    RaftSession current = session;
-    session = null;
-    if (current != null) {
+    if (state instanceof VoterState.Open open) {
+      // The next run starts only when this one can send no further message.
+      state = new VoterState.Closed(open.run());
       try {
-        current.close();
+        open.session().close();
       } catch (IOException e) {
         LOG.warn("Closing the Raft server failed", e);
+      } finally {
+        state = new VoterState.Closed(new VoterRun(exclusionFile, nanoClock.getAsLong()));
       }
-      closedSessionCount.incrementAndGet();
-      gracefulStop.markOutdated();
-      vouched = false;
     }
-    gate = new VoteGate();
-    recoveryStartNanos = System.nanoTime();
   }
 
-  /** Precedes {@link #closeGracefully}, while the transport is open. */
+  /** Waits, while polls continue, until the witnesses hold this voter's last exclusion. */
   public void prepareStop() {
-    isStopping = true;
+    stopRequestedNanos = nanoClock.getAsLong();
     try {
-      if (gate.isRecovered()) {
-        gracefulStop.awaitVoterStates();
+      if (state instanceof VoterState.Voting
+          && !readyToStop.await(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        LOG.info("Stopping without a witness; the next start needs replies from all voters");
       }
-    } catch (InterruptedIOException e) {
-      LOG.info("Stopping without the current states of the other voters: {}", e.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
-  /** Stops for good, after the transport has closed, and records that for the next process. */
-  public void closeGracefully() {
-    RaftSession current = session;
-    if (current != null && getStatus().getRecovered()) {
-      try {
-        gracefulStop.writeRecord(current.syncStorage());
-      } catch (IOException e) {
-        LOG.warn("Recording the graceful stop failed: {}", e.toString());
-      }
+  private VoterState openSessionIfNeeded(VoterState.Closed closed) throws IOException {
+    if (nanoClock.getAsLong() - nextStartNanos < 0) {
+      return closed;
     }
-    close();
+    VoterRun run = closed.run();
+    RaftSession session =
+        directory.hasRaftDirectory() ? opener.reopenSession(run) : createSessionIfNeeded(run);
+    return session == null ? closed : new VoterState.AwaitingReplies(run, session);
   }
 
-  private void superviseSession(RaftSession current) throws IOException {
-    current.performPeriodicDuties();
-    if (!gate.isRecovered()) {
-      switch (decideRecovery()) {
-        case RecoveryPolicy.Decision.Wait(String reason) ->
-            waitReason =
-                vouched
-                    ? Objects.requireNonNullElse(gracefulStop.findVouchWaitReason(), reason)
-                    : reason;
-        case RecoveryPolicy.Decision.Proceed(RecoveryTerms terms) -> {
-          view.getKnownVoters().saveVoterSet(); // The disk may have lost an announcement.
-          gate.offerTerms(terms);
-          waitReason = "this node's log to catch up with index " + terms.target().getIndex();
-        }
-        case RecoveryPolicy.Decision.CreateCluster ignored -> {
-          close(); // The directory is empty: a crash interrupted an earlier creation.
-          directory.moveRaftDirectoryAside(LogDirectory.Reason.SUPERSEDED);
-          return;
-        }
-      }
-      gate.checkCaughtUp(current.getLastEntry());
-      if (gate.isRecovered()) {
-        directory.markComplete(() -> current.getLastEntry().getIndex());
-        gracefulStop.deleteRecord();
-      }
-    }
-    if (gate.isRecovered()) {
-      waitReason = null;
-      if (view.getLeader() != null) {
-        vouched = false;
-      }
-    }
-  }
-
-  private void startSessionIfNeeded() throws IOException {
-    if (directory.hasRaftDirectory()) {
-      reopenSession();
-      return;
-    }
+  private @Nullable RaftSession createSessionIfNeeded(VoterRun run) throws IOException {
     VoterSet voters = view.getKnownVoters().getVoterSet();
     if (!Protos.isMember(voters, config.self().nodeId()) && !isReplicationTarget()) {
       waitReason = null;
-      return;
+      return null;
     }
-    List<Peer> group = listSeedVoters();
-    switch (decideRecovery()) {
+    return switch (decideRecovery(run, listReplies(run))) {
       case RecoveryPolicy.Decision.Wait(String reason) -> {
         waitReason = reason;
-        if (!hasSearchedDamagedLogs && !group.isEmpty()) {
-          repair.restoreUsableLog();
-          hasSearchedDamagedLogs = true;
-        }
+        opener.restoreUsableLog();
+        yield null;
       }
-      case RecoveryPolicy.Decision.Proceed ignored -> {
-        vouched = false; // A vouch for a disk without a log permits only the log's creation.
-        startSession(new RaftSession.Seed(group, null));
+      case RecoveryPolicy.Decision.Proceed _ -> {
+        run.setVouched(false); // A vouch for a disk without a log permits only the log's creation.
+        yield opener.createSession(run, null);
       }
       case RecoveryPolicy.Decision.CreateCluster(RecoveryTerms terms) -> {
         // If the voters have changed since creation, the current ones get time to say so.
-        if (System.nanoTime() - recoveryStartNanos > config.electionTimeout().toNanos()) {
-          LOG.info("Creating the log of cluster {}", config.clusterId());
-          startSession(new RaftSession.Seed(group, getInitialState(terms.target())));
+        if (nanoClock.getAsLong() - run.getStartNanos() <= config.electionTimeout().toNanos()) {
+          yield null;
         }
+        LOG.info("Creating the log of cluster {}", config.clusterId());
+        yield opener.createSession(run, getInitialState(terms.target()));
+      }
+    };
+  }
+
+  private VoterState continueRecovery(VoterState.Open current) throws IOException {
+    VoterRun run = current.run();
+    RaftSession session = current.session();
+    session.performPeriodicDuties();
+    List<StatusReport> replies = listReplies(run);
+    switch (decideRecovery(run, replies)) {
+      case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
+      case RecoveryPolicy.Decision.Proceed(RecoveryTerms terms) -> {
+        view.getKnownVoters().saveVoterSet(); // The disk may have lost an announcement.
+        run.acceptTerms(terms, toStatuses(replies));
+        waitReason = "this node's log to catch up with index " + terms.target().getIndex();
+      }
+      case RecoveryPolicy.Decision.CreateCluster _ -> {
+        close(); // The directory is empty: a crash interrupted an earlier creation.
+        directory.moveRaftDirectoryAside(LogDirectory.Reason.SUPERSEDED);
+        return state;
       }
     }
+    if (run.getGate().getTerms() == null) {
+      return current;
+    }
+    var _ = run.updateExclusions(getStatus(), toStatuses(replies), session, nanoClock.getAsLong());
+    run.getGate().checkCaughtUp(session.getLastEntry());
+    if (!run.getGate().isRecovered()) {
+      return new VoterState.CatchingUp(run, session);
+    }
+    directory.markComplete(() -> session.getLastEntry().getIndex());
+    waitReason = null;
+    return new VoterState.Voting(run, session);
+  }
+
+  private VoterState continueVoting(VoterState.Voting current) {
+    VoterRun run = current.run();
+    current.session().performPeriodicDuties();
+    Long stopNanos = stopRequestedNanos;
+    List<StatusReport> replies = listReplies(run);
+    // An earlier reply may be from a voter that has died since, which must not become the witness.
+    boolean isStopping =
+        stopNanos != null
+            && replies.stream()
+                .allMatch(reply ->
+                    !reply.status().getRecovered() || reply.requestedNanos() - stopNanos > 0);
+    NodeStatus own = getStatus().toBuilder().setStopping(isStopping).build();
+    boolean isWitnessed =
+        run.updateExclusions(own, toStatuses(replies), current.session(), nanoClock.getAsLong());
+    waitReason = run.findExclusionWaitReason(toStatuses(replies));
+    if (view.getLeader() != null) {
+      run.setVouched(false);
+    }
+    if (stopNanos != null) {
+      view.pollSoon();
+    }
+    if (isStopping && isWitnessed) {
+      readyToStop.countDown();
+    }
+    return current;
   }
 
   /** Without one of its own, copies the state of a voter whose new log ends at {@code created}. */
@@ -404,98 +433,18 @@ public final class Voter implements AutoCloseable {
         holder.peer(), ExportRequest.newBuilder().setIndex(created.getIndex()).build());
   }
 
-  private boolean isOnlyVoter() {
-    return view.getKnownVoters().getVoterSet().getCurrentCount() == 1;
+  /** Returns the other nodes' current replies to polls of {@code run}. */
+  private List<StatusReport> listReplies(VoterRun run) {
+    return view.listReports().stream()
+        .filter(report -> report.status().getCallerRunId() == run.getId())
+        .toList();
   }
 
-  /** Returns the known voters if this node is among them, and otherwise none. */
-  private List<Peer> listSeedVoters() {
-    List<Peer> voters = Protos.toPeers(view.getKnownVoters().getVoterSet().getCurrentList());
-    return voters.stream().anyMatch(peer -> peer.nodeId().equals(config.self().nodeId()))
-        ? voters
-        : List.of();
+  private static List<NodeStatus> toStatuses(List<StatusReport> reports) {
+    return reports.stream().map(StatusReport::status).toList();
   }
 
-  private void reopenSession() throws IOException {
-    requireDiskSpace();
-    try {
-      StoredLog log = repair.readLog(hasCompleteMajorityElsewhere());
-      if (isOnlyVoter()) {
-        repair.checkOnlyCopy(log, vouched);
-      } else if (!repair.isIntact(log)) {
-        vouched = false;
-        gracefulStop.deleteRecord();
-      }
-      // With its own name, a sole voter would elect itself on an empty log.
-      if (repair.repairLog(log) || (isOnlyVoter() && log.getLastIndex() < 0)) {
-        startSession(RaftSession.Seed.NONE);
-      } else if (isOnlyVoter() || log.getLastTerm() == 0) {
-        startSession(new RaftSession.Seed(listSeedVoters(), null));
-      } else {
-        throw new DamagedLogException("no intact file names the log's voters");
-      }
-    } catch (DamagedLogException e) {
-      setDamagedLogAside(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private boolean hasCompleteMajorityElsewhere() {
-    VoterSet voters = view.getKnownVoters().getVoterSet();
-    return view.getLeader() != null
-        && view.listReports().stream()
-                .map(StatusReport::status)
-                .filter(status ->
-                    !status.getNodeId().equals(config.self().nodeId())
-                        && Protos.isMember(voters, status.getNodeId()))
-                .filter(status ->
-                    status.getRecovered()
-                        && status.getAppliedIndex() > directory.getCommitMark().getIndex())
-                .count()
-            > Protos.listMembers(voters).size() / 2;
-  }
-
-  private void setDamagedLogAside(String damage) throws IOException {
-    if (isOnlyVoter()) {
-      throw new IOException(damage + " and has no other copy; restore a backup");
-    }
-    LOG.error(
-        "The log of {} will be rebuilt from the other voters: {}", config.self().nodeId(), damage);
-    vouched = false;
-    gracefulStop.deleteRecord();
-    directory.markIncomplete();
-    directory.moveRaftDirectoryAside(LogDirectory.Reason.DAMAGED);
-    hasSearchedDamagedLogs = true;
-  }
-
-  private void startSession(RaftSession.Seed seed) throws IOException {
-    requireDiskSpace();
-    Path raftDirectory = Files.createDirectories(directory.getRaftDirectory());
-    boolean isOnlyCopy = isOnlyVoter();
-    CommitMark commitMark = directory.getCommitMark();
-    commitMark.resetIndex(commitMark.getIndex());
-    LongConsumer commitListener = index -> commitMark.raiseIndex(index, isOnlyCopy);
-    var started =
-        new RaftSession(config, raftDirectory, seed, transport, view, gate, commitListener);
-    startedAsSoleVoter = started.isSoleVoter();
-    view.getKnownVoters().offerVoterSet(started.getNodeStatus().getVoters());
-    session = started;
-    hasSearchedDamagedLogs = true;
-  }
-
-  private void requireDiskSpace() throws IOException {
-    long usableBytes = directory.getUsableBytes();
-    if (usableBytes < MIN_USABLE_BYTES) {
-      throw new FileSystemException(
-          config.directory() + " has less than " + (MIN_USABLE_BYTES >> 20) + " MiB of free space");
-    }
-  }
-
-  private RecoveryPolicy.Decision decideRecovery() {
-    List<StatusReport> reports =
-        view.listReports().stream()
-            .filter(report -> report.requestedNanos() - recoveryStartNanos > 0)
-            .filter(report -> !report.peer().nodeId().equals(config.self().nodeId()))
-            .toList();
+  private RecoveryPolicy.Decision decideRecovery(VoterRun run, List<StatusReport> reports) {
     NodeStatus own = getStatus();
     if (!RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports)) {
       view.pollSoon();
@@ -504,15 +453,14 @@ public final class Voter implements AutoCloseable {
     long voteLifetimeNanos = RaftSession.getVoteLifetime(config).toNanos();
     return RecoveryPolicy.decideRecovery(
         own,
-        reports.stream().map(StatusReport::status).toList(),
+        toStatuses(reports),
         reports.stream()
-            .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos),
-        config.historyId(),
-        gracefulStop.getConfirmableStop());
+            .allMatch(report -> report.requestedNanos() - run.getStartNanos() > voteLifetimeNanos),
+        config.historyId());
   }
 
   private boolean isReplicationTarget() {
-    return System.nanoTime() - lastReplicationNanos < REPLICATION_TIMEOUT_NANOS;
+    return nanoClock.getAsLong() - lastReplicationNanos < REPLICATION_TIMEOUT_NANOS;
   }
 
   /**
@@ -524,8 +472,9 @@ public final class Voter implements AutoCloseable {
     return current.isSoleVoter()
         && view.getKnownVoters().getVoterSet().getCurrentList().stream()
             .anyMatch(voter -> !voter.getNodeId().equals(config.self().nodeId()))
-        && (startedAsSoleVoter
-            || System.nanoTime() - lastReplicationNanos > config.electionTimeout().toNanos() / 2);
+        && (current.hasStartedAsSoleVoter()
+            || nanoClock.getAsLong() - lastReplicationNanos
+                > config.electionTimeout().toNanos() / 2);
   }
 
   private boolean isRemoved() {

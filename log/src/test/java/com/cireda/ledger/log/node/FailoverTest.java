@@ -151,7 +151,12 @@ class FailoverTest {
       // Every sync of the log takes this lock.
       synchronized (
           TestCluster.readField(
-              cluster.getLog(stalled), "voter", "session", "stateMachine", "directorySync")) {
+              cluster.getLog(stalled),
+              "voter",
+              "state",
+              "session",
+              "stateMachine",
+              "directorySync")) {
         TestCluster.waitUntil(
             "the slow disk is reported",
             () -> follower.getMonitor().getHealth("n" + stalled) == Health.SLOW_DISK);

@@ -82,6 +82,7 @@ class MembershipTest {
               TestCluster.readField(
                   cluster.getLog(2),
                   "voter",
+                  "state",
                   "session",
                   "division",
                   "state",

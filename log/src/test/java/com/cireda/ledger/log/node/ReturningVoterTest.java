@@ -101,7 +101,7 @@ class ReturningVoterTest {
   }
 
   @Test
-  void gracefullyStoppedVoterRestartsBesideADeadOneButNotFromAnOlderStop() throws Exception {
+  void gracefullyStoppedVoterRestartsBesideADeadOneAlsoFromAnOlderStop() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       cluster.crashNodes(0);
       Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
@@ -110,27 +110,29 @@ class ReturningVoterTest {
 
       cluster.startNodes(1);
       assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
+      Map<String, Receipt> later = writeEntries(cluster.getLog(2), "later", 50);
 
       cluster.stopNode(1);
       cluster.restoreDiskCopy(1);
       cluster.startNodes(1);
-      cluster.waitUntilWaitingFor(1, "vouch");
-      assertNoCommit(cluster.getLog(2));
+      assertThat(readTexts(cluster.getLog(1), 1))
+          .containsAllEntriesOf(expected)
+          .containsAllEntriesOf(later);
     }
   }
 
   @Test
-  void gracefulStopIsRecordedAlthoughTheLastPollsFailed() throws Exception {
+  void gracefullyStoppedVoterRejoinsTheLeaderIfTheThirdDiesMeanwhile() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       int leader = cluster.findLeader();
       int follower = (leader + 1) % 3;
-      cluster.getLog(follower).submitBarrier().join();
-      cluster.crashNodes(leader, (leader + 2) % 3);
-      cluster.waitUntilWaitingFor(follower, "unreachable voters");
-
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(follower), "entry", 50);
       cluster.stopNode(follower);
+      cluster.crashNodes((leader + 2) % 3);
 
-      assertThat(cluster.getDirectory(follower).resolve("clean-stop")).exists();
+      cluster.startNodes(follower);
+
+      assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(expected);
     }
   }
 
@@ -151,7 +153,7 @@ class ReturningVoterTest {
       }
 
       assertNoCommit(cluster.getLog(0));
-      cluster.waitUntilWaitingFor(1, "take effect");
+      cluster.waitUntilWaitingFor(1, "witnessed that this node excludes [n0]");
 
       cluster.startNodes(2);
       assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);

@@ -8,6 +8,10 @@ import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.proto.Exclusion;
+import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
@@ -20,6 +24,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -192,6 +197,28 @@ final class TestCluster implements AutoCloseable {
     waitUntil(
         "every running node is healthy",
         () -> nodes.values().stream().allMatch(log -> log.getStatus().waitingFor().isEmpty()));
+  }
+
+  /** Returns the node's current reports, with its own. */
+  List<NodeStatus> listReplies(int node) {
+    return ((ClusterView) getLog(node).getMonitor())
+        .listReports().stream().map(StatusReport::status).toList();
+  }
+
+  /** Waits until every witness holds an exclusion of the node's current run. */
+  void waitUntilWitnessed(int node) {
+    waitUntil(
+        "n" + node + " has excluded the lost voters",
+        () -> {
+          List<Exclusion> held =
+              listReplies(node).stream()
+                  .filter(reply -> reply.getCallerExclusion().getRunId() == reply.getCallerRunId())
+                  .map(NodeStatus::getCallerExclusion)
+                  .toList();
+          return held.stream()
+              .anyMatch(exclusion ->
+                  Collections.frequency(held, exclusion) == exclusion.getWitnessIdsCount());
+        });
   }
 
   void waitUntilWaitingFor(int node, String text) {

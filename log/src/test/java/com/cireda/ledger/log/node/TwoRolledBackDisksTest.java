@@ -305,7 +305,7 @@ class TwoRolledBackDisksTest {
       throws ReflectiveOperationException {
     var leaderState =
         (AtomicReference<?>)
-            readField(leader, "voter", "session", "division", "role", "leaderState");
+            readField(leader, "voter", "state", "session", "division", "role", "leaderState");
     var appenders = (Iterable<?>) readField(Objects.requireNonNull(leaderState.get()), "senders");
     LogAppender appender =
         StreamSupport.stream(appenders.spliterator(), false)

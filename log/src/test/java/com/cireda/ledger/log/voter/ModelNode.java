@@ -1,6 +1,7 @@
 package com.cireda.ledger.log.voter;
 
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.cluster.ExclusionWitness;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.Announcement;
@@ -29,6 +30,9 @@ final class ModelNode {
 
   record Disk(ModelEntry log, long term, @Nullable Peer votedFor, Knowledge knowledge) {}
 
+  /** The reply to a poll; see {@link #earlyReporters}. */
+  record Reply(NodeStatus status, long requestedNanos, boolean isEarly) {}
+
   /** What a leader keeps in memory. It survives the restarts of its followers. */
   static final class LeaderState {
     final Map<Peer, Integer> matchIndexes = new HashMap<>();
@@ -44,8 +48,17 @@ final class ModelNode {
   }
 
   final Peer peer;
-  final long incarnation;
+
+  /** Also the time of the start. */
+  final long runId;
+
   final VoteGate gate = new VoteGate();
+  final Exclusions exclusions;
+  final ExclusionWitness witness = new ExclusionWitness();
+
+  /** The replies that are in flight to this node. */
+  final Map<Peer, Reply> delayedReplies = new HashMap<>();
+
   final Map<Peer, StatusReport> reports = new HashMap<>();
 
   /** The nodes whose reports were requested while a candidate still counted this node's vote. */
@@ -61,9 +74,10 @@ final class ModelNode {
   Knowledge savedKnowledge;
   @Nullable LeaderState leaderState;
 
-  ModelNode(Peer peer, long incarnation, Disk disk) {
+  ModelNode(Peer peer, long runId, Disk disk) {
     this.peer = peer;
-    this.incarnation = incarnation;
+    this.runId = runId;
+    exclusions = new Exclusions(runId, gate, _ -> {});
     log = disk.log();
     term = disk.term();
     votedFor = disk.votedFor();
@@ -105,7 +119,7 @@ final class ModelNode {
   NodeStatus getStatus() {
     return NodeStatus.newBuilder()
         .setNodeId(peer.nodeId())
-        .setIncarnation(incarnation)
+        .setRunId(runId)
         .setAvailable(true)
         .setTerm(getReportedTerm())
         .setLastEntry(log.position)

@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.voter.ModelNode.Disk;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Applies scripted or seeded random actions to a {@link ProtocolModel}. */
 final class ModelSchedule {
@@ -38,7 +40,14 @@ final class ModelSchedule {
     POLL(20, 80),
     DROP_REPLY(0, 4),
     DECIDE(8, 30),
-    CHECK_CAUGHT_UP(4, 30);
+    CHECK_CAUGHT_UP(4, 30),
+    // Only scripts and episodes use these.
+    SEND_POLL(0, 0),
+    RECEIVE_REPLY(0, 0),
+    EXCLUDE(0, 0),
+    EXCLUDE_WITH_LEASE(0, 0),
+    END_EXCLUSION(0, 0),
+    PASS_HALF_LEASE(0, 0);
 
     private final int lowWeight;
     private final int highWeight;
@@ -48,6 +57,23 @@ final class ModelSchedule {
       this.highWeight = highWeight;
     }
   }
+
+  private static final Set<Action> PAIRWISE_ACTIONS =
+      Set.of(
+          Action.POLL,
+          Action.SEND_POLL,
+          Action.RECEIVE_REPLY,
+          Action.ADOPT_TERM,
+          Action.REPLICATE,
+          Action.CONFIRM);
+  private static final List<Action> RECOVERY_ROUNDS =
+      parseActions("POLL RECEIVE_REPLY POLL POLL DECIDE CHECK_CAUGHT_UP");
+  private static final List<Action> COMMIT_ROUNDS =
+      parseActions(
+          "POLL PASS_HALF_LEASE PASS_HALF_LEASE POLL ADOPT_TERM START_ELECTION APPEND REPLICATE COMMIT CHECK_CAUGHT_UP SEND_POLL");
+  private static final List<Action> CHANGE_ROUNDS =
+      parseActions(
+          "PLAN_REPLACEMENT CONFIRM REPLICATE COMMIT CONFIRM START_CHANGE REPLICATE COMMIT FINISH_CHANGE REPLICATE COMMIT WITHDRAW");
 
   private final ProtocolModel model;
   private final SplittableRandom random;
@@ -77,8 +103,71 @@ final class ModelSchedule {
     int nodeIndex = words[1].charAt(0) - 'A';
     if (action == Action.ROLL_BACK) {
       model.restartNode(model.getNode(nodeIndex), diskHistories.get(nodeIndex).getFirst());
+    } else if (action == Action.EXCLUDE || action == Action.EXCLUDE_WITH_LEASE) {
+      model.startExclusion(
+          model.getNode(nodeIndex),
+          words[2].chars().mapToObj(peer -> model.peers.get(peer - 'A')).toList(),
+          action == Action.EXCLUDE_WITH_LEASE);
     } else {
       words[words.length - 1].chars().forEach(peer -> applyAction(action, nodeIndex, peer - 'A'));
+    }
+  }
+
+  /**
+   * Runs whole rounds of the protocol within changing partitions, omitting a few steps of each.
+   * This reaches exclusions far more often than single actions do.
+   */
+  void runRandomEpisodes(int episodeCount, boolean changesVoters) {
+    int omissionDivisor = 4 << random.nextInt(3);
+    int unstableIndex = random.nextInt(nodeCount);
+    for (int count = 0; count < episodeCount && !model.hasDiverged(); count++) {
+      if (random.nextBoolean()) {
+        partitionMask = 0;
+        for (int isolated = random.nextInt(5) == 0 ? 0 : (nodeCount - 1) / 2;
+            Integer.bitCount(partitionMask) < isolated; ) {
+          partitionMask |= 1 << random.nextInt(nodeCount);
+        }
+      }
+      if (random.nextBoolean()) {
+        int index = random.nextInt(4) == 0 ? random.nextInt(nodeCount) : unstableIndex;
+        applyAction(
+            chooseElement(List.of(Action.RESTART, Action.ROLL_BACK, Action.WIPE)), index, index);
+      }
+      Action exclusion =
+          chooseElement(List.of(Action.EXCLUDE, Action.EXCLUDE_WITH_LEASE, Action.END_EXCLUSION));
+      List<Action> change = changesVoters && random.nextInt(3) == 0 ? CHANGE_ROUNDS : List.of();
+      for (List<Action> rounds :
+          List.of(RECOVERY_ROUNDS, List.of(exclusion), COMMIT_ROUNDS, change)) {
+        rounds.stream()
+            .filter(_ -> random.nextInt(omissionDivisor) > 0)
+            .forEach(action -> runRound(action, 4 * omissionDivisor));
+      }
+    }
+  }
+
+  /** Applies {@code action} to each pair of connected nodes, or to each node if it has no peer. */
+  private void runRound(Action action, int omissionDivisor) {
+    int firstIndex = random.nextInt(nodeCount);
+    for (int offset = 0; offset < nodeCount; offset++) {
+      int index = (firstIndex + offset) % nodeCount;
+      if (action == Action.START_ELECTION && reachesLeader(index) && random.nextInt(8) > 0) {
+        continue;
+      }
+      if (!PAIRWISE_ACTIONS.contains(action)) {
+        applyAction(action, index, (index + random.nextInt(1, nodeCount)) % nodeCount);
+      }
+      for (int peerIndex = 0; peerIndex < nodeCount; peerIndex++) {
+        if (peerIndex != index
+            && isConnected(index, peerIndex)
+            && random.nextInt(omissionDivisor) > 0) {
+          if (action == Action.START_ELECTION) {
+            applyAction(Action.REQUEST_VOTE, index, peerIndex);
+            applyAction(Action.BECOME_LEADER, index, peerIndex);
+          } else if (PAIRWISE_ACTIONS.contains(action)) {
+            applyAction(action, index, peerIndex);
+          }
+        }
+      }
     }
   }
 
@@ -86,7 +175,9 @@ final class ModelSchedule {
   void runRandomActions(int actionCount, boolean changesVoters) {
     List<Action> actions = new ArrayList<>();
     for (Action action : Action.values()) {
-      if (changesVoters || (action != Action.PLAN_CHANGE && action != Action.PLAN_REPLACEMENT)) {
+      if (action.highWeight > 0
+          && (changesVoters
+              || (action != Action.PLAN_CHANGE && action != Action.PLAN_REPLACEMENT))) {
         int weight = random.nextBoolean() ? action.lowWeight : action.highWeight;
         actions.addAll(Collections.nCopies(weight, action));
       }
@@ -99,6 +190,7 @@ final class ModelSchedule {
       boolean isEnabled =
           switch (action) {
             case RESTART, ROLL_BACK, WIPE -> random.nextInt(faultDivisor) == 0;
+
             case START_ELECTION -> !reachesLeader(nodeIndex) || random.nextInt(6) == 0;
             case REPLICATE, REPLICATE_PREFIX ->
                 isConnected(nodeIndex, peerIndex) && ((laggingMask >> peerIndex) & 1) == 0;
@@ -142,7 +234,17 @@ final class ModelSchedule {
       case WITHDRAW -> model.withdrawAnnouncement(node);
       case DISCARD_LOG -> model.discardRemovedLog(node, peer);
       case SAVE_VOTERS -> node.savedKnowledge = node.knowledge;
-      case POLL -> model.pollStatus(node, peer);
+      case POLL -> {
+        model.sendPoll(node, peer);
+        model.receiveReply(node, peer.peer);
+      }
+      case SEND_POLL -> model.sendPoll(node, peer);
+      case RECEIVE_REPLY -> model.receiveReply(node, peer.peer);
+      case EXCLUDE, EXCLUDE_WITH_LEASE ->
+          model.startExclusion(
+              node, listDisconnectedPeers(nodeIndex), action == Action.EXCLUDE_WITH_LEASE);
+      case END_EXCLUSION -> model.withdrawExclusion(node);
+      case PASS_HALF_LEASE -> model.advanceTime(ProtocolModel.LEASE_NANOS / 2);
       case DROP_REPLY -> node.reports.remove(peer.peer);
       case DECIDE -> model.decideRecovery(node);
       case CHECK_CAUGHT_UP -> model.checkCaughtUp(node);
@@ -187,6 +289,17 @@ final class ModelSchedule {
     return IntStream.range(0, nodeCount)
         .anyMatch(
             index -> isConnected(nodeIndex, index) && model.getNode(index).leaderState != null);
+  }
+
+  private static List<Action> parseActions(String names) {
+    return Stream.of(names.split(" ", -1)).map(Action::valueOf).toList();
+  }
+
+  private List<Peer> listDisconnectedPeers(int nodeIndex) {
+    return IntStream.range(0, nodeCount)
+        .filter(index -> !isConnected(nodeIndex, index))
+        .mapToObj(model.peers::get)
+        .toList();
   }
 
   private Set<String> listConnectedIds(int nodeIndex) {

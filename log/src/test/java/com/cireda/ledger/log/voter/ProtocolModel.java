@@ -6,7 +6,7 @@ import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.Announcement;
-import com.cireda.ledger.log.format.proto.CleanStop;
+import com.cireda.ledger.log.format.proto.Exclusion;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RecoveryTerms;
@@ -22,13 +22,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.function.Executable;
 
 /**
  * Raft with Ratis's joint configurations and disks that roll back. Recovery and the steps of a
- * change are decided by the production {@link RecoveryPolicy}, {@code VoteGate} and {@link
- * VoterSteps}. An action whose precondition is false does nothing.
+ * change are decided by the production {@link RecoveryPolicy}, {@link Exclusions}, {@code
+ * ExclusionWitness}, {@code VoteGate} and {@link VoterSteps}. An action whose precondition is false
+ * does nothing.
  *
- * <p>Not modelled: snapshots, damaged files, vouches, graceful stops, delayed appends and clocks.
+ * <p>Not modelled: snapshots, damaged files, vouches, delayed appends and clock drift.
  */
 final class ProtocolModel {
   /** A defect that the model must detect. */
@@ -43,7 +47,19 @@ final class ProtocolModel {
     /** A voter is added without an announcement. */
     NO_ANNOUNCEMENT,
     /** Recovery needs no reply from an announced node. */
-    IGNORED_ANNOUNCEMENT
+    IGNORED_ANNOUNCEMENT,
+    /** A voter exchanges Raft messages with voters that it has excluded. */
+    UNENFORCED_EXCLUSION,
+    /** A restarted voter is not bound by its earlier run's exclusion. */
+    NO_INHERITANCE,
+    /** An exclusion omits the log that the voter had at its start. */
+    NO_LAST_ENTRY,
+    /** A withdrawn exclusion ends before a witness has dropped it. */
+    EARLY_RELEASE,
+    /** A witness confirms an exclusion after its lease. */
+    IGNORED_LEASE,
+    /** A voter starts an exclusion while one with other witnesses still binds it. */
+    OVERLAPPING_EXCLUSIONS
   }
 
   /** Which disks may roll back. */
@@ -56,6 +72,8 @@ final class ProtocolModel {
      */
     CURRENT_MAJORITY
   }
+
+  static final long LEASE_NANOS = 10_000;
 
   private static final HistoryId HISTORY = new HistoryId("model");
 
@@ -71,6 +89,7 @@ final class ProtocolModel {
   private ModelEntry committed;
   private boolean hasDiverged;
   private long logicalTime;
+  private int exclusionRecoveryCount;
 
   /** Node 0 leads term 1, and the first {@code voterCount} nodes have its first entry. */
   ProtocolModel(int nodeCount, int voterCount, Assumption assumption, Mutant mutant) {
@@ -86,8 +105,9 @@ final class ProtocolModel {
     emptyDisk = new Disk(emptyLog, 0, null, knowledge);
     committed = emptyLog.appendEntry(1, voters, List.of());
     var voterDisk = new Disk(committed, 1, peers.getFirst(), knowledge);
-    peers.forEach(
-        peer -> nodes.add(new ModelNode(peer, 0, voters.contains(peer) ? voterDisk : emptyDisk)));
+    peers.forEach(peer ->
+        nodes.add(
+            new ModelNode(peer, ++logicalTime, voters.contains(peer) ? voterDisk : emptyDisk)));
     nodes.subList(0, voterCount).forEach(ProtocolModel::trustDisk);
     var leaderState = new LeaderState();
     leaderState.committed = committed;
@@ -107,6 +127,59 @@ final class ProtocolModel {
     return hasDiverged;
   }
 
+  /** Returns how many recoveries would have waited without an exclusion. */
+  int getExclusionRecoveryCount() {
+    return exclusionRecoveryCount;
+  }
+
+  void advanceTime(long nanos) {
+    logicalTime += nanos;
+    nodes.forEach(node -> runUnchecked(() -> node.exclusions.releaseEnded(List.of(), logicalTime)));
+  }
+
+  /** Excludes the largest possible minority, in the order of {@code candidates}. */
+  void startExclusion(ModelNode node, List<Peer> candidates, boolean hasLease) {
+    ModelEntry known = node.knowledge.log();
+    if (!node.gate.isRecovered()
+        || !known.previousVoters.isEmpty()
+        || !known.hasMember(node.peer)) {
+      return;
+    }
+    List<String> otherIds =
+        Stream.concat(candidates.stream(), peers.stream())
+            .distinct()
+            .filter(peer -> known.hasMember(peer) && !peer.equals(node.peer))
+            .map(Peer::nodeId)
+            .toList();
+    int excludedCount = otherIds.size() / 2;
+    Exclusion.Builder proposal =
+        Exclusion.newBuilder()
+            .addAllExcludedIds(otherIds.stream().limit(excludedCount).sorted().toList())
+            .addAllWitnessIds(otherIds.stream().skip(excludedCount).sorted().toList());
+    if (hasLease) {
+      proposal.setLeaseNanos(LEASE_NANOS);
+    }
+    NodeStatus own =
+        mutant == Mutant.NO_LAST_ENTRY
+            ? node.getStatus().toBuilder().setLastEntry(Protos.EMPTY_LOG).build()
+            : node.getStatus();
+    List<Exclusion> hidden =
+        mutant == Mutant.OVERLAPPING_EXCLUSIONS ? node.exclusions.listBinding() : List.of();
+    if (!hidden.isEmpty()) {
+      node.exclusions.withdrawExclusion();
+      var _ = node.exclusions.releaseIf(_ -> true);
+    }
+    runUnchecked(() -> node.exclusions.startExclusion(proposal.build(), () -> own, logicalTime));
+    runUnchecked(() -> node.exclusions.inheritExclusions(hidden, logicalTime));
+  }
+
+  void withdrawExclusion(ModelNode node) {
+    if (node.gate.getTerms() != null) {
+      node.exclusions.withdrawExclusion();
+      var _ = node.exclusions.releaseIf(_ -> mutant == Mutant.EARLY_RELEASE);
+    }
+  }
+
   void startElection(ModelNode node) {
     if (node.gate.isRecovered() && node.log.voters.contains(node.peer)) {
       node.adoptTerm(node.getReportedTerm() + 1);
@@ -117,6 +190,7 @@ final class ProtocolModel {
 
   void requestVote(ModelNode candidate, ModelNode voter) {
     if (candidate.votes.isEmpty()
+        || isExcluded(candidate, voter)
         || candidate.term < voter.term
         || !candidate.log.hasMember(voter.peer)
         || !voter.gate.mayVoteFor(candidate.log.position, candidate.term, false)) {
@@ -148,6 +222,7 @@ final class ProtocolModel {
   void replicateLog(ModelNode leader, ModelNode follower, int lastIndex, boolean isAcknowledged) {
     LeaderState state = leader.leaderState;
     if (state == null
+        || isExcluded(leader, follower)
         || follower.gate.getTerms() == null
         || leader.term < follower.getReportedTerm()) {
       return;
@@ -315,21 +390,45 @@ final class ProtocolModel {
     }
   }
 
-  void pollStatus(ModelNode caller, ModelNode callee) {
+  /** Has {@code callee} answer a poll, which replaces one whose reply is still in flight. */
+  void sendPoll(ModelNode caller, ModelNode callee) {
     caller.knowledge = caller.knowledge.mergeWith(callee.knowledge);
     callee.knowledge = caller.knowledge;
-    if (caller.gate.isRecovered()) {
+    List<Peer> members = peers.stream().filter(caller.knowledge.log()::hasMember).toList();
+    caller.witness.updateVoters(members);
+    callee.witness.updateVoters(members);
+    long time = ++logicalTime;
+    NodeStatus.Builder reply =
+        callee.getStatus().toBuilder()
+            .setCallerExclusion(
+                callee.witness.recordPoll(caller.peer.nodeId(), caller.runId, time));
+    Exclusion exclusion = callee.exclusions.advertiseTo(caller.peer.nodeId(), time);
+    if (exclusion != null) {
+      reply.setExclusion(
+          mutant == Mutant.IGNORED_LEASE
+              ? exclusion.toBuilder().clearLeaseNanos().build()
+              : exclusion);
+    }
+    reply.setLeader(reply.getLeader() || mutant == Mutant.NO_LEADER_REPLY);
+    boolean isEarly = nodes.stream().anyMatch(candidate -> candidate.votes.contains(caller.peer));
+    caller.delayedReplies.put(callee.peer, new ModelNode.Reply(reply.build(), time, isEarly));
+  }
+
+  void receiveReply(ModelNode caller, Peer callee) {
+    ModelNode.Reply reply = caller.delayedReplies.remove(callee);
+    if (reply == null) {
       return;
     }
-    long time = ++logicalTime;
-    NodeStatus status = callee.getStatus();
-    NodeStatus reply =
-        mutant == Mutant.NO_LEADER_REPLY ? status.toBuilder().setLeader(true).build() : status;
+    caller.witness.recordReply(reply.status(), reply.requestedNanos());
+    runUnchecked(() -> caller.exclusions.releaseEnded(List.of(reply.status()), logicalTime));
     caller.reports.compute(
-        callee.peer, (peer, previous) -> StatusReport.create(peer, reply, time, time, previous));
-    caller.earlyReporters.remove(callee.peer);
-    if (nodes.stream().anyMatch(candidate -> candidate.votes.contains(caller.peer))) {
-      caller.earlyReporters.add(callee.peer);
+        callee,
+        (peer, previous) ->
+            StatusReport.create(
+                peer, reply.status(), reply.requestedNanos(), logicalTime, previous));
+    caller.earlyReporters.remove(callee);
+    if (reply.isEarly()) {
+      caller.earlyReporters.add(callee);
     }
   }
 
@@ -343,16 +442,28 @@ final class ProtocolModel {
     }
     NodeStatus own = node.getStatus().toBuilder().setVoters(voters).build();
     List<StatusReport> reports = List.copyOf(node.reports.values());
+    List<NodeStatus> replies = reports.stream().map(StatusReport::status).toList();
     if ((mutant == Mutant.STALE_REPLIES
             || RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports))
-        && RecoveryPolicy.decideRecovery(
-                own,
-                reports.stream().map(StatusReport::status).toList(),
-                node.earlyReporters.isEmpty(),
-                HISTORY,
-                CleanStop.getDefaultInstance())
+        && RecoveryPolicy.decideRecovery(own, replies, node.earlyReporters.isEmpty(), HISTORY)
             instanceof RecoveryPolicy.Decision.Proceed(RecoveryTerms terms)) {
       node.savedKnowledge = node.knowledge;
+      if (node.gate.getTerms() == null) {
+        if (mutant != Mutant.NO_INHERITANCE) {
+          runUnchecked(() ->
+              node.exclusions.inheritExclusions(
+                  replies.stream().map(NodeStatus::getCallerExclusion).toList(),
+                  /* runStartNanos= */ node.runId));
+        }
+        List<NodeStatus> withoutExclusions =
+            replies.stream()
+                .map(reply -> reply.toBuilder().clearCallerExclusion().build())
+                .toList();
+        if (RecoveryPolicy.decideRecovery(own, withoutExclusions, true, HISTORY)
+            instanceof RecoveryPolicy.Decision.Wait) {
+          exclusionRecoveryCount++;
+        }
+      }
       node.gate.offerTerms(terms);
     }
   }
@@ -364,6 +475,16 @@ final class ProtocolModel {
         lostLogs.remove(node.peer);
       }
     }
+  }
+
+  private boolean isExcluded(ModelNode first, ModelNode second) {
+    return mutant != Mutant.UNENFORCED_EXCLUSION
+        && (first.gate.isExcluded(second.peer.nodeId())
+            || second.gate.isExcluded(first.peer.nodeId()));
+  }
+
+  private static void runUnchecked(Executable action) {
+    Assertions.assertDoesNotThrow(action);
   }
 
   private static void trustDisk(ModelNode node) {

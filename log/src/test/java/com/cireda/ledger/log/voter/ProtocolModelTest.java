@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ProtocolModelTest {
   private static final int SEED_COUNT = Integer.getInteger("modelSeedCount", 200);
   private static final int ACTION_COUNT = 5_000;
+  private static final int EPISODE_COUNT = 60;
 
   /** A schedule in which {@code mutant} loses a committed entry. */
   enum Counterexample {
@@ -70,6 +71,72 @@ class ProtocolModelTest {
         PLAN_CHANGE A D; CONFIRM A BC; REPLICATE A BC; COMMIT A; CONFIRM A BC;
         START_CHANGE A; REPLICATE A BD; COMMIT A;
         FINISH_CHANGE A; REPLICATE A BD; COMMIT A; WIPE A; ROLL_BACK B; POLL B ACAC; DECIDE B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    EXCLUDED_LEADER_COMMITS(
+        Mutant.UNENFORCED_EXCLUSION,
+        3,
+        3,
+        Assumption.A2,
+        """
+        POLL B C; EXCLUDE B A; POLL C B;
+        APPEND A; REPLICATE A B; COMMIT A;
+        ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    NEXT_RUN_JOINS_EXCLUDED_LEADER(
+        Mutant.NO_INHERITANCE,
+        3,
+        3,
+        Assumption.A2,
+        """
+        POLL B C; EXCLUDE B A; POLL C B; RESTART B; POLL B CC; DECIDE B;
+        APPEND A; REPLICATE A B; COMMIT A;
+        ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    WITNESS_LACKS_EARLIER_ENTRY(
+        Mutant.NO_LAST_ENTRY,
+        3,
+        3,
+        Assumption.A2,
+        """
+        APPEND A; REPLICATE A B; COMMIT A;
+        POLL B C; EXCLUDE B A; POLL C B;
+        ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    WITNESS_MISSES_WITHDRAWAL(
+        Mutant.EARLY_RELEASE,
+        3,
+        3,
+        Assumption.A2,
+        """
+        POLL B C; EXCLUDE B A; POLL C B; END_EXCLUSION B;
+        APPEND A; REPLICATE A B; COMMIT A;
+        ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    LEASE_ENDS_BEFORE_RESTART(
+        Mutant.IGNORED_LEASE,
+        3,
+        3,
+        Assumption.A2,
+        """
+        POLL B C; EXCLUDE_WITH_LEASE B A; POLL C B; END_EXCLUSION B; PASS_HALF_LEASE B AAA;
+        APPEND A; REPLICATE A B; COMMIT A;
+        ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    RUNS_RECOVER_THROUGH_DIFFERENT_WITNESSES(
+        Mutant.OVERLAPPING_EXCLUSIONS,
+        3,
+        3,
+        Assumption.A2,
+        """
+        POLL B C; EXCLUDE B A; POLL C B; POLL B A; EXCLUDE B C; POLL A B;
+        RESTART B; POLL B AA; DECIDE B; APPEND A; REPLICATE A B; COMMIT A;
+        ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
         START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
         """);
 
@@ -138,6 +205,7 @@ class ProtocolModelTest {
           var model = new ProtocolModel(nodeCount, voterCount, assumption, Mutant.NONE);
           new ModelSchedule(model, seed).runRandomActions(ACTION_COUNT, changesVoters);
           committedCount.add(model.getCommitted().index);
+
           if (!model.getCommitted().voters.equals(model.peers.subList(0, voterCount))) {
             changedScheduleCount.increment();
           }
@@ -145,12 +213,59 @@ class ProtocolModelTest {
         });
 
     assertThat(seeds).isEmpty();
+
     assertThat(committedCount.sum()).isGreaterThan(3L * SEED_COUNT);
     assertThat(changedScheduleCount.sum() > SEED_COUNT / 10).isEqualTo(changesVoters);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 4", "5, 5", "4, 3", "5, 4", "6, 5"})
+  void randomEpisodesWithExclusionsLoseNoCommittedEntry(int nodeCount, int voterCount) {
+    var exclusionRecoveryCount = new LongAdder();
+
+    List<Long> seeds =
+        findDivergingSeeds(
+            SEED_COUNT / 4,
+            seed -> {
+              ProtocolModel model = runEpisodes(nodeCount, voterCount, Mutant.NONE, seed);
+              exclusionRecoveryCount.add(model.getExclusionRecoveryCount());
+              return model;
+            });
+
+    assertThat(seeds).isEmpty();
+    assertThat(exclusionRecoveryCount.sum()).isGreaterThan(SEED_COUNT / 40);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "UNENFORCED_EXCLUSION",
+        "NO_INHERITANCE",
+        "NO_LAST_ENTRY",
+        "EARLY_RELEASE",
+        "IGNORED_LEASE"
+      })
+  void randomEpisodesFindEachExclusionMutantWithoutAScript(Mutant mutant) {
+    assertThat(
+            LongStream.range(0, 20_000)
+                .anyMatch(seed -> runEpisodes(3, 3, mutant, seed).hasDiverged()))
+        .isTrue();
+  }
+
+  private static ProtocolModel runEpisodes(
+      int nodeCount, int voterCount, Mutant mutant, long seed) {
+    var model = new ProtocolModel(nodeCount, voterCount, Assumption.A2, mutant);
+    new ModelSchedule(model, seed).runRandomEpisodes(EPISODE_COUNT, nodeCount > voterCount);
+    return model;
+  }
+
   private static List<Long> findDivergingSeeds(LongFunction<ProtocolModel> runSchedule) {
-    return LongStream.range(0, SEED_COUNT)
+    return findDivergingSeeds(SEED_COUNT, runSchedule);
+  }
+
+  private static List<Long> findDivergingSeeds(
+      int seedCount, LongFunction<ProtocolModel> runSchedule) {
+    return LongStream.range(0, seedCount)
         .filter(seed -> runSchedule.apply(seed).hasDiverged())
         .boxed()
         .toList();

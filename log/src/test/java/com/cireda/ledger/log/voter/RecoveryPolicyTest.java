@@ -6,7 +6,6 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.format.Protos;
-import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.VoterSet;
@@ -168,7 +167,6 @@ class RecoveryPolicyTest {
 
   private static RecoveryPolicy.Decision decideRecovery(
       NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired) {
-    return RecoveryPolicy.decideRecovery(
-        own, others, earlierVotesExpired, new HistoryId("test"), CleanStop.getDefaultInstance());
+    return RecoveryPolicy.decideRecovery(own, others, earlierVotesExpired, new HistoryId("test"));
   }
 }

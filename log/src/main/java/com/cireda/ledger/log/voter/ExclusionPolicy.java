@@ -1,0 +1,116 @@
+package com.cireda.ledger.log.voter;
+
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.Exclusion;
+import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.format.proto.VoterSet;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses whom a voter excludes, and with which lease. Every choice is safe; it decides only which
+ * further fault needs an operator. For one thread. See journal/restart-during-outage.md.
+ */
+final class ExclusionPolicy {
+  /** One failed poll, or a pause of this process, must not exclude the leader. */
+  static final Duration MIN_SILENCE = Duration.ofMillis(500);
+
+  /** How soon a crashed voter must poll its only witness, and how long that one's loss blocks. */
+  static final Duration LEASE = Duration.ofSeconds(12);
+
+  /** A stopped voter needs its witness anyway, so this only delays a vouch. */
+  static final Duration STOP_LEASE = Duration.ofSeconds(45);
+
+  /** After this, a slow restart is likelier than the witness's loss and the other's return. */
+  static final Duration LONG_OUTAGE = Duration.ofMinutes(5);
+
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private int excludedCount;
+
+  /** Whether a voter was unreachable at the last proposal. */
+  boolean hasSilentVoter() {
+    return !silentSinceNanos.isEmpty();
+  }
+
+  /** Whether the voters that were unreachable at the last proposal are excluded if they stay so. */
+  boolean isExclusionPending() {
+    return excludedCount > 0 && silentSinceNanos.size() == excludedCount;
+  }
+
+  /**
+   * Returns the excluded voters, the witnesses and the lease. No voter is excluded while a restart
+   * would recover without that.
+   *
+   * @param replies the current replies of other nodes
+   * @param current the advertised exclusion
+   */
+  Exclusion proposeExclusion(
+      NodeStatus own, List<NodeStatus> replies, Exclusion current, long nowNanos) {
+    VoterSet voters = own.getVoters();
+    List<String> otherIds =
+        Protos.listMembers(voters).stream()
+            .map(Peer::nodeId)
+            .filter(id -> !id.equals(own.getNodeId()))
+            .toList();
+    List<NodeStatus> reachable =
+        replies.stream()
+            .filter(reply -> reply.getAvailable() && otherIds.contains(reply.getNodeId()))
+            .toList();
+    silentSinceNanos.keySet().retainAll(otherIds);
+    otherIds.forEach(id -> silentSinceNanos.putIfAbsent(id, nowNanos));
+    reachable.forEach(reply -> silentSinceNanos.remove(reply.getNodeId()));
+    int witnessCount = voters.getCurrentCount() / 2;
+    boolean isFullStop = own.getStopping() && reachable.stream().allMatch(NodeStatus::getStopping);
+    excludedCount = isFullStop ? 0 : otherIds.size() - witnessCount;
+    if (excludedCount <= 0
+        || !Protos.isMember(voters, own.getNodeId())
+        || voters.getPreviousCount() > 0
+        || own.getLastEntry().getTerm() == 0) {
+      return Exclusion.getDefaultInstance();
+    }
+
+    // An exclusion outlasts the restart of a witness.
+    List<String> excludedIds =
+        current.getExcludedIdsCount() == excludedCount
+                && silentSinceNanos.keySet().containsAll(current.getExcludedIdsList())
+            ? current.getExcludedIdsList()
+            : otherIds.stream().filter(id -> isSilentFor(id, MIN_SILENCE, nowNanos)).toList();
+    if (excludedIds.size() == excludedCount) {
+      Exclusion.Builder proposal = createProposal(otherIds, excludedIds);
+      // Any one witness can end an exclusion, so only a sole witness's loss needs a lease.
+      if (witnessCount == 1
+          && !own.getStopping()
+          && !isSilentFor(excludedIds.getFirst(), LONG_OUTAGE, nowNanos)) {
+        proposal.setLeaseNanos(LEASE.toNanos());
+      }
+      return proposal.build();
+    }
+    if (own.getStopping() && witnessCount == 1 && silentSinceNanos.isEmpty()) {
+      NodeStatus excluded =
+          Collections.max(
+              reachable,
+              Comparator.comparing(NodeStatus::getStopping)
+                  .thenComparing(reply -> !reply.getLeader())
+                  .thenComparing(NodeStatus::getNodeId));
+      return createProposal(otherIds, List.of(excluded.getNodeId()))
+          .setLeaseNanos(STOP_LEASE.toNanos())
+          .build();
+    }
+    return Exclusion.getDefaultInstance();
+  }
+
+  private boolean isSilentFor(String nodeId, Duration duration, long nowNanos) {
+    return nowNanos - silentSinceNanos.getOrDefault(nodeId, nowNanos) >= duration.toNanos();
+  }
+
+  private static Exclusion.Builder createProposal(List<String> otherIds, List<String> excludedIds) {
+    return Exclusion.newBuilder()
+        .addAllExcludedIds(excludedIds)
+        .addAllWitnessIds(otherIds.stream().filter(id -> !excludedIds.contains(id)).toList());
+  }
+}
