@@ -24,6 +24,9 @@
       <resource>
         <directory>src/main/protobuf</directory>
       </resource>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
     </resources>
     <plugins>
       <plugin>

@@ -1439,7 +1439,8 @@ components:
       additionalProperties: {type: [string, "null"], format: date-time}
     SourceKind: {enum: [lab, pharmacy, clinic, claims, adt, home]}
     Severity: {enum: [info, warning, critical]}
-    ActionKind: {enum: [accept, dismiss, defer]}
+    ActionKind: {enum: [accept, dismiss, defer, observe, retract]}
+    DecisionKind: {enum: [accept, dismiss, defer]}
     Cause: {enum: [facts, time, rules, sourceRecovery, enrolment, identity]}
     Problem:
       type: object
@@ -1883,10 +1884,13 @@ components:
         patientId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
     NoteRequest:
+      description: The review of a finding also requires fileUnder or discard.
       type: object
       required: [note]
       properties:
         note: {type: string}
+        fileUnder: {$ref: "#/components/schemas/Id", description: "The member whom the finding, or its retraction, is about."}
+        discard: {type: boolean, description: The action is about no member.}
     Identifier:
       type: object
       required: [sourceId, patientId]
@@ -2115,6 +2119,8 @@ components:
         comparator: {enum: ["<", "<=", "=", ">=", ">"]}
         negated: {type: boolean}
         daysSupply: {type: integer, minimum: 0, maximum: 36500}
+        directions: {type: string, description: How a medication is taken.}
+        prescriber: {type: string}
         qualifiers: {type: array, maxItems: 32, items: {type: string}}
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
@@ -2187,6 +2193,7 @@ components:
         sourceId: {$ref: "#/components/schemas/Id"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         codeName: {type: string, description: "For a fact without a display: its ingredients or value set."}
+        author: {type: string, description: "Who recorded or retracted a finding, whose sourceId is cireda:visit."}
         contradicted: {type: boolean, description: "The source sent this revision with other content too."}
         derivation:
           description: >-
@@ -2277,6 +2284,7 @@ components:
     Action:
       description: >-
         An action is rejected as invalid if a field is malformed, or if one other than overrideReason, note and deferUntil is missing.
+        The kinds observe and retract have an observation instead of a recommendation.
         Unknown fields are saved, and named in the verdict's detail.
       type: object
       required: [sequence]
@@ -2291,13 +2299,33 @@ components:
         overrideReason: {type: string}
         note: {type: string}
         deferUntil: {$ref: "#/components/schemas/Time"}
+        observation: {$ref: "#/components/schemas/VisitObservation"}
         wasConflict: {type: boolean, description: "In a resend after a restore: the lost verdict was a conflict, so the action is not applied. It is not saved or compared."}
+    VisitObservation:
+      description: >-
+        A clinician's finding, with the fields of an observation that state content. Dates are in UTC. validFrom defaults to occurredAt, and is
+        stored as no later than the sync. A retraction repeats the finding, and withdraws its clinician's newest one with that type, code, value and time.
+      type: object
+      required: [type, system, code]
+      properties:
+        type: {enum: [vital, allergy, medicationStatement]}
+        system: {type: string}
+        code: {type: string}
+        display: {type: string}
+        value: {type: [number, string]}
+        unit: {type: string}
+        negated: {type: boolean, description: "Not taking the drug, or not allergic."}
+        qualifiers: {type: array, items: {type: string}}
+        directions: {type: string}
+        validFrom: {$ref: "#/components/schemas/TimeOrDate"}
+        validTo: {$ref: "#/components/schemas/TimeOrDate"}
+        author: {type: string, description: Only in the review of a split.}
     Verdict:
       type: object
       required: [outcome, systemTime]
       properties:
         outcome: {enum: [applied, conflict, rejected]}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, unknownPackage, unknownRecommendation, invalid]}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, unknownPackage, unknownRecommendation, unknownObservation, invalid]}
         detail: {type: string, description: "Why an action is invalid, or which of its fields are unknown."}
         replacement: {$ref: "#/components/schemas/Replacement"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
@@ -2317,7 +2345,7 @@ components:
       required: [kind, deviceId, systemTime, version]
       properties:
         occurredAt: {$ref: "#/components/schemas/Time", description: "By the device's clock. Absent in a decision that release 0.1.0 saved."}
-        kind: {$ref: "#/components/schemas/ActionKind"}
+        kind: {$ref: "#/components/schemas/DecisionKind"}
         deviceId: {$ref: "#/components/schemas/Id"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         version: {type: integer}
@@ -2713,6 +2741,8 @@ components:
       type: object
       required: [actor, note, systemTime]
       properties:
+        fileUnder: {$ref: "#/components/schemas/Id"}
+        discard: {type: boolean}
         actor: {type: string}
         note: {type: string}
         systemTime: {$ref: "#/components/schemas/SystemTime"}

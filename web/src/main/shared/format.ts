@@ -6,6 +6,10 @@ export const DISPOSITIONS = {
   defer: "deferred",
 } as const;
 
+export function isDecisionKind(kind?: Schemas["ActionKind"]): kind is Schemas["DecisionKind"] {
+  return !!kind && kind in DISPOSITIONS;
+}
+
 const DURATION_UNITS = [
   ["day", 86_400_000, 3],
   ["hour", 3_600_000, 2],
@@ -171,6 +175,8 @@ export function explainVerdict(
       return "The cluster has no record of this package for this device. If a restore from a backup lost it, the decision is in review.";
     case "unknownRecommendation":
       return "The package does not contain this version of the recommendation.";
+    case "unknownObservation":
+      return "The chart has no such finding by this clinician.";
     case "invalid":
       return `The action is malformed: ${detail}`;
   }

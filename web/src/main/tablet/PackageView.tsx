@@ -1,5 +1,5 @@
 import { ActionNotes, Badge, Notice, Time, VerdictText } from "../shared/components";
-import { DISPOSITIONS, formatDemographics, formatLabel } from "../shared/format";
+import { DISPOSITIONS, formatDemographics, formatLabel, isDecisionKind } from "../shared/format";
 import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
@@ -28,7 +28,7 @@ function LaterDecision({ entry: { action, result } }: { entry: OutboxEntry }) {
       {result ? (
         <VerdictText verdict={result} />
       ) : (
-        action.kind && (
+        isDecisionKind(action.kind) && (
           <Badge tone="info">{formatLabel(DISPOSITIONS[action.kind])}, waiting to sync</Badge>
         )
       )}{" "}

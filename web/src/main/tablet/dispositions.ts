@@ -1,4 +1,4 @@
-import { DISPOSITIONS } from "../shared/format";
+import { DISPOSITIONS, isDecisionKind } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
@@ -27,7 +27,9 @@ export function listCurrentItems(
       later.findLast(({ result }) => !result || result.outcome === "applied")?.action ??
       issued.decision ??
       {};
-    const isOpen = !kind || (kind === "defer" && !(deferUntil && nowMs < Date.parse(deferUntil)));
+    const isOpen =
+      !isDecisionKind(kind) ||
+      (kind === "defer" && !(deferUntil && nowMs < Date.parse(deferUntil)));
     return {
       recommendation: { ...issued, disposition: isOpen ? "open" : DISPOSITIONS[kind] },
       laterEntry: later.at(-1),

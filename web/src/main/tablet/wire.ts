@@ -20,6 +20,8 @@ const KINDS = {
   accept: Wire.Action_Kind.ACCEPT,
   dismiss: Wire.Action_Kind.DISMISS,
   defer: Wire.Action_Kind.DEFER,
+  observe: Wire.Action_Kind.OBSERVE,
+  retract: Wire.Action_Kind.RETRACT,
 };
 
 function parseTime(text?: string): bigint | undefined {
@@ -69,6 +71,7 @@ export function encodeRequest(request: Schemas["SyncRequest"], heldDigests: bigi
         citationIndex: citationIndexes.get(key),
         kind: action.kind && KINDS[action.kind],
         occurredAt: parseTime(action.occurredAt),
+        observation: action.observation && JSON.stringify(action.observation),
         deferUntil: parseTime(action.deferUntil),
       }),
     );

@@ -173,11 +173,16 @@ public final class ActionBatches {
     return actions;
   }
 
-  /** Returns the last action of each citation, latest first. */
+  /**
+   * Returns the last action of each citation, latest first. A finding has its own citation, and no
+   * other spans it.
+   */
   private static List<Action> listCitations(List<Action> actions, int[] citationIndexes) {
     var lastActions = new ArrayList<Action>();
+    int firstIndex = 0;
     for (int i = actions.size() - 1; i >= 0; i--) {
-      int index = 0;
+      boolean isFinding = actions.get(i).hasObservation();
+      int index = isFinding ? lastActions.size() : firstIndex;
       while (index < lastActions.size()
           && !hasSameCitation(lastActions.get(index), actions.get(i))) {
         index++;
@@ -186,6 +191,9 @@ public final class ActionBatches {
         lastActions.add(actions.get(i));
       }
       citationIndexes[i] = index;
+      if (isFinding) {
+        firstIndex = lastActions.size();
+      }
     }
     return lastActions;
   }
@@ -202,7 +210,12 @@ public final class ActionBatches {
     if (!isValid(last)) {
       return Action.Kind.KIND_UNSPECIFIED_VALUE;
     }
-    return last.getWasConflict() ? FlatCitation.FORMER_CONFLICT_KIND : last.getKindValue();
+    if (!last.getWasConflict()) {
+      return last.getKindValue();
+    }
+    return last.hasObservation()
+        ? FlatCitation.FORMER_CONFLICT_FINDING_KIND
+        : FlatCitation.FORMER_CONFLICT_KIND;
   }
 
   private static boolean isValid(Action action) {
@@ -224,6 +237,10 @@ public final class ActionBatches {
       output.putBytes(
           Action.EXTRA_FIELDS_FIELD_NUMBER,
           ByteSpan.of(action.getExtraFields(index).toByteArray()));
+    }
+    if (action.hasObservation()) {
+      output.putBytes(
+          Action.OBSERVATION_FIELD_NUMBER, ByteSpan.of(action.getObservation().toByteArray()));
     }
     output.endField(start);
   }

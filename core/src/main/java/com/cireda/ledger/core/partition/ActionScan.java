@@ -166,6 +166,7 @@ final class ActionScan {
 
   private boolean isSelected(DecidedAction decided) {
     return decided.getVerdict().getReason() == Verdict.Reason.APPLIED
+        && !decided.getAction().hasObservation()
         && isSelectedByVersion.computeIfAbsent(
             VersionId.of(memberId, decided.getAction()), id -> filter.test(readVersion(id)));
   }

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -19,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings members' recommendations up to date. */
@@ -27,6 +29,7 @@ final class Evaluator {
   private final ChartStore charts;
   private final PendingMembers pending;
   private final DueMemberScanner scanner;
+  private Consumer<RecommendationVersion> versionListener = _ -> {};
 
   Evaluator(
       MemberStore store, ChartStore charts, PendingMembers pending, DueMemberScanner scanner) {
@@ -35,6 +38,23 @@ final class Evaluator {
     this.charts = charts;
     this.pending = pending;
     this.scanner = scanner;
+  }
+
+  /** Returns an evaluator that also passes each version that it writes to {@code listener}. */
+  Evaluator withVersionListener(Consumer<RecommendationVersion> listener) {
+    var copy = new Evaluator(store, charts, pending, scanner);
+    copy.versionListener = listener;
+    return copy;
+  }
+
+  ChartStore getCharts() {
+    return charts;
+  }
+
+  /** Writes an evaluation of all of the member's facts, and returns the new state. */
+  MemberState writeEvaluation(Member member, EvaluationResult result, ApplyContext context) {
+    pending.remove(member.getMemberId(), context.writer());
+    return writeResult(member.getMemberId(), result, context.getFreshness(member), context);
   }
 
   /** Applies the memo of {@code recomputation} if it is current, and otherwise evaluates. */
@@ -175,6 +195,7 @@ final class Evaluator {
       String memberId, EvaluationResult result, Freshness freshness, ApplyContext context) {
     for (RecommendationVersion version : result.getVersionsList()) {
       writeVersion(version, freshness, context);
+      versionListener.accept(version);
     }
     var state = result.getState().toBuilder();
     for (int i = 0; i < state.getRecommendationsCount(); i++) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Citation;
 
 /**
@@ -19,6 +20,15 @@ record FlatCitation(
     long occurredAt) {
   /** The {@code kind} of actions that must not be applied; no {@code Action.Kind} has it. */
   static final int FORMER_CONFLICT_KIND = 15;
+
+  /** The same for findings. */
+  static final int FORMER_CONFLICT_FINDING_KIND = 14;
+
+  boolean isFinding() {
+    return kind == Action.Kind.OBSERVE_VALUE
+        || kind == Action.Kind.RETRACT_VALUE
+        || kind == FORMER_CONFLICT_FINDING_KIND;
+  }
 
   static FlatCitation of(String memberId, Citation citation) {
     return new FlatCitation(

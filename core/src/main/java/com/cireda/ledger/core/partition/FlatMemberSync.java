@@ -36,6 +36,15 @@ record FlatMemberSync(
         memberKey, packageNumber, visits, ActionBatches.unpackCitations(actions), actions, null);
   }
 
+  boolean hasFinding() {
+    for (int index = 0; index < citations.size(); index++) {
+      if (citations.get(index).isFinding()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the row that stores {@code event}, which is flat. */
   byte[] toStoredRow(byte[] event) {
     if (released == null) {

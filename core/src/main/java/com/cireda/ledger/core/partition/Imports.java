@@ -9,6 +9,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.ArrayList;
@@ -18,8 +19,11 @@ import java.util.List;
 /**
  * What a member takes over with identifiers: their facts, and the actions that other members'
  * devices applied on those facts, so that a later retraction still sends the actions to review.
+ *
+ * @param findings all those of a split member, and their markers
  */
-record Imports(List<Fact> facts, List<AppliedAction> actions, boolean lacksActions) {
+record Imports(
+    List<Fact> facts, List<AppliedAction> actions, boolean lacksActions, List<Fact> findings) {
   /** Its timeline drops only identical rows, so every stored delivery moves. */
   private static final int EXACT_COPY_ENGINE_VERSION = 2;
 
@@ -44,11 +48,14 @@ record Imports(List<Fact> facts, List<AppliedAction> actions, boolean lacksActio
    */
   static Imports parse(MemberUpdate update, Iterator<List<Row>> answers, long systemTime) {
     var facts = new ArrayList<Fact>();
+    var findings = new ArrayList<Fact>();
     var actions = InheritedActions.newBuilder();
     for (MemberUpdate.Import source : update.getImportsList()) {
-      facts.addAll(
-          Timeline.of(StoredChart.ofRows(answers.next()), systemTime - 1, EXACT_COPY_ENGINE_VERSION)
-              .listRevisions(source.getIdentifiersList()));
+      Timeline timeline =
+          Timeline.of(
+              StoredChart.ofRows(answers.next()), systemTime - 1, EXACT_COPY_ENGINE_VERSION);
+      facts.addAll(timeline.listRevisions(source.getIdentifiersList()));
+      findings.addAll(Findings.listEffective(timeline.getRecords().values()));
       if (Keys.isMember(source.getHolder())) {
         Messages.parseAll(InheritedActions.parser(), answers.next()).forEach(actions::mergeFrom);
       }
@@ -56,6 +63,6 @@ record Imports(List<Fact> facts, List<AppliedAction> actions, boolean lacksActio
     update
         .getAddedFactsList()
         .forEach(fact -> facts.add(fact.toBuilder().setSystemTime(systemTime).build()));
-    return new Imports(facts, actions.getActionsList(), actions.getIncomplete());
+    return new Imports(facts, actions.getActionsList(), actions.getIncomplete(), findings);
   }
 }

@@ -1,7 +1,9 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberUpdate;
@@ -10,6 +12,7 @@ import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.Iterator;
 import java.util.List;
@@ -28,7 +31,7 @@ final class MemberUpdates {
   }
 
   /** {@code imported} answers {@link Partition#listImports}. */
-  void applyUpdates(Slice slice, List<List<Row>> imported, ApplyContext context) {
+  void applyUpdates(Catalog catalog, Slice slice, List<List<Row>> imported, ApplyContext context) {
     for (Separation separation : slice.getSeparationsList()) {
       MemberStore.Head merged = Objects.requireNonNull(store.getHead(separation.getMemberId()));
       context.reviews().addAfterSplit(merged, separation.getIdentifiersList());
@@ -40,12 +43,20 @@ final class MemberUpdates {
           context.environment(),
           timeline ->
               updateMember(
-                  update, timeline, Imports.parse(update, answers, context.systemTime()), context));
+                  catalog,
+                  update,
+                  timeline,
+                  Imports.parse(update, answers, context.systemTime()),
+                  context));
     }
   }
 
   private void updateMember(
-      MemberUpdate update, Timeline timeline, Imports imports, ApplyContext context) {
+      Catalog catalog,
+      MemberUpdate update,
+      Timeline timeline,
+      Imports imports,
+      ApplyContext context) {
     Member member = update.getMember();
     String memberId = member.getMemberId();
 
@@ -58,6 +69,15 @@ final class MemberUpdates {
         ChartBlock.newBuilder()
             .addAllUnlinked(update.getUnlinkedList())
             .addAllFacts(imports.facts());
+    if (update.hasSplitSides()) {
+      List<Fact> findings =
+          update.getSplit()
+              ? Findings.listEffective(timeline.getRecords().values())
+              : imports.findings();
+      block.addAllFacts(
+          new FindingDisputes(catalog, update.getSplitSides(), context)
+              .disputeFindings(memberId, findings));
+    }
     if (block.getFactsCount() > 0 || block.getUnlinkedCount() > 0) {
       timeline.addBlock(charts.appendMoved(memberId, block.build(), context), _ -> true);
     }

@@ -26,6 +26,7 @@ public record MovedFactsRead(
   @Override
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
+    identifiers.addAll(source.getFindingOwnersList());
     Predicate<Fact> isMoved = fact -> Timeline.isFrom(fact, identifiers);
     ChartHandle chart = ChartHandle.open(reader, source.getHolder(), systemTime - 1);
     return ChartMemory.EXPORTS.runTask(

@@ -71,12 +71,13 @@ public final class Partition {
     charts.applyFacts(catalog, slice, context);
     MessageArchive.addMessages(slice.getArchivedList(), reader, context);
     DependencyRows.applySlice(slice, writer);
-    memberUpdates.applyUpdates(slice, imported, context);
-    charts.writeRefusalCounts(context);
+    memberUpdates.applyUpdates(catalog, slice, imported, context);
+
     List<byte[]> syncRows =
         slice.getMemberSyncsCount() > 0 || slice.hasDeviceSync()
             ? applySync(catalog, new SyncSlice(slice.toByteArray()), context)
             : List.of();
+    charts.writeRefusalCounts(context);
     // Apply does not read its own uncommitted writes, so it visits a member once per slice.
     var recomputedIds = new HashSet<String>();
     for (Recomputation recomputation : slice.getRecomputationsList()) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Continuation;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberStateOrBuilder;
@@ -43,6 +44,13 @@ public final class Recommendations {
     return index < 0 || state.getRecommendations(index).hasWithdrawal()
         ? null
         : state.getRecommendations(index);
+  }
+
+  static @Nullable Continuation findContinuation(MemberState state, String ruleId, int version) {
+    return state.getContinuationsList().stream()
+        .filter(item -> item.getRuleId().equals(ruleId) && item.getVersion() == version)
+        .findFirst()
+        .orElse(null);
   }
 
   static boolean hasDecision(MemberState state) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Continuation;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.storage.ByteSpan;
@@ -45,7 +46,13 @@ final class Revalidation {
     return switch (verdict.getReason()) {
       case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE ->
           true;
-      case APPLIED, UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, INVALID, UNRECOGNIZED -> false;
+      case APPLIED,
+          UNKNOWN_PACKAGE,
+          UNKNOWN_RECOMMENDATION,
+          UNKNOWN_OBSERVATION,
+          INVALID,
+          UNRECOGNIZED ->
+          false;
     };
   }
 
@@ -58,7 +65,7 @@ final class Revalidation {
     return Arrays.asList(verdicts);
   }
 
-  private Verdict decideVerdict(FlatCitation citation) {
+  Verdict decideVerdict(FlatCitation citation) {
     if (citation.kind() == Action.Kind.KIND_UNSPECIFIED_VALUE) {
       return createRefusal(Verdict.Reason.INVALID).build();
     }
@@ -68,7 +75,8 @@ final class Revalidation {
     FlatState citedState = Objects.requireNonNull(cited.state());
     int shownIndex = citedState.findIndex(citation.ruleId());
     FlatRecommendation shown = shownIndex < 0 ? null : citedState.recommendations().get(shownIndex);
-    if (shown == null || shown.withdrawal() != null || shown.version() != citation.version()) {
+    if (!citation.isFinding()
+        && (shown == null || shown.withdrawal() != null || shown.version() != citation.version())) {
       return createRefusal(Verdict.Reason.UNKNOWN_RECOMMENDATION).build();
     }
     if (citedState.getIdentityVersion() != state.getIdentityVersion()) {
@@ -76,26 +84,45 @@ final class Revalidation {
           .setIdentityVersion(state.getIdentityVersion())
           .build();
     }
+    if (citation.isFinding()) {
+      return citation.kind() == FlatCitation.FORMER_CONFLICT_FINDING_KIND
+          ? createRefusal(Verdict.Reason.CONFLICT_BEFORE_RESTORE).build()
+          : APPLIED;
+    }
     int index = state.findIndex(citation.ruleId());
     FlatRecommendation current = state.recommendations().get(index);
     if (current.withdrawal() != null) {
       Withdrawal withdrawal = current.withdrawal().parseMessage(Withdrawal.parser());
       return createRefusal(Verdict.Reason.WITHDRAWN).setWithdrawal(withdrawal).build();
     }
-    if (current.version() != shown.version()) {
+    boolean isContinued = current.version() != citation.version();
+    if (isContinued && !continuesCitation(state, current, citation)) {
       return createRefusal(Verdict.Reason.SUPERSEDED).setVersion(current.version()).build();
     }
     boolean decidedByThisDevice =
         current.decision() != null && current.decision().deviceId().equals(deviceId);
     FlatDecision other = decidedByThisDevice ? current.otherDecision() : current.decision();
-    if (other != null && other.systemTime() > cited.systemTime()) {
-      return createRefusal(Verdict.Reason.ALREADY_DECIDED).setDecision(other.toMessage()).build();
+    FlatDecision rival = other == null && isContinued ? current.previousDecision() : other;
+    if (rival != null
+        && rival.systemTime() > cited.systemTime()
+        && !rival.deviceId().equals(deviceId)) {
+      return createRefusal(Verdict.Reason.ALREADY_DECIDED).setDecision(rival.toMessage()).build();
     }
     if (citation.kind() == FlatCitation.FORMER_CONFLICT_KIND) {
       return createRefusal(Verdict.Reason.CONFLICT_BEFORE_RESTORE).build();
     }
     state.recommendations().set(index, current.withDecisions(createDecision(citation), other));
     return APPLIED;
+  }
+
+  private boolean continuesCitation(
+      FlatState current, FlatRecommendation standing, FlatCitation citation) {
+    Continuation continuation =
+        Recommendations.findContinuation(
+            current.toMessage(), standing.ruleId(), standing.version());
+    return continuation != null
+        && continuation.getFirstVersion() <= citation.version()
+        && continuation.getDeviceId().equals(deviceId.decodeText());
   }
 
   private boolean loadPackage(FlatCitation citation) {

@@ -66,7 +66,7 @@ final class SyncApplication {
     var outcomes = new ArrayList<Outcome>(memberSyncs.size());
     for (FlatMemberSync sync : memberSyncs) {
       Heads.Head head = heads.findHead(sync.memberKey());
-      if (head == null || mayBeOutdated(head)) {
+      if (head == null || mayBeOutdated(head) || sync.hasFinding()) {
         return null;
       }
       outcomes.add(decideMember(sync, head, head.latest().state(), false));
@@ -87,6 +87,16 @@ final class SyncApplication {
     for (FlatMemberSync sync : memberSyncs) {
       Heads.Head head = store.readHead(sync.memberKey());
       FlatState state = head.latest().state();
+      if (state != null && sync.hasFinding()) {
+        var result =
+            new FindingApplication(store, evaluator, catalog, context, deviceId, sync)
+                .applyActions();
+        rows.add(
+            recordOutcome(
+                createOutcome(
+                    sync, head, result.state(), result.verdicts(), state.findLastDecisionTime())));
+        continue;
+      }
       // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
       if (mayBeOutdated(head)) {
         state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
@@ -123,6 +133,15 @@ final class SyncApplication {
                 head.latest(),
                 time -> findEvent(sync.memberKey(), time, mayRead))
             .decideAll(sync.citations());
+    return createOutcome(sync, head, state, verdicts, previousDecisionTime);
+  }
+
+  private Outcome createOutcome(
+      FlatMemberSync sync,
+      Heads.Head head,
+      @Nullable FlatState state,
+      List<Verdict> verdicts,
+      long previousDecisionTime) {
     int packageNumber = state == null ? FlatEvent.NO_PACKAGE : sync.packageNumber();
     var next =
         new FlatEvent(

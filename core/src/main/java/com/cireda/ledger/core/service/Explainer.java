@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
@@ -86,7 +87,7 @@ final class Explainer {
     Verdict.Reason reason = action.verdict().getReason();
     return reason == Verdict.Reason.SUPERSEDED
         || reason == Verdict.Reason.WITHDRAWN
-        || reason == Verdict.Reason.IDENTITY_CHANGED;
+        || (reason == Verdict.Reason.IDENTITY_CHANGED && !action.action().hasObservation());
   }
 
   /**
@@ -111,7 +112,7 @@ final class Explainer {
     Iterator<Explanation> explanations =
         explainAll(
                 reviews.stream()
-                    .filter(review -> !followsRestore(review))
+                    .filter(Explainer::citesVersion)
                     .map(Explainer::getSubject)
                     .toList())
             .iterator();
@@ -119,9 +120,43 @@ final class Explainer {
     for (ReviewView review : reviews) {
       explained.add(
           new ExplainedReview(
-              review, followsRestore(review) ? explainRestore(review) : explanations.next()));
+              review,
+              citesVersion(review)
+                  ? explanations.next()
+                  : followsRestore(review)
+                      ? explainRestore(review)
+                      : explainFinding(review.action())));
     }
     return explained;
+  }
+
+  private static boolean citesVersion(ReviewView review) {
+    return !followsRestore(review) && !review.action().action().hasObservation();
+  }
+
+  /** The summary has no value, because a device keeps notices that may be about another person. */
+  private Explanation explainFinding(ActionView finding) {
+    String subject =
+        switch (finding.action().getObservation().getType()) {
+          case VITAL -> "a vital sign";
+          case ALLERGY -> "an allergy";
+          default -> "the use of a drug";
+        };
+    String verb = finding.action().getKind() == Action.Kind.OBSERVE ? "recorded " : "retracted ";
+    long shownAt =
+        finding.verdict().getReason() == Verdict.Reason.APPLIED
+            ? finding.systemTime()
+            : PackageIds.parseSystemTime(finding.action().getPackageId());
+    return new Explanation(
+        snapshot.rewindTo(shownAt).getMember(finding.getMemberId()).getDemographics(),
+        RecommendationVersion.newBuilder()
+            .setSeverity(Severity.WARNING)
+            .setSummary(
+                "The clinician " + verb + subject + ". A reviewer must confirm the patient.")
+            .build(),
+        List.of(),
+        0,
+        /* areChangesUnknown= */ false);
   }
 
   private static boolean followsRestore(ReviewView review) {

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 
@@ -60,12 +61,18 @@ final class FactHolders {
         && versions.hasNext()) {
       MemberVersion older = versions.next();
       long systemTime = newer.systemTime();
+      String mergedInto =
+          newer.member().getMergedInto().equals(older.member().getMergedInto())
+              ? ""
+              : newer.member().getMergedInto();
       var kept = new HashSet<>(newer.member().getIdentifiersList());
       // One change moves all its identifiers to one member.
       older.member().getIdentifiersList().stream()
           .filter(identifier -> !kept.contains(identifier))
           .findFirst()
           .map(identifier -> directory.getLinkedMemberId(identifier, systemTime))
+          // A member without identifiers can have findings.
+          .or(() -> Optional.of(mergedInto).filter(id -> !id.isEmpty()))
           .ifPresent(targetId -> moves.add(new Move(systemTime, targetId)));
       newer = older;
     }

@@ -127,9 +127,10 @@ final class NoticeReader {
     return notices;
   }
 
-  /** Returns each device's last action on each version, with its text abridged. */
+  /** Returns each device's findings and last action on each version, with its text abridged. */
   private List<ReviewView> listNotices(List<Row> answer) {
-    record Subject(String deviceId, VersionId versionId, boolean isUndermined) {}
+    record Subject(
+        String deviceId, VersionId versionId, boolean isUndermined, long findingSequence) {}
     var lastBySubject = new LinkedHashMap<Subject, ReviewView>();
     for (ReviewItems row : Messages.parseAll(ReviewItems.parser(), answer)) {
       streamActionReviews(snapshot, row)
@@ -140,7 +141,10 @@ final class NoticeReader {
                   new Subject(
                       view.action().deviceId(),
                       view.action().getCitedVersionId(),
-                      view.isUndermined()),
+                      view.isUndermined(),
+                      view.action().action().hasObservation()
+                          ? view.action().action().getSequence()
+                          : 0),
                   view.withAction(view.action().withAbridgedText())));
     }
     return List.copyOf(lastBySubject.values());

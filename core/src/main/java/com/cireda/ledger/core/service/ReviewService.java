@@ -111,21 +111,34 @@ public final class ReviewService {
    * resend.
    */
   public long resolveReview(Principal user, String reviewId, String note, OptionalLong seenAt) {
+    return resolveReview(
+        user, reviewId, ReviewResolution.newBuilder().setNote(note).build(), seenAt);
+  }
+
+  /** As above. {@code choice} has the note and, for a finding, where it belongs. */
+  public long resolveReview(
+      Principal user, String reviewId, ReviewResolution choice, OptionalLong seenAt) {
     var originalTime = new AtomicLong();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           StoredReview review = StoredReview.readById(snapshot, reviewId);
           var requested =
-              ReviewResolution.newBuilder()
+              choice.toBuilder()
                   .setReviewId(ReviewView.formatId(review.row(), review.index()))
                   .setUserId(user.formatActor())
-                  .setNote(note)
                   .build();
           ReviewResolution saved = review.resolution();
           if (saved == null) {
+            FindingFiling.checkResolution(review.getItem(), requested);
             long seenTime = seenAt.orElse(StoredReview.parseCauseTime(reviewId));
             Proposal proposal = planResolution(snapshot, review, requested);
             excludeUnseenCauses(proposal, snapshot, review, seenTime);
+            if (FindingFiling.needsFiling(review.getItem())) {
+              new FindingFiling(snapshot, proposal, review.toView().action(), requested)
+                  .planFiling(
+                      new RelatedReviews(snapshot, List.of(review))
+                          .listCauseHolders(review, snapshot.asOf()));
+            }
             return proposal;
           }
           if (!saved.toBuilder().clearSystemTime().build().equals(requested)) {

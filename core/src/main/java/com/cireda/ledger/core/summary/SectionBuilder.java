@@ -27,14 +27,18 @@ final class SectionBuilder {
   record Candidate(Fact fact, Role role, long time, boolean isContradicted) {}
 
   /** Within a group, only the newest candidates of a series are kept. */
-  private record SeriesKey(Role role, String sourceId, int type, String code) {
+  private record SeriesKey(Role role, String sourceId, int type, String code, String directions) {
     static SeriesKey of(Candidate candidate) {
       Fact fact = candidate.fact();
       return switch (candidate.role()) {
-        case MEASUREMENT, EXPIRED_FILL -> new SeriesKey(candidate.role(), "", 0, "");
+        case MEASUREMENT, EXPIRED_FILL -> new SeriesKey(candidate.role(), "", 0, "", "");
         case STATEMENT, NEGATION ->
             new SeriesKey(
-                candidate.role(), fact.getSourceId(), fact.getTypeValue(), fact.getCode());
+                candidate.role(),
+                fact.getSourceId(),
+                fact.getTypeValue(),
+                fact.getCode(),
+                fact.getDirections());
       };
     }
   }

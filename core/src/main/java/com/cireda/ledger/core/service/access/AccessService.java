@@ -13,6 +13,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import java.time.Instant;
@@ -74,6 +75,11 @@ public final class AccessService {
 
   public Registration putSource(Principal admin, SourcePatch patch) {
     Source source = patch.source();
+    if (source.getSourceId().equals(Findings.SOURCE_ID)) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "sourceId '" + Findings.SOURCE_ID + "' is reserved for clinicians' findings");
+    }
     var credential =
         Credential.newBuilder().setKind(Credential.Kind.SOURCE).setId(source.getSourceId());
     return registerCredential(

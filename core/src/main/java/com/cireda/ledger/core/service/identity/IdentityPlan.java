@@ -117,19 +117,25 @@ public record IdentityPlan(
 
     List<Identifier> moved = change.getIdentifiersList();
     boolean split = change.getKind() == IdentityChange.Kind.SPLIT;
+    List<Identifier> withFindings = FindingOwners.listMoved(snapshot, change, placements);
     var sourceUpdate =
-        MemberUpdate.newBuilder().setMember(from).addAllUnlinked(moved).setSplit(split);
+        MemberUpdate.newBuilder().setMember(from).addAllUnlinked(withFindings).setSplit(split);
     var source =
         MemberUpdate.Import.newBuilder()
             .setHolder(from.getMemberId())
-            .addAllIdentifiers(moved)
+            .addAllIdentifiers(withFindings)
             .setMerge(!split);
+    var targetUpdate = MemberUpdate.newBuilder().setMember(into);
+    if (split && snapshot.getEnvironment().engineVersion() >= 4) {
+      source.addAllFindingOwners(FindingOwners.listAll(snapshot, change));
+      targetUpdate.setSplitSides(
+          sourceUpdate
+              .getSplitSidesBuilder()
+              .setFromMemberId(from.getMemberId())
+              .setIntoMemberId(into.getMemberId()));
+    }
     addUpdate(snapshot, sourceUpdate.build(), List.of(), proposal);
-    addUpdate(
-        snapshot,
-        MemberUpdate.newBuilder().setMember(into).addImports(source).build(),
-        moved,
-        proposal);
+    addUpdate(snapshot, targetUpdate.addImports(source).build(), moved, proposal);
     proposal.editCatalog().setIdentityChange(change).addAllSourcePatients(patients);
     patients.forEach(
         patient -> proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier())));

@@ -76,12 +76,13 @@ final class Tracer {
     identifiersByMember.put(change.getIntoMemberId(), moved);
     // A preview's change is later than its snapshot.
     int engineVersion = getEngineVersion(Math.min(change.getSystemTime(), snapshot.asOf()));
-    for (Separations.Placement placement : Separations.listAll(before, change, engineVersion)) {
+    List<Separations.Placement> placements = Separations.listAll(before, change, engineVersion);
+    for (Separations.Placement placement : placements) {
       identifiersByMember.put(
           placement.member().getMemberId(),
           Stream.concat(moved.stream(), placement.separated().stream()).toList());
     }
-    var movedSet = new HashSet<>(moved);
+    var movedSet = new HashSet<>(FindingOwners.listMoved(before, change, placements));
     List<Fact> facts =
         before.readWholeChart(
             change.getFromMemberId(),

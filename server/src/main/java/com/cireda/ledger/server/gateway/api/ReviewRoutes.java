@@ -69,13 +69,19 @@ public final class ReviewRoutes {
 
   private Reply resolveReview(Request request) {
     String reviewId = request.getPathParameter("reviewId", ActionJson::checkReference);
-    String note = request.decodeBody(body -> body.get("note", Texts::checkReason));
+    ReviewResolution choice =
+        request.decodeBody(body ->
+            ReviewResolution.newBuilder()
+                .setNote(body.get("note", Texts::checkReason))
+                .setFileUnder(body.find("fileUnder", Texts::checkIdentifier).orElse(""))
+                .setDiscard(body.getFlag("discard"))
+                .build());
     return Replies.ofCommit(
         ledger
             .getRepeatableServices(request.computeRequestId())
             .reviews()
             .resolveReview(
-                request.getCaller(), reviewId, note, Queries.findSystemTime(request, "asOf")));
+                request.getCaller(), reviewId, choice, Queries.findSystemTime(request, "asOf")));
   }
 
   private static void writeItem(JsonWriter json, QueueItem item) throws IOException {
@@ -148,6 +154,10 @@ public final class ReviewRoutes {
         (_, resolution) -> {
           json.put("actor", resolution.getUserId());
           json.put("note", resolution.getNote());
+          json.putIfNotEmpty("fileUnder", resolution.getFileUnder());
+          if (resolution.getDiscard()) {
+            json.put("discard", true);
+          }
           json.putSystemTime("systemTime", resolution.getSystemTime());
         });
   }

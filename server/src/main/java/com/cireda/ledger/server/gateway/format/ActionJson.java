@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Decision;
 import com.cireda.ledger.core.model.ExtraField;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ public final class ActionJson {
   private static final int MAX_REFERENCE_BYTES = 512;
   private static final int MAX_QUOTED_LENGTH = 200;
   private static final EnumNames<Action.Kind> KINDS =
-      new EnumNames<>(EnumSet.range(Action.Kind.ACCEPT, Action.Kind.DEFER));
+      new EnumNames<>(EnumSet.range(Action.Kind.ACCEPT, Action.Kind.RETRACT));
 
   private ActionJson() {}
 
@@ -35,10 +37,16 @@ public final class ActionJson {
 
   private static Action readAction(JsonReader reader, Action.Builder action) throws IOException {
     boolean hasVersion = false;
+    String observation = null;
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       if (field.equals("sequence")) {
         action.setSequence(reader.getLong(1, Long.MAX_VALUE));
+        continue;
+      }
+      if (field.equals(FindingJson.FIELD) && !reader.isString()) {
+        observation = reader.readRawValue();
+        action.addExtraFieldsBuilder().setName(field).setValue(toWellFormed(observation));
         continue;
       }
       hasVersion |= field.equals("recommendationVersion");
@@ -49,6 +57,12 @@ public final class ActionJson {
       }
     }
     reader.requireField(action.getSequence() != 0, "sequence");
+    if (observation != null && Findings.isFinding(action)) {
+      action.removeExtraFields(
+          Iterables.indexOf(
+              action.getExtraFieldsList(), extra -> extra.getName().equals(FindingJson.FIELD)));
+      FindingJson.readObservation(action, observation);
+    }
     return completeAction(action, hasVersion);
   }
 
@@ -74,8 +88,12 @@ public final class ActionJson {
     if (action.getInvalidCause().isEmpty()) {
       requireField(action, !action.getMemberId().isEmpty(), "memberId");
       requireField(action, !action.getPackageId().isEmpty(), "packageId");
-      requireField(action, !action.getRecommendationId().isEmpty(), "recommendationId");
-      requireField(action, hasVersion, "recommendationVersion");
+      if (Findings.isFinding(action)) {
+        requireField(action, action.hasObservation(), FindingJson.FIELD);
+      } else {
+        requireField(action, !action.getRecommendationId().isEmpty(), "recommendationId");
+        requireField(action, hasVersion, "recommendationVersion");
+      }
       requireField(action, action.getKind() != Action.Kind.KIND_UNSPECIFIED, "kind");
       requireField(action, action.hasOccurredAt(), "occurredAt");
     }
@@ -93,7 +111,11 @@ public final class ActionJson {
     json.putIfNotEmpty("memberId", memberId);
     json.putIfNotEmpty("packageId", action.getPackageId());
     json.putIfNotEmpty("recommendationId", action.getRecommendationId());
-    json.put("recommendationVersion", action.getRecommendationVersion());
+    if (action.hasObservation()) {
+      json.putObjectOrNull(FindingJson.FIELD, action.getObservation(), FactJson::writeObservation);
+    } else {
+      json.put("recommendationVersion", action.getRecommendationVersion());
+    }
     if (action.getKind() != Action.Kind.KIND_UNSPECIFIED) {
       json.put("kind", action.getKind());
     }
@@ -165,7 +187,7 @@ public final class ActionJson {
   }
 
   /** Returns storable text that still differs, as a rule, when {@code value} does. */
-  private static String abbreviateValue(String value) {
+  static String abbreviateValue(String value) {
     String text =
         value.length() <= MAX_QUOTED_LENGTH
             ? value

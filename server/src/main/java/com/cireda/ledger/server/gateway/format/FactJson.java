@@ -80,7 +80,7 @@ public final class FactJson {
     return fact.build();
   }
 
-  private static void readField(JsonReader reader, String field, Fact.Builder fact, ZoneId zone)
+  static void readField(JsonReader reader, String field, Fact.Builder fact, ZoneId zone)
       throws IOException {
     switch (field) {
       case "patientId" -> fact.setPatientId(Texts.checkIdentifier(reader.getString()));
@@ -137,6 +137,8 @@ public final class FactJson {
       }
       case "daysSupply" -> fact.setDaysSupply((int) reader.getLong(0, MAX_DAYS_SUPPLY));
       case "comparator" -> fact.setComparator(parseComparator(reader.getString()));
+      case "directions" -> fact.setDirections(Texts.checkNote(reader.getString()));
+      case "prescriber" -> fact.setPrescriber(Texts.checkLabel(reader.getString()));
       case "negated" -> fact.setNegated(reader.getBoolean());
       case "display" -> fact.setDisplay(Texts.checkNote(reader.getString()));
       case "qualifiers" ->
@@ -212,6 +214,18 @@ public final class FactJson {
     if (fact.getPrefix()) {
       json.put("prefix", true);
     }
+    writeContent(json, fact);
+    writeValidPeriod(json, fact, fact.getStatus() == Fact.Status.ACTIVE);
+    json.putSystemTime("systemTime", fact.getSystemTime());
+  }
+
+  /** Writes the observation of an action. */
+  static void writeObservation(JsonWriter json, Fact fact) throws IOException {
+    writeContent(json, fact);
+    writeValidPeriod(json, fact, /* hasStart= */ false);
+  }
+
+  private static void writeContent(JsonWriter json, Fact fact) throws IOException {
     if (fact.getType() != Fact.Type.TYPE_UNSPECIFIED) {
       json.put("type", fact.getType());
     }
@@ -237,8 +251,9 @@ public final class FactJson {
     if (fact.getQualifiersCount() > 0) {
       json.putStrings("qualifiers", fact.getQualifiersList());
     }
-    writeValidPeriod(json, fact);
-    json.putSystemTime("systemTime", fact.getSystemTime());
+    json.putIfNotEmpty("directions", fact.getDirections());
+    json.putIfNotEmpty("prescriber", fact.getPrescriber());
+    json.putIfNotEmpty("author", fact.getAuthor());
   }
 
   /** Adds the derivation, which names another patient id and is therefore not part of evidence. */
@@ -261,10 +276,11 @@ public final class FactJson {
     }
   }
 
-  private static void writeValidPeriod(JsonWriter json, Fact fact) throws IOException {
+  private static void writeValidPeriod(JsonWriter json, Fact fact, boolean hasStart)
+      throws IOException {
     if (!fact.getValidFromDate().isEmpty()) {
       json.put("validFrom", fact.getValidFromDate());
-    } else if (fact.getStatus() == Fact.Status.ACTIVE || fact.getValidFrom() != 0) {
+    } else if (hasStart || fact.getValidFrom() != 0) {
       json.putTime("validFrom", fact.getValidFrom());
     }
     if (!fact.getValidToDate().isEmpty()) {

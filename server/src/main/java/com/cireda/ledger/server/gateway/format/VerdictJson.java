@@ -46,7 +46,7 @@ public final class VerdictJson {
         json.put("reason", verdict.getReason());
         json.putObject("replacement", _ -> writeReplacement(json, verdict, successor));
       }
-      case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, INVALID, UNRECOGNIZED -> {
+      case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, UNKNOWN_OBSERVATION, INVALID, UNRECOGNIZED -> {
         json.put("outcome", "rejected");
         json.put("reason", verdict.getReason());
       }

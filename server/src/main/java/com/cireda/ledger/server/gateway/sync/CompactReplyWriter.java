@@ -68,7 +68,7 @@ final class CompactReplyWriter {
           wire.setOutcome(Wire.Result.Outcome.CONFLICT)
               .setReasonValue(verdict.getReasonValue())
               .setReplacement(encodeReplacement(result, reply));
-      case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, INVALID, UNRECOGNIZED ->
+      case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, UNKNOWN_OBSERVATION, INVALID, UNRECOGNIZED ->
           wire.setOutcome(Wire.Result.Outcome.REJECTED).setReasonValue(verdict.getReasonValue());
     }
     setIfNotEmpty(result.getDetail(), wire::setDetail);

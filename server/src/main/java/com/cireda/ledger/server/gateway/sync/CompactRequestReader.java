@@ -5,9 +5,11 @@ import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.ActionJson;
+import com.cireda.ledger.server.gateway.format.FindingJson;
 import com.cireda.ledger.server.gateway.format.SyncJson;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.Texts;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses a {@link Wire.SyncRequest}. The generated parser would allocate every element and unknown
@@ -41,6 +44,7 @@ final class CompactRequestReader {
     String note = "";
     OptionalLong deferUntil = OptionalLong.empty();
     boolean wasConflict;
+    @Nullable String observation;
   }
 
   private final CodedInputStream input;
@@ -176,6 +180,8 @@ final class CompactRequestReader {
         case Wire.Action.NOTE_FIELD_NUMBER * FIELD + DELIMITED -> action.note = readText();
         case Wire.Action.DEFER_UNTIL_FIELD_NUMBER * FIELD ->
             action.deferUntil = OptionalLong.of(input.readSInt64());
+        case Wire.Action.OBSERVATION_FIELD_NUMBER * FIELD + DELIMITED ->
+            action.observation = readText();
         case Wire.Action.WAS_CONFLICT_FIELD_NUMBER * FIELD -> action.wasConflict = input.readBool();
         default -> skipField(tag);
       }
@@ -220,6 +226,9 @@ final class CompactRequestReader {
       if (sent.deferUntil.isPresent()
           && checkTime(action, "deferUntil", sent.deferUntil.getAsLong())) {
         action.setDeferUntil(sent.deferUntil.getAsLong());
+      }
+      if (sent.observation != null && Findings.isFinding(action)) {
+        FindingJson.readObservation(action, sent.observation);
       }
       joined.add(ActionJson.completeAction(action, hasCitation));
     }

@@ -112,6 +112,9 @@ final class WireMessages {
     setIfNotEmpty(fact.getComparator(), wire::setComparator);
     setIfNotEmpty(fact.getValueText(), wire::setValueText);
     setIfNotEmpty(fact.getUnit(), wire::setUnit);
+    setIfNotEmpty(fact.getDirections(), wire::setDirections);
+    setIfNotEmpty(fact.getPrescriber(), wire::setPrescriber);
+    setIfNotEmpty(fact.getAuthor(), wire::setAuthor);
     fact.getQualifiersList().forEach(wire::addQualifiers);
     for (Coding coding : fact.getOtherCodingsList()) {
       Wire.Coding.Builder other =

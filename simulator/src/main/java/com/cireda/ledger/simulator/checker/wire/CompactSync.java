@@ -82,6 +82,7 @@ final class CompactSync {
       case ALREADY_DECIDED -> "alreadyDecided";
       case UNKNOWN_PACKAGE -> "unknownPackage";
       case UNKNOWN_RECOMMENDATION -> "unknownRecommendation";
+      case UNKNOWN_OBSERVATION -> "unknownObservation";
       default -> reason.name().toLowerCase(Locale.ROOT);
     };
   }

@@ -1,0 +1,119 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Disputes the findings that were made while the two sides of a split were one member. Both sides'
+ * partitions derive the same disputes, because no gateway can see a sync that races the split.
+ */
+final class FindingDisputes {
+  /** Bounds the entry's writes. Past it, the oldest vitals stay, and one review says so. */
+  private static final int MAX_DISPUTE_COUNT = 5000;
+
+  private static final Comparator<Fact> OLD_VITALS_LAST =
+      Comparator.comparing((Fact fact) -> fact.getType() != Fact.Type.VITAL)
+          .thenComparingLong(Fact::getSystemTime)
+          .reversed();
+
+  private final Directory directory;
+  private final ApplyContext context;
+  private final MemberUpdate.SplitSides sides;
+  private final Set<Identifier> keptIdentifiers;
+  private final Set<Identifier> movedIdentifiers;
+
+  FindingDisputes(Catalog catalog, MemberUpdate.SplitSides sides, ApplyContext context) {
+    directory = catalog.getDirectory();
+    this.context = context;
+    this.sides = sides;
+    keptIdentifiers = readIdentifiers(directory, sides.getFromMemberId(), context.systemTime());
+    movedIdentifiers =
+        Sets.difference(
+            readIdentifiers(directory, sides.getFromMemberId(), context.systemTime() - 1),
+            keptIdentifiers);
+  }
+
+  /**
+   * Returns the markers for the chart of {@code memberId}, and raises the reviews of the disputed
+   * findings that it holds. {@code findings} are those of the split member, with their markers.
+   */
+  List<Fact> disputeFindings(String memberId, List<Fact> findings) {
+    List<Fact> disputed =
+        findings.stream()
+            .filter(fact -> fact.getDisputedRecordIdsCount() == 0 && mayConcernOtherSide(fact))
+            .sorted(OLD_VITALS_LAST)
+            .toList();
+    if (disputed.size() > MAX_DISPUTE_COUNT) {
+      context.reviews().addIncompleteScan(memberId);
+    }
+    var markers = new LinkedHashSet<Fact>();
+    for (Fact fact : Iterables.limit(disputed, MAX_DISPUTE_COUNT)) {
+      boolean isFinding = Timeline.isObservation(fact);
+      String disputeId =
+          isFinding ? Findings.formatDisputeId(fact.getRecordId()) : fact.getQuarantineId();
+      // No source can send a control character.
+      Fact.Builder marker =
+          Fact.newBuilder()
+              .setSourceId(Findings.SOURCE_ID)
+              .setRecordId('\u0001' + disputeId + '/' + context.systemTime())
+              .setRevision(1)
+              .setQuarantineId(disputeId)
+              .setSystemTime(context.systemTime());
+      if (!getHolder(fact).equals(memberId)) {
+        markers.add(
+            marker
+                .setPatientId(memberId)
+                .setDisplay("A visit finding that may be this member's awaits review")
+                .addAllPossibleTypes(
+                    isFinding ? List.of(fact.getType()) : fact.getPossibleTypesList())
+                .build());
+      } else if (isFinding) {
+        markers.add(
+            marker
+                .setPatientId(fact.getPatientId())
+                .addDisputedRecordIds(fact.getRecordId())
+                .build());
+        context
+            .reviews()
+            .addItems(
+                ReviewItems.newBuilder()
+                    .setMemberId(memberId)
+                    .addItems(Findings.createReviewItem(fact))
+                    .build());
+      }
+    }
+    return List.copyOf(markers);
+  }
+
+  private boolean mayConcernOtherSide(Fact fact) {
+    boolean stays = getHolder(fact).equals(sides.getFromMemberId());
+    String otherId = stays ? sides.getIntoMemberId() : sides.getFromMemberId();
+    return directory.resolveMerges(otherId, fact.getSystemTime()).equals(fact.getPatientId())
+        || !Collections.disjoint(
+            stays ? movedIdentifiers : keptIdentifiers,
+            readIdentifiers(directory, fact.getPatientId(), fact.getSystemTime()));
+  }
+
+  private String getHolder(Fact fact) {
+    return directory.resolveMerges(fact.getPatientId(), context.systemTime());
+  }
+
+  private static Set<Identifier> readIdentifiers(Directory directory, String memberId, long asOf) {
+    return Set.copyOf(
+        Objects.requireNonNull(directory.getMember(memberId, asOf)).getIdentifiersList());
+  }
+}
