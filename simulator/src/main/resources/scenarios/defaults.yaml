@@ -34,7 +34,7 @@ syncs:
   perSecond: 300
   capacityShare: 0            # If perSecond is 0, the rate is this multiple of search.capacity.
   seconds: 20
-  arrival: poisson            # uniform, poisson, peak or burst
+  arrival: poisson            # uniform, poisson, peak, surge or burst
   actionCount: 200
   sharedMemberWeight: 0.5     # Actions on a shared member, relative to an exclusive one.
   heldVersionShare: 0         # Of the versions that a device has, those that it asks to omit.
@@ -105,6 +105,14 @@ search:                       # Finds the highest rate that holds for syncs.seco
   initialStep: 0.5            # Smaller if syncs.perSecond is known to be near the result.
   precision: 0.05
   probeRates: []              # If given, only these probes run, on a schedule that all shards share.
+
+aging:                        # With a dayCount, replaces everything but `cluster`.
+  dayCount: 0                 # Simulated days, of four phases each.
+  checkpointDays: 365         # Days between measurements.
+  deviceCount: 100
+  memberCount: 30000
+  censusCount: 3000           # Members under care, of whom a quarter have a visit on any day.
+  watermarksPerPhase: 3       # Per source.
 
 readsPerSecond: 8
 watermarkIntervalSeconds: 5

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class Store implements KeyValueReader, AutoCloseable {
   public static final String TABLE_RECORD_NAME = "tables";
 
   static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private static final LongAdder READ_ROW_COUNT = new LongAdder();
 
   private final Database database;
   private final Compactor compactor;
@@ -60,8 +63,14 @@ public final class Store implements KeyValueReader, AutoCloseable {
     }
   }
 
+  /** Returns the lookups and scanned rows of all stores of this process. */
+  public static long countReadRows() {
+    return READ_ROW_COUNT.sum();
+  }
+
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
+    READ_ROW_COUNT.increment();
     byte[] encodedKey = StoreKeys.encode(table, key);
     return table == Table.RECORDS && !recordKeys.mayContain(encodedKey)
         ? null
@@ -70,6 +79,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   @Override
   public <T> T decodeValue(Table table, byte[] key, Function<ByteBuffer, T> decoder) {
+    READ_ROW_COUNT.increment();
     return buffer.decodeValue(StoreKeys.encode(table, key), decoder);
   }
 
@@ -78,11 +88,10 @@ public final class Store implements KeyValueReader, AutoCloseable {
     if (limit.rowCount() <= 0 || Arrays.compareUnsigned(from, to) >= 0) {
       return List.of();
     }
-    return buffer
-        .scan(StoreKeys.encode(table, from), StoreKeys.encode(table, to), limit, reverse)
-        .stream()
-        .map(row -> new Row(StoreKeys.decode(row.key()), row.value()))
-        .toList();
+    List<Write> rows =
+        buffer.scan(StoreKeys.encode(table, from), StoreKeys.encode(table, to), limit, reverse);
+    READ_ROW_COUNT.add(Math.max(1, rows.size()));
+    return rows.stream().map(row -> new Row(StoreKeys.decode(row.key()), row.value())).toList();
   }
 
   /** Visits nothing after this instance's first commit, whose rows may not be in a file yet. */

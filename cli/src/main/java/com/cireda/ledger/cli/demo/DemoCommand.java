@@ -78,7 +78,7 @@ public final class DemoCommand implements Callable<Integer> {
               EnumSet.allOf(SimulationOptions.Step.class),
               Slice.ALL,
               null);
-      Report report = Simulation.runScenario(options, LAUNCHER).orElseThrow();
+      var report = (Report) Simulation.runScenario(options, LAUNCHER).orElseThrow();
       output.printf("%s", DemoText.formatReport(report));
       if (report.hasViolation()) {
         return 1;

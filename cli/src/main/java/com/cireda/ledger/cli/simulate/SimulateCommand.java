@@ -1,7 +1,7 @@
 package com.cireda.ledger.cli.simulate;
 
+import com.cireda.ledger.simulator.measure.SimulationReport;
 import com.cireda.ledger.simulator.measure.Slice;
-import com.cireda.ledger.simulator.run.Report;
 import com.cireda.ledger.simulator.run.Simulation;
 import com.cireda.ledger.simulator.run.SimulationOptions;
 import com.cireda.ledger.simulator.run.SimulationOptions.Step;
@@ -121,7 +121,8 @@ public final class SimulateCommand implements Callable<Integer> {
       // Fails now instead of after the run.
       Files.createDirectories(reportFile.toAbsolutePath().resolveSibling(""));
     }
-    Report report = Simulation.runScenario(options, new CommandLauncher(List.of())).orElse(null);
+    SimulationReport report =
+        Simulation.runScenario(options, new CommandLauncher(List.of())).orElse(null);
     if (report == null) {
       return 0;
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +44,28 @@ class SimulateCommandTest {
     assertThat(report.at("/verdicts/applied").asInt()).isPositive();
     assertThat(report.at("/events/split/conflictCount").asInt()).isEqualTo(9);
     assertThat(report.path("faults")).isNotEmpty();
+  }
+
+  @Test
+  @Tag("slow")
+  void shortDecadeReadsEveryVerdictBack() throws IOException {
+    Path scenario =
+        Files.writeString(
+            directory.resolve("fortnight.yaml"),
+"""
+extends: decade
+scale: 0.05
+cluster: {nodeCount: 1}
+aging: {dayCount: 14, checkpointDays: 7}
+""");
+
+    JsonNode report = runScenario(scenario);
+
+    JsonNode totals = report.required("totals");
+    assertThat(totals.path("auditedActionCount").asLong())
+        .isPositive()
+        .isEqualTo(totals.path("appliedCount").asLong() + totals.path("conflictCount").asLong());
+    assertThat(report.at("/growth/restart.rowCount").asDouble()).isPositive();
   }
 
   @Test

@@ -5,8 +5,10 @@ import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.store.Store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -23,6 +25,8 @@ final class NodeMetrics {
   static void registerMeters(MeterRegistry meters, NodeRuntime runtime, Admission admission) {
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
+    FunctionCounter.builder("cireda.store.read.rows", runtime, _ -> Store.countReadRows())
+        .register(meters);
     new FileDescriptorMetrics().bindTo(meters);
 
     // The status reads storage and the endpoint is public, so a scrape may reuse a recent one.

@@ -35,8 +35,7 @@ import org.slf4j.LoggerFactory;
 /** Reads from individual nodes, outside the history. Thread-safe. */
 public final class ClusterObserver implements ClusterReader, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterObserver.class);
-  private static final Pattern CPU_METRIC =
-      Pattern.compile("(?m)^process_cpu_time_ns_total\\S* (\\S+)$");
+
   private static final int POLLS_PER_MESSAGE = 100;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -84,16 +83,23 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
 
   /** Returns the CPU time of each node that answers, by node id, in nanoseconds. */
   public Map<String, Long> readCpuNanos() {
-    Map<String, Long> nanosByNodeId = new HashMap<>();
+    return readMetric("process_cpu_time_ns_total");
+  }
+
+  /**
+   * Returns the first series of the metric {@code name} from each node that answers, by node id.
+   */
+  public Map<String, Long> readMetric(String name) {
+    Pattern pattern = Pattern.compile("(?m)^" + name + "\\S* (\\S+)$");
+    Map<String, Long> valuesByNodeId = new HashMap<>();
     readFromNodes("/metrics", STATUS_TIMEOUT)
         .forEach((nodeId, reply) -> {
-          Matcher metric =
-              CPU_METRIC.matcher(new String(reply.decodeBody(), StandardCharsets.UTF_8));
+          Matcher metric = pattern.matcher(new String(reply.decodeBody(), StandardCharsets.UTF_8));
           if (metric.find()) {
-            nanosByNodeId.put(nodeId, (long) Double.parseDouble(metric.group(1)));
+            valuesByNodeId.put(nodeId, (long) Double.parseDouble(metric.group(1)));
           }
         });
-    return nanosByNodeId;
+    return valuesByNodeId;
   }
 
   /** Returns the replies with status 200, by node id. */

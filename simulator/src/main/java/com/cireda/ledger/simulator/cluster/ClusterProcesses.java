@@ -126,6 +126,27 @@ public final class ClusterProcesses implements AutoCloseable {
             "sh", "-c", "kill -%s %d".formatted(name, getProcess(getNode(nodeId)).pid())));
   }
 
+  /** Runs a full garbage collection on the node. */
+  public long measureLiveHeapBytes(String nodeId) throws IOException {
+    Process jcmd =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                Long.toString(getProcess(getNode(nodeId)).pid()),
+                "GC.class_histogram")
+            .redirectErrorStream(true)
+            .start();
+    try (var output = jcmd.inputReader()) {
+      String totalLine =
+          output
+              .lines()
+              .filter(line -> line.startsWith("Total"))
+              .findFirst()
+              .orElseThrow(
+                  () -> new IOException("jcmd printed no class histogram of node " + nodeId));
+      return Long.parseLong(totalLine.substring(totalLine.lastIndexOf(' ') + 1));
+    }
+  }
+
   public List<String> listNodeIds() throws IOException {
     return ClusterFile.read(directory).nodes().stream().map(ClusterFile.Node::id).toList();
   }

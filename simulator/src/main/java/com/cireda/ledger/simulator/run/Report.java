@@ -5,6 +5,7 @@ import com.cireda.ledger.simulator.checker.CheckReport;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.measure.Recovery;
+import com.cireda.ledger.simulator.measure.SimulationReport;
 import com.cireda.ledger.simulator.measure.Timeline;
 import com.cireda.ledger.simulator.measure.Waits;
 import com.cireda.ledger.simulator.scenario.Scenario;
@@ -24,7 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The report of one run. docs/simulator.md defines its fields. */
-public final class Report {
+public final class Report implements SimulationReport {
 
   private static final String CPU_PER_SYNC = "cpuMicrosPerSync";
 
@@ -110,15 +111,18 @@ public final class Report {
     json.putPOJO("parameters", scenario);
   }
 
+  @Override
   public boolean hasViolation() {
     return violationCount > 0;
   }
 
+  @Override
   public String toJson() throws IOException {
     return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n";
   }
 
   /** Returns the main sections as text, one line each. */
+  @Override
   public String toSummary() {
     StringBuilder text = new StringBuilder();
     for (Map.Entry<String, JsonNode> field : json.properties()) {

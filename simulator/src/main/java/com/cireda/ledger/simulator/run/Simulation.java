@@ -2,6 +2,7 @@ package com.cireda.ledger.simulator.run;
 
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.simulator.aging.AgingRun;
 import com.cireda.ledger.simulator.checker.CheckReport;
 import com.cireda.ledger.simulator.checker.Checker;
 import com.cireda.ledger.simulator.checker.Findings;
@@ -13,6 +14,7 @@ import com.cireda.ledger.simulator.feeds.Sources;
 import com.cireda.ledger.simulator.feeds.Watermarks;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
+import com.cireda.ledger.simulator.measure.SimulationReport;
 import com.cireda.ledger.simulator.population.Population;
 import com.cireda.ledger.simulator.population.PopulationSpec;
 import com.cireda.ledger.simulator.scenario.Scenario;
@@ -59,7 +61,7 @@ public final class Simulation {
    *
    * @return the report, unless the only step was to load
    */
-  public static Optional<Report> runScenario(SimulationOptions options, Launcher launcher)
+  public static Optional<SimulationReport> runScenario(SimulationOptions options, Launcher launcher)
       throws IOException, InterruptedException {
     if (options.clusterDirectory() != null) {
       var simulation = new Simulation(options, launcher, options.clusterDirectory());
@@ -71,24 +73,34 @@ public final class Simulation {
     }
     try (var cluster = new TemporaryCluster(launcher)) {
       var simulation = new Simulation(options, launcher, cluster.getDirectory());
-      Optional<Report> report;
+      Optional<SimulationReport> report;
       try (ClusterProcesses _ = simulation.processes) {
         report = simulation.runSteps();
       }
-      if (report.stream().noneMatch(Report::hasViolation)) {
+      if (report.stream().noneMatch(SimulationReport::hasViolation)) {
         cluster.deleteOnClose();
       }
       return report;
     }
   }
 
-  private Optional<Report> runSteps() throws IOException, InterruptedException {
+  private Optional<SimulationReport> runSteps() throws IOException, InterruptedException {
     boolean exists = Files.exists(clusterDirectory.resolve("cluster.json"));
     int localNodeCount =
         !exists
             ? scenario.cluster().nodeCount()
             : processes.isLocal() ? processes.listNodeIds().size() : 0;
     var cpus = CpuLayout.computeLayout(options, localNodeCount);
+    if (scenario.aging().dayCount() > 0) {
+      if (exists || options.steps().size() < SimulationOptions.Step.values().length) {
+        throw new IllegalArgumentException(
+            "aging.dayCount needs all --steps, and a --dir without a cluster");
+      }
+      startCluster(cpus);
+      return Optional.of(
+          AgingRun.runScenario(
+              scenario, options.seed(), ClusterFile.read(clusterDirectory), processes));
+    }
     if (!exists) {
       startCluster(cpus);
     } else if (options.steps().contains(SimulationOptions.Step.RUN)) {
@@ -130,6 +142,9 @@ public final class Simulation {
     List<String> arguments = new ArrayList<>(scenario.cluster().startOptions());
     arguments.add("--nodes=" + scenario.cluster().nodeCount());
     arguments.add("--base-port=" + basePort);
+    if (scenario.aging().dayCount() > 0) {
+      arguments.add("--clock=simulated");
+    }
     arguments.add("--cpus-per-node=" + cpus.cpusPerNode());
     arguments.add("--first-cpu=" + cpus.firstCpu());
     if (scenario.needsProxy()) {

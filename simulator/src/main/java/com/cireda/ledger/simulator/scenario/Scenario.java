@@ -22,6 +22,7 @@ public record Scenario(
     ClientFaults clientFaults,
     Map<String, Feed> feeds,
     Search search,
+    Aging aging,
     double readsPerSecond,
     double watermarkIntervalSeconds,
     int maxLostNodeCount,
@@ -128,6 +129,8 @@ public record Scenario(
     POISSON,
     /** Independent arrivals whose rate rises linearly to twice the mean and falls again. */
     PEAK,
+    /** Half of the syncs in the middle fifth of the time. */
+    SURGE,
     /** Every sync at the start. */
     BURST
   }

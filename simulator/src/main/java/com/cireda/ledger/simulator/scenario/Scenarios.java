@@ -42,7 +42,9 @@ public final class Scenarios {
           "overload",
           "split",
           "silent-pharmacy",
-          "national");
+          "national",
+          "enterprise",
+          "decade");
 
   private static final String DEFAULTS = "defaults";
   private static final List<String> SCALED_FIELDS =
@@ -52,6 +54,9 @@ public final class Scenarios {
           "/population/factCount",
           "/population/largeChartCount",
           "/devices/count",
+          "/aging/deviceCount",
+          "/aging/memberCount",
+          "/aging/censusCount",
           "/syncs/warmupCount",
           "/feeds/backfill/rowCount");
   private static final ObjectMapper YAML =

@@ -20,6 +20,9 @@ public final class Arrivals {
                   case UNIFORM -> (double) index / offsets.length;
                   case POISSON -> random.nextDouble();
                   case PEAK -> (random.nextDouble() + random.nextDouble()) / 2;
+
+                  case SURGE ->
+                      random.nextInt(8) < 3 ? random.nextDouble(0.4, 0.6) : random.nextDouble();
                   case BURST -> 0;
                 });
     Arrays.sort(offsets);
