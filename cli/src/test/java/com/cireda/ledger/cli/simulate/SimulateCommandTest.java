@@ -44,6 +44,8 @@ class SimulateCommandTest {
     assertThat(report.at("/verdicts/applied").asInt()).isPositive();
     assertThat(report.at("/events/split/conflictCount").asInt()).isEqualTo(9);
     assertThat(report.path("faults")).isNotEmpty();
+    assertThat(report.at("/stages/commit/meanMicros").asLong()).isPositive();
+    assertThat(report.at("/cacheHitShares/heads").asDouble()).isPositive();
   }
 
   @Test

@@ -92,14 +92,23 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
   public Map<String, Long> readMetric(String name) {
     Pattern pattern = Pattern.compile("(?m)^" + name + "\\S* (\\S+)$");
     Map<String, Long> valuesByNodeId = new HashMap<>();
-    readFromNodes("/metrics", STATUS_TIMEOUT)
-        .forEach((nodeId, reply) -> {
-          Matcher metric = pattern.matcher(new String(reply.decodeBody(), StandardCharsets.UTF_8));
+    readMetrics()
+        .forEach((nodeId, text) -> {
+          Matcher metric = pattern.matcher(text);
           if (metric.find()) {
             valuesByNodeId.put(nodeId, (long) Double.parseDouble(metric.group(1)));
           }
         });
     return valuesByNodeId;
+  }
+
+  /** Returns the metrics of each node that answers, by node id. */
+  Map<String, String> readMetrics() {
+    Map<String, String> texts = new HashMap<>();
+    readFromNodes("/metrics", STATUS_TIMEOUT)
+        .forEach((nodeId, reply) ->
+            texts.put(nodeId, new String(reply.decodeBody(), StandardCharsets.UTF_8)));
+    return texts;
   }
 
   /** Returns the replies with status 200, by node id. */

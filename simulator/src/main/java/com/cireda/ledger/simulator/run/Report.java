@@ -89,6 +89,7 @@ public final class Report implements SimulationReport {
     json.putPOJO("slowPeriods", timeline.listSlowPeriods());
     CpuReport.writeCpuPerSync(json.putObject(CPU_PER_SYNC), measurement, shards.size());
     writeCpu(json.putObject("cpu"));
+    StageReport.writeSections(json, measurement);
     if (scenario.search().enabled()) {
       boolean sustained = new PhaseResult(phase, measurement).isSustained(scenario);
       json.putPOJO("sustainedPerSecond", sustained ? json.requiredAt("/syncs/perSecond") : 0);

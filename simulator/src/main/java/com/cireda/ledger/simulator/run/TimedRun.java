@@ -2,6 +2,7 @@ package com.cireda.ledger.simulator.run;
 
 import com.cireda.ledger.simulator.cluster.CpuSampler;
 import com.cireda.ledger.simulator.cluster.Launcher;
+import com.cireda.ledger.simulator.cluster.MetricSampler;
 import com.cireda.ledger.simulator.events.EventContext;
 import com.cireda.ledger.simulator.events.EventRunner;
 import com.cireda.ledger.simulator.events.MemberReader;
@@ -192,6 +193,7 @@ final class TimedRun implements AutoCloseable {
     var meter = new Meter(phase.start());
     var parts = new ConcurrentLinkedQueue<Measurement>();
     var cpuSampler = new CpuSampler(context.processes(), context.observer(), tabletProcesses);
+    var metricSampler = new MetricSampler(context.observer());
     var loadEnd = new CountDownLatch(workers.size());
     try (var tasks = new TaskGroup()) {
       for (WorkerHandle worker : workers) {
@@ -202,6 +204,7 @@ final class TimedRun implements AutoCloseable {
       }
       if (isFirstShard()) {
         tasks.startTask(() -> cpuSampler.samplePhase(phase, loadEnd, meter));
+        tasks.startTask(() -> metricSampler.samplePhase(loadEnd, meter));
         startCoordinatorTasks(tasks, phase, loadEnd, meter);
       }
       tasks.awaitAll();
