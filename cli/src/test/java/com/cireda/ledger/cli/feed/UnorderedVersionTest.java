@@ -293,6 +293,35 @@ class UnorderedVersionTest {
     assertThat(feed.readQuarantine()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"02, 18, 03, 13, 1", "03, 13, 02, 18, 1", "02, 13, 03, 18, 0", "03, 18, 02, 13, 0"})
+  void exportsThatContradictTheUpdateTimesAreDisputed(
+      String firstDay, String firstHour, String secondDay, String secondHour, int expectedItemCount)
+      throws IOException {
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importExport(firstDay, firstHour, "4.2");
+      importExport(secondDay, secondHour, "6.8");
+
+      assertThat(feed.readFacts("@a")).hasSize(1 + expectedItemCount);
+      assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C, 3", "D, 2"})
+  void equalDrawsOfAReusedNumberAreSeparated(String status, int expectedFactCount)
+      throws IOException {
+    importRecords(
+        feed,
+        formatDraw("01", "1100", "5.1", "F").replace("7=202603", "7=202601"),
+        formatDraw("02", "1100", "6.8", "F"),
+        formatDraw("03", "0100", "6.8", "F"),
+        formatDraw("04", "1100", "4.2", status));
+
+    assertThat(feed.readFactField("@a", "value")).contains("5.1", "6.8").hasSize(expectedFactCount);
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
   @Test
   void everyUndatedDeletionOfAKeptReadingIsDisputed() throws IOException {
     String resource = "Observation a 'status':'%s','valueQuantity':{'value':%s}";
@@ -330,6 +359,18 @@ class UnorderedVersionTest {
   private static String formatDraw(String sentDay, String time, String value, String status) {
     return "%s ORU^R01 a OBR 3=%% 7=20260301%s / OBX 2=NM 3=K 5=%s 11=%s"
         .formatted(sentDay, time, value, status);
+  }
+
+  private void importExport(String exportDay, String updateHour, String value) throws IOException {
+    String resource =
+        "Observation a 'status':'corrected','meta':{'lastUpdated':'2026-03-01T%s:00:00Z'},'valueQuantity':{'value':%s}";
+    feed.writeFile(
+        "results", RecordHistoryCase.formatRecord(resource.formatted(updateHour, value), "@"));
+    String manifest =
+        "{'transactionTime': '2026-03-%sT00:00:00Z', 'output': [{'url': 'results'}]}"
+            .formatted(exportDay)
+            .replace('\'', '"');
+    assertThat(feed.importText("manifest.json", manifest).output()).contains("Imported");
   }
 
   private void resolveItem(Choice choice, String selectedValue) {
