@@ -56,3 +56,8 @@ merged member to be revived and acted on before a lagging replica imports it, an
 
 Not simulated: a read between a catalog's apply and its advance, writer queues within one gateway, and
 credentials.
+
+## The model's own fixed point
+
+When a standing recommendation was first revised until its support was stable, the model called the product's loop, and so shared its limit of four rounds and its stopping rule.
+The model now repeats its own single revision until the whole content is equal, without a limit, and fails if the revisions cycle or end in a withdrawal.

@@ -11,7 +11,6 @@ import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
-import com.cireda.ledger.core.rules.StandingFindings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -160,7 +159,7 @@ final class MemberModel {
       } else if (outcomes.get(index) instanceof RuleOutcome.Unknown
           && current != null
           && current.content.identityVersion == identityVersion) {
-        content = reviseContent(bundle, index, current, time);
+        content = reviseUntilStable(bundle, index, current, time);
       }
       new TransitionChecks(
               facts,
@@ -180,6 +179,23 @@ final class MemberModel {
       }
     }
     return result;
+  }
+
+  /** Returns the fixed point of {@link #reviseContent}: unchanged input must make no version. */
+  private Content reviseUntilStable(RuleBundle bundle, int ruleIndex, Version version, long time) {
+    var visited = new LinkedHashSet<Content>();
+    Content content = version.content;
+    while (content != null && visited.add(content)) {
+      var revised =
+          new Version(version.ruleId, version.number, version.time, content, version.watermarks);
+      content = reviseContent(bundle, ruleIndex, revised, time);
+    }
+    if (visited.size() > 1 && !visited.getLast().equals(content)) {
+      throw new AssertionError(
+          "revisions of %s at %d do not converge: %s, then %s"
+              .formatted(version.ruleId, time, visited, content));
+    }
+    return content;
   }
 
   /** Returns what stands while the rule is unknown, or null. It cites no replaced fact. */
@@ -228,24 +244,7 @@ final class MemberModel {
         .map(assessment -> assessment.outcomes().getFirst())
         .filter(RuleOutcome.Fires.class::isInstance)
         .findFirst()
-        .map(outcome ->
-            StandingFindings.stabilizeFinding(
-                bundle,
-                ruleIndex,
-                finding,
-                (RuleOutcome.Fires) outcome,
-                revised ->
-                    new RuleInput(
-                        input.demographics(),
-                        input.facts(),
-                        time,
-                        behindKinds,
-                        _ ->
-                            behindKinds.contains(Source.Kind.PHARMACY)
-                                ? listCitedFacts(createContent(rule, revised))
-                                : revised.supporting()),
-                _ -> {}))
-        .map(revised -> createContent(rule, revised))
+        .map(outcome -> createContent(rule, (RuleOutcome.Fires) outcome))
         .orElse(null);
   }
 
