@@ -69,7 +69,7 @@ class SimulationTest {
   @Test
   @Tag("slow")
   void answersMatchOnFurtherSeeds() {
-    LongStream.range(30, 130).forEach(seed -> runSimulation(seed, new Coverage()));
+    LongStream.range(30, 130).parallel().forEach(seed -> runSimulation(seed, new Coverage()));
   }
 
   @Test
