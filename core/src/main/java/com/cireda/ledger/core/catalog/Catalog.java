@@ -40,6 +40,7 @@ public final class Catalog {
   private final DisputeIndex disputes;
   private final Environments environments;
   private final AppliedRequests appliedRequests;
+  private final SplitLeases splitLeases = new SplitLeases();
   private volatile Position position;
   private @Nullable CatalogChange unpublished;
 
@@ -80,6 +81,7 @@ public final class Catalog {
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);
+    splitLeases.applyChange(change, systemTime);
     UnclassifiedCodeHistory.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
     Environment environment = environments.get(systemTime);
@@ -178,6 +180,10 @@ public final class Catalog {
 
   public AppliedRequests getAppliedRequests() {
     return appliedRequests;
+  }
+
+  public SplitLeases getSplitLeases() {
+    return splitLeases;
   }
 
   public Environments getEnvironments() {

@@ -26,6 +26,16 @@ public final class ClaimKeys {
     return addText('u', holder);
   }
 
+  /** See {@link SplitGuard}. */
+  static long hashFacts(String holder) {
+    return addText('f', holder);
+  }
+
+  /** See {@link SplitGuard}. */
+  static long hashActions(String memberId) {
+    return addText('d', memberId);
+  }
+
   public static long hashRecord(String sourceId, String recordId) {
     return addText(addText('r', sourceId), recordId);
   }

@@ -38,6 +38,7 @@ public final class Proposal {
   private final KeyList exclusiveKeys = new KeyList();
   private final KeyList sharedKeys = new KeyList();
   private long readIndex;
+  private List<String> advisedMemberIds = List.of();
   private CatalogChange.@Nullable Builder catalogChange;
   private long clockAdvanceMicros;
   private long itemBytes;
@@ -78,6 +79,15 @@ public final class Proposal {
 
   boolean completesRequest() {
     return completesRequest;
+  }
+
+  /** Names the members whose {@link ChartRepair} must precede the entry. */
+  void setAdvisedMemberIds(List<String> memberIds) {
+    advisedMemberIds = memberIds;
+  }
+
+  List<String> getAdvisedMemberIds() {
+    return advisedMemberIds;
   }
 
   Proposal setReadIndex(long index) {

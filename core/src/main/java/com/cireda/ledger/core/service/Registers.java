@@ -10,6 +10,9 @@ public final class Registers {
   public static final String RULES = "rules";
   static final String REVIEW_INDEX = "reviewIndex";
 
+  /** Changed by entries that add facts or actions without the claims of {@link SplitGuard}. */
+  static final String UNCLAIMED_WRITES = "writes";
+
   private Registers() {}
 
   /** Holds the device's highest acknowledged sequence. */

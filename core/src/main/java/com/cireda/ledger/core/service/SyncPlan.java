@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -109,6 +110,7 @@ final class SyncPlan {
       long last = actions.getLast().getSequence();
       record.setFirstSequence(first).setAcknowledgedThrough(last);
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
+      SplitGuard.declareActions(snapshot, actionsByMember.keySet(), proposal);
     }
 
     var slices = new SyncSlices(snapshot.catalog(), device.id(), request.includeCharts());
@@ -123,6 +125,7 @@ final class SyncPlan {
         members.add(slices.addMember(memberId, members.size(), List.of(), filed)));
     slices.finishSlices(record.build(), proposal);
     partitionCount = proposal.countSlices();
+    proposal.setAdvisedMemberIds(Lists.transform(members, PlannedMember::memberId));
     return proposal;
   }
 

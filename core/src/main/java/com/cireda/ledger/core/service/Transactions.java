@@ -25,6 +25,8 @@ public final class Transactions {
   private static final int MAX_ATTEMPTS = 32;
   private static final long MAX_FUTURE_WAIT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+  private static final long MAX_SPLIT_WAIT_MICROS = TimeUnit.SECONDS.toMicros(2);
+
   private sealed interface Plan {
     /** With a {@code refusal}, the proposal only records it. */
     record Pending(Proposal proposal, @Nullable LedgerException refusal) implements Plan {}
@@ -37,28 +39,39 @@ public final class Transactions {
   private final @Nullable String requestId;
   private final boolean isRepeatable;
   private final Principal delegator;
+  private final @Nullable ChartRepair repair;
 
   /** With a {@code requestId}, the first attempt that is applied or refused decides all others. */
   public Transactions(Cluster cluster, @Nullable String requestId) {
-    this(cluster, requestId, false, Principal.ROOT);
+    this(cluster, requestId, false, Principal.ROOT, null);
   }
 
   private Transactions(
-      Cluster cluster, @Nullable String requestId, boolean isRepeatable, Principal delegator) {
+      Cluster cluster,
+      @Nullable String requestId,
+      boolean isRepeatable,
+      Principal delegator,
+      @Nullable ChartRepair repair) {
     this.cluster = cluster;
     this.requestId = requestId;
     this.isRepeatable = isRepeatable;
     this.delegator = delegator;
+    this.repair = repair;
   }
 
   /** For a write that is idempotent by its content, so that only its refusal is recorded. */
   public static Transactions ofRepeatable(Cluster cluster, @Nullable String requestId) {
-    return new Transactions(cluster, requestId, true, Principal.ROOT);
+    return new Transactions(cluster, requestId, true, Principal.ROOT, null);
   }
 
   /** Returns transactions whose entries also need the token of {@code source} to be valid. */
   public Transactions withDelegator(Principal source) {
-    return new Transactions(cluster, requestId, isRepeatable, source);
+    return new Transactions(cluster, requestId, isRepeatable, source, repair);
+  }
+
+  /** Returns transactions that run {@code chartRepair} before an entry that gives advice. */
+  public Transactions withRepair(ChartRepair chartRepair) {
+    return new Transactions(cluster, requestId, isRepeatable, delegator, chartRepair);
   }
 
   /** Returns this node's latest snapshot, which may lack acknowledged writes. */
@@ -96,6 +109,7 @@ public final class Transactions {
    */
   public Position commitPlan(Principal principal, Function<Snapshot, Proposal> planner) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      long plannedAt = getLocalSnapshot().asOf();
       Plan plan =
           runConfirmedCheck(
               snapshot -> createPlan(snapshot, principal, planner),
@@ -105,6 +119,12 @@ public final class Transactions {
         return position;
       }
       var pending = (Plan.Pending) plan;
+      if (awaitSplits(pending.proposal())) {
+        continue;
+      }
+      if (repair != null) {
+        repair.repairCharts(pending.proposal().getAdvisedMemberIds());
+      }
       Cluster.Commit commit = cluster.submitProposal(pending.proposal());
       if (commit.admitted()) {
         if (pending.refusal() != null) {
@@ -116,9 +136,23 @@ public final class Transactions {
         return commit.position();
       }
       cluster.awaitCatalog(commit.position().index());
+      SplitGuard.acquireLease(
+          cluster, pending.proposal(), commit.position().systemTime() - plannedAt);
     }
     throw new LedgerException(
         Code.UNAVAILABLE, "concurrent writes voided the request " + MAX_ATTEMPTS + " times");
+  }
+
+  /** Returns whether {@code proposal} had to wait for a split, which outdates it. */
+  private boolean awaitSplits(Proposal proposal) {
+    Snapshot first = getLocalSnapshot();
+    Snapshot latest = first;
+    while (latest.asOf() - first.asOf() < MAX_SPLIT_WAIT_MICROS
+        && SplitGuard.isBlocked(latest, proposal)) {
+      cluster.awaitCatalog(latest.index() + 1);
+      latest = getLocalSnapshot();
+    }
+    return latest.index() > first.index();
   }
 
   /** Throws {@code refusal} as the request's outcome, unless another attempt was applied. */
@@ -146,7 +180,12 @@ public final class Transactions {
 
   /** Plans a request without an id from the local snapshot. A refusal is not final. */
   Proposal planLocally(Principal principal, Function<Snapshot, Proposal> planner) {
-    return ((Plan.Pending) createPlan(getLocalSnapshot(), principal, planner)).proposal();
+    Proposal proposal =
+        ((Plan.Pending) createPlan(getLocalSnapshot(), principal, planner)).proposal();
+    if (repair != null && repair.needsRepair(proposal.getAdvisedMemberIds())) {
+      throw new LedgerException(Code.UNAVAILABLE, "a chart repair needs a thread that may block");
+    }
+    return proposal;
   }
 
   /** A refusal is committed, or a delayed attempt could apply once its cause has gone. */

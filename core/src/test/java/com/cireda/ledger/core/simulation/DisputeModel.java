@@ -19,6 +19,7 @@ final class DisputeModel {
 
   private final Map<Item, Boolean> isOpenByItem = new LinkedHashMap<>();
   private final List<Item> batchItems = new ArrayList<>();
+  private final List<Item> visitItems = new ArrayList<>();
   private final Map<List<String>, List<Fact>> rowsByRecord = new HashMap<>();
 
   /** The highest revision is disputed if it is active for two members, also if they are merged. */
@@ -91,14 +92,22 @@ final class DisputeModel {
     }
   }
 
+  /** Opens an item, which no row closes, for visits that a split could not assign. */
+  void disputeVisits(String memberId, Identifier flagged) {
+    visitItems.add(
+        new Item(
+            flagged.getSourceId(), "visits of " + memberId, visitItems.size(), Set.of(flagged)));
+  }
+
   boolean hasOpenItem(String sourceId) {
-    return isOpenByItem.entrySet().stream()
-        .anyMatch(item -> item.getValue() && item.getKey().sourceId.equals(sourceId));
+    return visitItems.stream().anyMatch(item -> item.sourceId.equals(sourceId))
+        || isOpenByItem.entrySet().stream()
+            .anyMatch(item -> item.getValue() && item.getKey().sourceId.equals(sourceId));
   }
 
   /** The marker of a closed item is retracted. */
   Stream<Fact> streamMarkers(Collection<Identifier> identifiers) {
-    return isOpenByItem.keySet().stream()
+    return Stream.concat(isOpenByItem.keySet().stream(), visitItems.stream())
         .flatMap(item ->
             identifiers.stream()
                 .filter(item.patients::contains)
@@ -109,7 +118,9 @@ final class DisputeModel {
                         .setQuarantineId("item" + item.hashCode())
                         .addDisputedRecordIds(item.recordId)
                         .setStatus(
-                            isOpenByItem.get(item) ? Fact.Status.ACTIVE : Fact.Status.RETRACTED)
+                            isOpenByItem.getOrDefault(item, true)
+                                ? Fact.Status.ACTIVE
+                                : Fact.Status.RETRACTED)
                         .build()));
   }
 

@@ -3,12 +3,15 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upgrade flags the losses that show in the revisions that release 0.2.0 stored. */
 class LossAfterUpgradeTest {
@@ -156,6 +160,65 @@ class LossAfterUpgradeTest {
       assertThat(EarlierLosses.isScanPending(snapshot)).isEqualTo(expected);
       scan.flagNextMembers();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberIsFlaggedBeforeItsFirstAdvice(boolean isSync) {
+    ingestHiddenDraw();
+    BundleUpgradeTest.upgradeCluster(scenario);
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var transactions = new Transactions(gateway, null);
+    var ledger = new Ledger(gateway);
+    Principal device = ledger.getAccess().putDevice(Principal.ROOT, "tablet", "nurse").principal();
+    var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+
+    long advisedAt =
+        isSync
+            ? ledger
+                .getSync()
+                .syncDevice(device, new SyncService.Request(List.of(), List.of(), true))
+                .systemTime()
+            : ledger.getReads().getAdvice(Principal.ROOT, "a", OptionalLong.empty()).asOf();
+
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.of(advisedAt));
+    assertThat(IdentityLedger.listEffective(snapshot, "a"))
+        .map(Fact::getValue)
+        .containsExactlyInAnyOrder(4.2, 6.8);
+  }
+
+  @Test
+  void theScanFollowsAMergeIntoALaterMember() {
+    ingestHiddenDraw();
+    BundleUpgradeTest.upgradeCluster(scenario);
+    scenario.enrollMember("c");
+    new Ledger(scenario.cluster.connectGateway(_ -> {}))
+        .getIdentity()
+        .commitChange(
+            Principal.ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("merge")
+                .setKind(IdentityChange.Kind.MERGE)
+                .setFromMemberId("a")
+                .setIntoMemberId("c")
+                .build());
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var transactions = new Transactions(gateway, null);
+    var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+
+    new EarlierLosses(gateway).flagNextMembers();
+
+    assertThat(
+            IdentityLedger.listEffective(
+                transactions.beginRead(Principal.ROOT, OptionalLong.empty()), "c"))
+        .map(Fact::getValue)
+        .containsExactlyInAnyOrder(4.2, 6.8);
+  }
+
+  private void ingestHiddenDraw() {
+    ingestFacts(
+        createResult("OBX/1/", computeRevision(-2), 6.8, 0),
+        createResult("OBX/1/", computeRevision(-1), 4.2, 10));
   }
 
   @Test

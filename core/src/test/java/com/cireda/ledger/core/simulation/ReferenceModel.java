@@ -177,6 +177,10 @@ final class ReferenceModel {
         if (member != root && side != findSide(mergeChain.get(1), into, moved)) {
           parentIds.put(member, side.memberId);
         }
+        if (member != root && member != into && hasUnassignableVisit(member, moved, time)) {
+          facts.disputes.disputeVisits(
+              member.memberId, into.identifiers.stream().findFirst().orElse(moved.getFirst()));
+        }
         var separated = new ArrayList<>(root.identifiers);
         if (mergeChain.contains(into) == (side == into)) {
           separated.removeIf(identifier -> moved.contains(identifier) == (side == into));
@@ -229,6 +233,16 @@ final class ReferenceModel {
     into.mergedInto = "";
     from.evaluateMember(bundle, time);
     into.evaluateMember(bundle, time);
+  }
+
+  private boolean hasUnassignableVisit(MemberModel merged, List<Identifier> moved, long time) {
+    return ownIdentifiers.get(merged).isEmpty()
+        && moved.stream().anyMatch(broughtIdentifiers.get(merged)::contains)
+        && visits.values().stream()
+            .anyMatch(visit ->
+                visit.getMemberId().equals(merged.memberId)
+                    && !visit.getCancelled()
+                    && visit.getStart() >= time - TimeUnit.HOURS.toMicros(12));
   }
 
   /** A split's new target owns the identifiers of the member that it started from. */

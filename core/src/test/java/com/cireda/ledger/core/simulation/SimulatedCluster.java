@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class SimulatedCluster {
   private final List<Runnable> delayedCommits = new ArrayList<>();
   private final Coverage coverage;
   private boolean faultsEnabled;
+  private boolean failsOnWait;
 
   SimulatedCluster(Random random, Scheduler scheduler, Coverage coverage, long startTime) {
     this(random, scheduler, coverage, startTime, Environment.ENGINE_VERSION);
@@ -58,6 +60,19 @@ final class SimulatedCluster {
 
   Cluster connectGateway(LongConsumer onAdmitted, Runnable beforeSubmit) {
     return new Connection(pickNode(), onAdmitted, beforeSubmit);
+  }
+
+  /** Returns false, and abandons {@code request}, if it waits for an entry that the log lacks. */
+  boolean runUnlessBlocked(Runnable request) {
+    failsOnWait = true;
+    try {
+      request.run();
+      return true;
+    } catch (CancellationException _) {
+      return false;
+    } finally {
+      failsOnWait = false;
+    }
   }
 
   Coverage getCoverage() {
@@ -128,9 +143,10 @@ final class SimulatedCluster {
   private Cluster.Commit appendEntry(Proposal proposal, LongConsumer onAdmitted) {
     Cluster.Commit commit =
         log.appendProposal(proposal, 1 + random.nextInt(2) * random.nextInt(1000));
-    // Staging changes no answer.
+    // Staging and leases change no answer.
     CatalogChange change = proposal.buildCatalogChange();
-    if (commit.admitted() && (change == null || !change.hasStagedRules())) {
+    if (commit.admitted()
+        && (change == null || !(change.hasStagedRules() || change.hasSplitLease()))) {
       onAdmitted.accept(commit.position().systemTime());
       if (proposal.buildCatalogChange() != null
           && proposal.buildCatalogChange().getUnroutedFactsCount() > 0) {
@@ -216,7 +232,16 @@ final class SimulatedCluster {
     public void awaitCatalog(long index) {
       beginCall();
       while (log.getLastPosition().index() < index) {
-        appendEntry(new Proposal(), _ -> {});
+        if (failsOnWait) {
+          throw new CancellationException();
+        }
+        // A lease would last thousands of the usual ticks.
+        boolean hasLease =
+            !node.getCatalog()
+                .getSplitLeases()
+                .listMemberIds(log.getLastPosition().systemTime())
+                .isEmpty();
+        appendEntry(new Proposal().advanceClock(hasLease ? 1_000_000 : 0), _ -> {});
       }
       node.advanceCatalog(index);
     }

@@ -2,19 +2,33 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static com.cireda.ledger.core.simulation.IdentityLedger.createResult;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.testing.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches commit between the plan of a split and its entry. */
 class SplitRaceTest {
-  private final IdentityLedger ledger = new IdentityLedger("a", "b");
+  private final IdentityLedger ledger = new IdentityLedger("a", "b", "c");
+  private final Principal device =
+      new Ledger(ledger.cluster.connectGateway(_ -> {}))
+          .getAccess()
+          .putDevice(ROOT, "tablet", "nurse")
+          .principal();
+  private int sequence;
   private int revision;
 
   SplitRaceTest() {
@@ -23,10 +37,68 @@ class SplitRaceTest {
   }
 
   @Test
-  @KnownIssue("TS6")
   void aConcurrentFactOutdatesThePreview() {
+    assertOutdated(() -> sendNextRevision("b"));
+  }
+
+  @Test
+  void aConcurrentActionOutdatesThePreview() {
+    assertOutdated(() -> sendAction("a"));
+  }
+
+  /** The entries are the first attempt, the lease and the second attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteAfterTheLeaseOutdatesThePreview(boolean isAction) {
+    var entryCount = new AtomicInteger();
+    assertOutdated(() -> {
+      String memberId = entryCount.incrementAndGet() == 3 ? "a" : "c";
+      if (isAction) {
+        sendAction(memberId);
+      } else {
+        sendNextRevision(memberId);
+      }
+    });
+  }
+
+  @Test
+  void writesOfOtherMembersDoNotStarveAPreviewedSplit() {
+    commitPreviewedSplit(() -> {
+      sendNextRevision("c");
+      sendAction("c");
+    });
+
+    assertThat(ledger.readHolder("b")).isEqualTo("b");
+  }
+
+  @Test
+  void aSplitCommitsWhileBothPatientsReviseOneRecord() {
+    sendNextRevision("a");
+    var blockedIds = new ArrayList<String>();
+
+    ledger.restoreMember(
+        "b",
+        () -> {
+          for (String patientId : List.of("b", "a")) {
+            if (!ledger.cluster.runUnlessBlocked(() -> sendNextRevision(patientId))) {
+              blockedIds.add(patientId);
+            }
+          }
+        });
+
+    assertThat(ledger.readHolder("b")).isEqualTo("b");
+    assertThat(blockedIds)
+        .containsExactly("b", "a")
+        .allMatch(id -> ledger.cluster.runUnlessBlocked(() -> sendNextRevision(id)));
+  }
+
+  private void assertOutdated(Runnable beforeSubmit) {
+    assertThatThrownBy(() -> commitPreviewedSplit(beforeSubmit))
+        .hasFieldOrPropertyWithValue("code", LedgerException.Code.PREVIEW_OUTDATED);
+  }
+
+  private void commitPreviewedSplit(Runnable beforeSubmit) {
     var previewAsOf = OptionalLong.of(ledger.readSnapshot().asOf());
-    var gateway = new Ledger(ledger.cluster.connectGateway(_ -> {}, () -> sendNextRevision("b")));
     var split =
         IdentityChange.newBuilder()
             .setChangeId("split")
@@ -35,26 +107,35 @@ class SplitRaceTest {
             .setIntoMemberId("b")
             .addAllIdentifiers(IdentityLedger.listIdentifiers("b"))
             .build();
-
-    assertThatThrownBy(() -> gateway.getIdentity().commitChange(ROOT, split, previewAsOf))
-        .hasFieldOrPropertyWithValue("code", LedgerException.Code.PREVIEW_OUTDATED);
+    new Ledger(ledger.cluster.connectGateway(_ -> {}, beforeSubmit))
+        .getIdentity()
+        .commitChange(ROOT, split, previewAsOf);
   }
 
-  @Test
-  @KnownIssue("TS7")
-  void aSplitCommitsWhileBothPatientsReviseOneRecord() {
-    Runnable reviseRecord =
-        () -> {
-          sendNextRevision("a");
-          sendNextRevision("b");
-        };
+  private void sendAction(String memberId) {
+    var action =
+        Action.newBuilder()
+            .setSequence(++sequence)
+            .setMemberId(memberId)
+            .setKind(Action.Kind.ACCEPT)
+            .build();
+    connectCurrentGateway()
+        .getSync()
+        .syncDevice(device, new SyncService.Request(List.of(action), List.of(), false));
+  }
 
-    assertThatCode(() -> ledger.restoreMember("b", reviseRecord)).doesNotThrowAnyException();
+  private Ledger connectCurrentGateway() {
+    Cluster gateway = ledger.cluster.connectGateway(_ -> {});
+    gateway.awaitCatalog(ledger.cluster.getLastPosition().index());
+    return new Ledger(gateway);
   }
 
   private void sendNextRevision(String patientId) {
     revision++;
     ledger.sendRows(
-        createResult(patientId, "result").setRevision(revision).setValue(revision).build());
+        createResult(patientId, patientId.equals("c") ? "other" : "result")
+            .setRevision(revision)
+            .setValue(revision)
+            .build());
   }
 }

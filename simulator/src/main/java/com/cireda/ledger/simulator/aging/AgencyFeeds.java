@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -61,7 +62,11 @@ final class AgencyFeeds {
           for (int lagMinutes = count; lagMinutes > 0; lagMinutes--) {
             sendBatch(
                 sourceId,
-                Map.of("watermark", now.minus(Duration.ofMinutes(lagMinutes)).toString()));
+                Map.of(
+                    "observations",
+                    List.of(),
+                    "watermark",
+                    now.minus(Duration.ofMinutes(lagMinutes)).toString()));
           }
         });
   }
@@ -178,7 +183,9 @@ final class AgencyFeeds {
   private ObjectNode getBatch(int daysAhead, String sourceId) {
     return batches
         .computeIfAbsent(agency.getDay() + daysAhead, _ -> new TreeMap<>())
-        .computeIfAbsent(sourceId, _ -> Json.MAPPER.createObjectNode());
+        .computeIfAbsent(
+            sourceId,
+            _ -> Json.MAPPER.createObjectNode().set("observations", Json.MAPPER.createArrayNode()));
   }
 
   private void sendBatch(String sourceId, Object batch) {

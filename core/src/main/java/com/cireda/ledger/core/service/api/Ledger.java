@@ -18,6 +18,7 @@ import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
+import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
@@ -50,7 +51,8 @@ public final class Ledger {
   public Ledger(Cluster cluster) {
     this.cluster = cluster;
     var transactions = new Transactions(cluster, null);
-    sync = new SyncService(cluster, transactions);
+    var repair = new EarlierLosses(cluster);
+    sync = new SyncService(cluster, transactions.withRepair(repair));
     tablets = new TabletService(transactions, sync);
     ingestion = new IngestionService(cluster, transactions);
     dependencies = new DependencyService(transactions);
@@ -60,7 +62,7 @@ public final class Ledger {
     identity = new IdentityService(transactions, SplitEffects::addEffects);
     patients =
         new PatientService(transactions, RecordDirectory::findSystemTime, SplitEffects::addEffects);
-    reads = new ReadService(transactions);
+    reads = new ReadService(transactions, repair);
     explanations = new ExplanationService(transactions);
     reviews = new ReviewService(transactions);
     rules = new RuleService(transactions);

@@ -59,7 +59,9 @@ public final class IdentityService {
             var attributed = requested.toBuilder().setUserId(user.formatActor()).build();
             IdentityPlan plan = IdentityPlan.of(snapshot, attributed);
             previewAsOf.ifPresent(time -> PreviewCheck.requireUnchanged(plan, time));
-            return plan.createProposal(splitEffects);
+            Proposal proposal = plan.createProposal(splitEffects);
+            previewAsOf.ifPresent(_ -> PreviewCheck.guardProposal(plan, proposal));
+            return proposal;
           }
           if (!toRequest(saved).equals(toRequest(requested))) {
             throw new LedgerException(

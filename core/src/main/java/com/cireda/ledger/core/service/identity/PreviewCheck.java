@@ -4,7 +4,9 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SplitGuard;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
@@ -12,13 +14,18 @@ import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Refuses a split whose members have changed since the steward previewed it. */
 final class PreviewCheck {
   private PreviewCheck() {}
+
+  /** Makes a write that commits after the plan's snapshot void {@code proposal}. */
+  static void guardProposal(IdentityPlan plan, Proposal proposal) {
+    SplitGuard.requireNoWrites(plan.snapshot(), listMembers(plan), proposal);
+  }
 
   static void requireUnchanged(IdentityPlan plan, long previewAsOf) {
     Snapshot snapshot = plan.snapshot();
@@ -30,10 +37,8 @@ final class PreviewCheck {
               + " is after the system time "
               + Transactions.formatTime(snapshot.asOf()));
     }
-    var memberIds =
-        new LinkedHashSet<>(List.of(plan.from().getMemberId(), plan.into().getMemberId()));
-    plan.placements().forEach(placement -> memberIds.add(placement.member().getMemberId()));
-    for (String memberId : memberIds) {
+    for (String memberId :
+        listMembers(plan).stream().map(Member::getMemberId).distinct().toList()) {
       Member member = snapshot.findMember(memberId);
       if (!Objects.equals(member, snapshot.rewindTo(previewAsOf).findMember(memberId))) {
         throw createRefusal(memberId, "other identifiers or demographics");
@@ -47,6 +52,13 @@ final class PreviewCheck {
         throw createRefusal(memberId, "new actions");
       }
     }
+  }
+
+  private static List<Member> listMembers(IdentityPlan plan) {
+    return Stream.concat(
+            Stream.of(plan.from(), plan.into()),
+            plan.placements().stream().map(placement -> placement.member()))
+        .toList();
   }
 
   /** A redelivery is no new fact. */

@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SplitGuard;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
@@ -322,6 +323,7 @@ public final class IngestionService {
         proposal.editCatalog().addUnlinkedHolders(group.getHolder());
       }
     }
+    SplitGuard.declareFacts(snapshot, Lists.transform(groups, HolderFacts::getHolder), proposal);
     proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
   }
 
@@ -458,6 +460,11 @@ public final class IngestionService {
       }
       // This entry depends on no link, so a burst of link changes cannot livelock ingestion.
       proposal.editCatalog().addAllUnroutedFacts(facts);
+      SplitGuard.declareFacts(
+          snapshot,
+          Lists.transform(
+              facts, fact -> Keys.formatHolder(fact.getSourceId(), fact.getPatientId())),
+          proposal);
       // A linked identifier never becomes unlinked.
       if (!groups.stream().map(HolderFacts::getHolder).allMatch(Keys::isMember)) {
         proposal.markChanged(Registers.formatUnlinkedFacts(batch.sourceId()));

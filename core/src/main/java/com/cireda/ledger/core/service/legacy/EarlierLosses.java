@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.patient.LifeDates;
+import com.cireda.ledger.core.service.ChartRepair;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -17,28 +18,41 @@ import com.cireda.ledger.core.service.records.claims.MergedClaims;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Reads, once per cluster, the chart of each member that a release before 0.4.0 enrolled, and flags
- * the losses that it shows. Each step is idempotent, so any node may start again. Not thread-safe.
+ * the losses that it shows. Each step is idempotent, so any node may start again, and a gateway
+ * checks a member itself before it gives advice during the scan. One thread scans; the other
+ * methods are thread-safe.
  */
-public final class EarlierLosses {
+public final class EarlierLosses implements ChartRepair {
   /** Its applied request marks the end of the work. */
   private static final String REQUEST_ID = "earlier-losses";
 
   private static final int MEMBERS_PER_STEP = 200;
   private static final int LOSSES_PER_ENTRY = 1000;
 
+  private static final int MAX_CHECKED_MEMBER_COUNT = 250_000;
+
+  /** The identity version at which this gateway checked each member. */
+  private final Map<String, Long> checkedVersions = new ConcurrentHashMap<>();
+
   private final Cluster cluster;
   private final Transactions transactions;
   private final IngestionService ingestion;
   private String lastMemberId = "";
-  private boolean isComplete;
+  private volatile boolean isComplete;
 
   public EarlierLosses(Cluster cluster) {
     this.cluster = cluster;
@@ -53,6 +67,43 @@ public final class EarlierLosses {
       return;
     }
     isComplete = !isScanPending(snapshot) || flagPage(snapshot);
+  }
+
+  @Override
+  public boolean needsRepair(Iterable<String> memberIds) {
+    return !isComplete && !listUnchecked(transactions.getLocalSnapshot(), memberIds).isEmpty();
+  }
+
+  @Override
+  public void repairCharts(Iterable<String> memberIds) {
+    if (!needsRepair(memberIds)) {
+      return;
+    }
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    if (checkedVersions.size() > MAX_CHECKED_MEMBER_COUNT) {
+      checkedVersions.clear();
+    }
+    for (Member member : listUnchecked(snapshot, memberIds)) {
+      flagMember(snapshot, member);
+      checkedVersions.put(member.getMemberId(), (long) member.getIdentityVersion());
+    }
+  }
+
+  private List<Member> listUnchecked(Snapshot snapshot, Iterable<String> memberIds) {
+    if (snapshot.getEnvironment().engineVersion() < 4) {
+      return List.of();
+    }
+    if (!isScanPending(snapshot)) {
+      isComplete = true;
+      checkedVersions.clear();
+      return List.of();
+    }
+    return Streams.stream(memberIds)
+        .map(snapshot::findMember)
+        .filter(Objects::nonNull)
+        .filter(member ->
+            checkedVersions.getOrDefault(member.getMemberId(), -1L) != member.getIdentityVersion())
+        .toList();
   }
 
   /** Whether a member of an earlier release may have a loss that is not flagged yet. */
@@ -93,7 +144,13 @@ public final class EarlierLosses {
             .getDirectory()
             .listMembers("", lastMemberId, upgradeTime - 1, MEMBERS_PER_STEP);
     for (Member member : members) {
-      flagMember(snapshot, member);
+      // A merge or split since the upgrade may have moved its facts.
+      Stream.concat(
+              Stream.of(member.getMemberId()),
+              member.getIdentifiersList().stream()
+                  .map(id -> snapshot.getHolder(id.getSourceId(), id.getPatientId())))
+          .distinct()
+          .forEach(holder -> flagMember(snapshot, snapshot.getMember(holder)));
       lastMemberId = member.getMemberId();
     }
     if (members.isEmpty()) {

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.ChartRepair;
 import com.cireda.ledger.core.service.MemberLists;
 import com.cireda.ledger.core.service.OrderedRows;
 import com.cireda.ledger.core.service.PageRequest;
@@ -60,8 +61,10 @@ public final class ReadService {
   private static final Pattern FACT_CURSOR = Pattern.compile("(?:([0-9]{1,9})\\.)?([0-9]{0,9})");
 
   private final Transactions transactions;
+  private final ChartRepair repair;
 
-  public ReadService(Transactions transactions) {
+  public ReadService(Transactions transactions, ChartRepair repair) {
+    this.repair = repair;
     this.transactions = transactions;
   }
 
@@ -171,6 +174,9 @@ public final class ReadService {
   }
 
   public AsOf<Advice> getAdvice(Principal user, String memberId, OptionalLong asOf) {
+    if (asOf.isEmpty()) {
+      repair.repairCharts(List.of(memberId));
+    }
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readRecommendations", memberId);
     Member member = snapshot.getMember(memberId);
     MemberState state = snapshot.readState(memberId);

@@ -89,7 +89,7 @@ public final class NodeRoutes {
       if (EarlierLosses.isScanPending(
           new Transactions(runtime.getCluster(), null).getLocalSnapshot())) {
         warnings.add(
-            "the scan for earlier releases' losses is unfinished, so a member with one may not be flagged yet");
+            "the scan for earlier releases' losses is unfinished, so the quarantine lists lack those of members who have had no advice since the upgrade");
       }
     }
     return warnings;

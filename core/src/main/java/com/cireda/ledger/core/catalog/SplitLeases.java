@@ -1,0 +1,40 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.SplitLease;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The leases of the splits that are being planned again. They only let a split commit sooner, so a
+ * restart may drop them. Thread-safe.
+ */
+public final class SplitLeases {
+  private record Lease(List<String> memberIds, long expiresAt) {}
+
+  private final Map<String, Lease> leasesByChangeId = new ConcurrentHashMap<>();
+
+  /** Returns the members of the leases that have not expired at {@code systemTime}. */
+  public List<String> listMemberIds(long systemTime) {
+    return leasesByChangeId.isEmpty()
+        ? List.of()
+        : leasesByChangeId.values().stream()
+            .filter(lease -> lease.expiresAt() > systemTime)
+            .flatMap(lease -> lease.memberIds().stream())
+            .toList();
+  }
+
+  void applyChange(CatalogChange change, long systemTime) {
+    if (change.hasSplitLease()) {
+      SplitLease lease = change.getSplitLease();
+      leasesByChangeId.values().removeIf(earlier -> earlier.expiresAt() <= systemTime);
+      leasesByChangeId.put(
+          lease.getChangeId(),
+          new Lease(lease.getMemberIdsList(), systemTime + lease.getDurationMicros()));
+    }
+    if (change.hasIdentityChange()) {
+      leasesByChangeId.remove(change.getIdentityChange().getChangeId());
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Orders a split against the facts and actions of its members.
+ *
+ * <p>An entry with facts or actions either claims each member that it writes, or changes one
+ * register for all of them. A guarded split is void after either. The register costs the leader
+ * less, so writers use it until a voided split takes a lease. They then claim, and other writes
+ * than syncs wait if they concern the split's members.
+ */
+public final class SplitGuard {
+  private static final long MIN_LEASE_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+  private static final long MAX_LEASE_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+  private SplitGuard() {}
+
+  /**
+   * Voids {@code proposal} if one of {@code members} gets a fact or an action after {@code
+   * snapshot}.
+   */
+  public static void requireNoWrites(
+      Snapshot snapshot, Collection<Member> members, Proposal proposal) {
+    proposal.requireUnchanged(Registers.UNCLAIMED_WRITES, snapshot.index());
+    for (Member member : members) {
+      proposal.claimExclusive(ClaimKeys.hashActions(member.getMemberId()));
+      streamFactKeys(member).forEach(proposal::claimExclusive);
+    }
+  }
+
+  /** Facts that the catalog routes are named by the unlinked holders of their identifiers. */
+  public static void declareFacts(Snapshot snapshot, Iterable<String> holders, Proposal proposal) {
+    declareWrites(snapshot, Iterables.transform(holders, ClaimKeys::hashFacts), proposal);
+  }
+
+  static void declareActions(Snapshot snapshot, Iterable<String> memberIds, Proposal proposal) {
+    declareWrites(snapshot, Iterables.transform(memberIds, ClaimKeys::hashActions), proposal);
+  }
+
+  /**
+   * Whether {@code proposal} could void a split that holds a lease. Splits do not wait for each
+   * other.
+   */
+  static boolean isBlocked(Snapshot snapshot, Proposal proposal) {
+    List<String> leasedIds = snapshot.catalog().getSplitLeases().listMemberIds(snapshot.asOf());
+    if (leasedIds.isEmpty() || findSplit(proposal).isPresent()) {
+      return false;
+    }
+    long[] claimedKeys = Longs.concat(proposal.getExclusiveKeys(), proposal.getSharedKeys());
+    return LongStream.concat(
+            leasedIds.stream().mapToLong(ClaimKeys::hashMember),
+            leasedIds.stream()
+                .map(snapshot::findMember)
+                .filter(Objects::nonNull)
+                .flatMapToLong(SplitGuard::streamFactKeys))
+        .anyMatch(key -> Longs.contains(claimedKeys, key));
+  }
+
+  /**
+   * If {@code voided} is a split, commits a lease that outlasts another attempt of {@code
+   * attemptMicros}.
+   */
+  static void acquireLease(Cluster cluster, Proposal voided, long attemptMicros) {
+    findSplit(voided)
+        .ifPresent(split -> {
+          var proposal = new Proposal();
+          proposal
+              .editCatalog()
+              .getSplitLeaseBuilder()
+              .setChangeId(split.getChangeId())
+              .addMemberIds(split.getFromMemberId())
+              .addMemberIds(split.getIntoMemberId())
+              .setDurationMicros(Math.min(MIN_LEASE_MICROS + 2 * attemptMicros, MAX_LEASE_MICROS));
+          cluster.awaitCatalog(cluster.commitUnconditional(proposal).index());
+        });
+  }
+
+  private static void declareWrites(Snapshot snapshot, Iterable<Long> keys, Proposal proposal) {
+    if (!snapshot.catalog().getSplitLeases().listMemberIds(snapshot.asOf()).isEmpty()) {
+      keys.forEach(proposal::claimShared);
+    } else if (!Iterables.isEmpty(keys)) {
+      proposal.markChanged(Registers.UNCLAIMED_WRITES);
+    }
+  }
+
+  private static LongStream streamFactKeys(Member member) {
+    return Stream.concat(
+            Stream.of(member.getMemberId()),
+            member.getIdentifiersList().stream()
+                .map(id -> Keys.formatHolder(id.getSourceId(), id.getPatientId())))
+        .mapToLong(ClaimKeys::hashFacts);
+  }
+
+  private static Optional<IdentityChange> findSplit(Proposal proposal) {
+    return Optional.ofNullable(proposal.buildCatalogChange())
+        .filter(CatalogChange::hasIdentityChange)
+        .map(CatalogChange::getIdentityChange)
+        .filter(change -> change.getKind() == IdentityChange.Kind.SPLIT);
+  }
+}
