@@ -161,6 +161,15 @@ class FhirReaderTest {
         .containsExactly(expectedEnd, expectedNegated);
   }
 
+  @Test
+  void readsTheDirectionsAndPrescriberOfAnOrder() throws IOException {
+    String fields =
+        "'status': 'active', 'authoredOn': '2026-01-01', 'requester': {'display': 'Dr. Okafor'}, 'dosageInstruction': [{'text': 'Twice daily'}], 'medicationCodeableConcept': ";
+    assertThat(readLines(createResource("MedicationRequest", fields + DRUG)).getSingleEffective())
+        .extracting(Observation::directions, Observation::prescriber)
+        .containsExactly("Twice daily", "Dr. Okafor");
+  }
+
   @ParameterizedTest
   @CsvSource({"not-done,true", "stopped,true", "completed,"})
   void procedureThatWasNotCompletedIsNegated(String status, Boolean expectedNegated)

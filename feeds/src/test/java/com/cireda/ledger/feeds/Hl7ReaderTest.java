@@ -307,6 +307,15 @@ class Hl7ReaderTest {
   }
 
   @Test
+  void readsTheDirectionsAndPrescriberOfAnOrder() throws IOException {
+    String order =
+        "ORC|NW|p1||||||||||17^Okafor^Ada\rRXE||860975^^RXNORM|||||^Twice daily~With food";
+    assertThat(translateMessages(createMessage("RDE^O11", 1, order)).getSingleEffective())
+        .extracting(Observation::directions, Observation::prescriber)
+        .containsExactly("Twice daily; With food", "Ada Okafor");
+  }
+
+  @Test
   void statesTheEventOfEachOrderMessage() throws IOException {
     String order = "ORC|%s|p1\rRXE||860975^^RXNORM\rTQ1|1||||||20260101";
     assertThat(

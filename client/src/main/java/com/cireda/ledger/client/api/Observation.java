@@ -55,7 +55,82 @@ public record Observation(
     @Nullable Clock clock,
     @Nullable Event event,
     @Nullable Delivery delivery,
-    @Nullable String sentPatientId) {
+    @Nullable String sentPatientId,
+    @Nullable String directions,
+    @Nullable String prescriber) {
+  /** Creates a row without directions or a prescriber. */
+  public Observation(
+      String patientId,
+      String recordId,
+      long revision,
+      @Nullable Long reissueRevision,
+      @Nullable String status,
+      @Nullable Boolean prefix,
+      @Nullable String groupPrefix,
+      @Nullable Namespace namespace,
+      @Nullable Tie tie,
+      @Nullable Long restatementRevision,
+      @Nullable String type,
+      @Nullable String system,
+      @Nullable String code,
+      @Nullable String display,
+      @Nullable List<Coding> otherCodings,
+      @Nullable Object value,
+      @Nullable String unit,
+      @Nullable String comparator,
+      @Nullable String validFrom,
+      @Nullable String validTo,
+      @Nullable Integer daysSupply,
+      @Nullable Boolean negated,
+      @Nullable List<String> qualifiers,
+      @Nullable Patient patient,
+      @Nullable Observation formerReading,
+      @Nullable Instance instance,
+      @Nullable Order order,
+      @Nullable String inherits,
+      @Nullable EarlierReading earlierReading,
+      @Nullable Clock clock,
+      @Nullable Event event,
+      @Nullable Delivery delivery,
+      @Nullable String sentPatientId) {
+    this(
+        patientId,
+        recordId,
+        revision,
+        reissueRevision,
+        status,
+        prefix,
+        groupPrefix,
+        namespace,
+        tie,
+        restatementRevision,
+        type,
+        system,
+        code,
+        display,
+        otherCodings,
+        value,
+        unit,
+        comparator,
+        validFrom,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers,
+        patient,
+        formerReading,
+        instance,
+        order,
+        inherits,
+        earlierReading,
+        clock,
+        event,
+        delivery,
+        sentPatientId,
+        null,
+        null);
+  }
+
   /** Creates a row without an event or a delivery. */
   public Observation(
       String patientId,
@@ -403,7 +478,9 @@ public record Observation(
         clock,
         event,
         delivery,
-        sentPatientId);
+        sentPatientId,
+        directions,
+        prescriber);
   }
 
   /** Sets the optional fields by name. */
@@ -437,6 +514,8 @@ public record Observation(
     private @Nullable String inherits;
     private @Nullable Clock clock;
     private @Nullable Event event;
+    private @Nullable String directions;
+    private @Nullable String prescriber;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -527,6 +606,16 @@ public record Observation(
       return this;
     }
 
+    public Builder directions(@Nullable String directions) {
+      this.directions = directions;
+      return this;
+    }
+
+    public Builder prescriber(@Nullable String prescriber) {
+      this.prescriber = prescriber;
+      return this;
+    }
+
     public Builder negated(boolean negated) {
       this.negated = negated ? Boolean.TRUE : null;
       return this;
@@ -606,7 +695,9 @@ public record Observation(
           clock,
           event,
           null,
-          null);
+          null,
+          directions,
+          prescriber);
     }
   }
 }

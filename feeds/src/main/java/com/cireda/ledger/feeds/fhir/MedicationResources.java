@@ -8,6 +8,7 @@ import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.Course;
+import com.cireda.ledger.feeds.Directions;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Times;
@@ -69,6 +70,7 @@ final class MedicationResources {
           Boolean.TRUE.equals(request.getDoNotPerformElement().getValue()),
           request.getMedication(),
           request.getDosageInstruction(),
+          Directions.joinName(Stream.ofNullable(request.getRequester().getDisplay())),
           start,
           findOrderEnd(
               request,
@@ -166,6 +168,7 @@ final class MedicationResources {
             status.equals("not-taken"),
             statement.getMedication(),
             statement.getDosage(),
+            /* prescriber= */ null,
             start,
             end != null || status.equals("stopped") || status.equals("on-hold")
                 ? end
@@ -204,7 +207,8 @@ final class MedicationResources {
                 "medicationDispense",
                 isPartial ? Stage.PROVISIONAL : Stage.CURRENT,
                 dispense.getMedication(),
-                dispense.getDosageInstruction())
+                dispense.getDosageInstruction(),
+                /* prescriber= */ null)
             .validFrom(filledAt)
             .daysSupply(
                 daysSupply != null
@@ -235,6 +239,7 @@ final class MedicationResources {
       boolean negated,
       @Nullable Type medication,
       List<Dosage> dosages,
+      @Nullable String prescriber,
       String start,
       @Nullable String plannedEnd,
       String expectedEnd) {
@@ -252,7 +257,7 @@ final class MedicationResources {
         ended && !status.equals("on-hold")
             ? Stage.ENDED
             : ended || negated ? Stage.AMENDED : Stage.CURRENT;
-    Observation.Builder fact = startFact(facts, type, stage, medication, dosages);
+    Observation.Builder fact = startFact(facts, type, stage, medication, dosages, prescriber);
     // Without the qualifier, a negated statement says that the drug was not taken.
     if (!negated && (end == null ? ended && type.equals("medicationStatement") : interrupted)) {
       fact.qualifier(Qualifiers.STOPPED);
@@ -271,10 +276,15 @@ final class MedicationResources {
       String type,
       Stage stage,
       @Nullable Type medication,
-      List<Dosage> dosages) {
+      List<Dosage> dosages,
+      @Nullable String prescriber) {
     List<Coding> drugs = listDrugs(medication, facts, new HashSet<>());
     Optional<Coding> mixture = drugs.getFirst().addIngredients(drugs);
     Observation.Builder fact = facts.startFact(type, stage, mixture.orElse(drugs.getFirst()), "");
+    fact.directions(
+            Directions.joinSteps(
+                dosages.stream().flatMap(dosage -> Stream.ofNullable(dosage.getText()))))
+        .prescriber(prescriber);
     if (mixture.isPresent()) {
       fact.qualifier(Qualifiers.MIXTURE);
     }

@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.hl7;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.Course;
+import com.cireda.ledger.feeds.Directions;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates medication orders and fills. */
@@ -87,6 +89,8 @@ final class PharmacySegments {
               revision,
               context);
       addRoute(fact, following, context);
+      fact.directions(readDirections(drug))
+          .prescriber(Directions.joinName(Stream.of(order.getText(12, 3), order.getText(12, 2))));
       String refills = drug.getText(drug.name().equals("RXO") ? 13 : 12);
       setPeriod(
           fact,
@@ -102,6 +106,15 @@ final class PharmacySegments {
     context.addEvent(
         fact.namespace(namespace).instance(instance),
         new Observation.Event("order", action, null, null, null));
+  }
+
+  /** Reads RXE-7 or RXO-7. Many senders put the text in the code's component. */
+  private static @Nullable String readDirections(Hl7Segment drug) {
+    return Directions.joinSteps(
+        IntStream.range(0, drug.countRepetitions(7))
+            .mapToObj(index ->
+                MessageContext.getFirstNonEmpty(
+                    drug.getText(7, index, 2), drug.getText(7, index, 1))));
   }
 
   /** An unreadable timing names no course, and does not prevent the cancellation. */

@@ -23,6 +23,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SplitGuard;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.legacy.EarlierClaims;
+import com.cireda.ledger.core.service.legacy.EarlierDirections;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.records.claims.MergedClaims;
 import com.cireda.ledger.core.service.records.events.LateMerges;
@@ -423,7 +424,7 @@ public final class IngestionService {
           FormerReadings.addUpgradeTime(
               PatientCheck.quarantineContradicted(
                   snapshot,
-                  batch.facts(),
+                  EarlierDirections.removeFromEarlierRows(snapshot, batch.facts()),
                   batch.patientChecks(),
                   proposal,
                   staleRoutingCount < MAX_ROUTING_ATTEMPTS),
