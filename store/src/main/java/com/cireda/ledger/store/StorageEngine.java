@@ -199,6 +199,7 @@ public final class StorageEngine implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
+                .setPinL0FilterAndIndexBlocksInCache(true)
                 .setMetadataBlockSize(METADATA_BLOCK_BYTES))
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)

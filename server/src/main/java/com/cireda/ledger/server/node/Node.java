@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.node;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
-import com.cireda.ledger.io.file.DirectoryLock;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.Gateway;
@@ -56,9 +55,6 @@ public final class Node implements AutoCloseable {
   private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = lockDataDirectory(config.dataDir());
     LogDisk.linkLog(data.getLogPath(), config.logDir(), config.node().id());
-    if (Files.isSymbolicLink(data.getLogPath())) {
-      resources.add(new DirectoryLock(data.getLogPath()));
-    }
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));
