@@ -1,5 +1,7 @@
 package com.cireda.ledger.store;
 
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -7,12 +9,17 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
 /**
- * Hashes every row that RocksDB held for a store at one system time, while commits continue. It
- * knows no row layout. For one thread, apart from the capture, which holds the store's lock.
+ * Hashes a range of the rows that RocksDB held for a store at one system time, while commits
+ * continue. It knows no row layout. For one thread, apart from the capture, which holds the store's
+ * lock.
  */
 public final class ContentScan implements AutoCloseable {
-  /** Replicas with equal {@code commitIndex} must have equal {@code hash}. */
-  public record Result(long commitIndex, long hash) {}
+  /**
+   * Replicas with equal {@code commitIndex} must have equal results.
+   *
+   * @param nextStart the position of the first row after the range; empty if there is none
+   */
+  public record Result(long commitIndex, long hash, ByteString nextStart) {}
 
   private record Capture(Snapshot snapshot, long commitIndex) {}
 
@@ -22,10 +29,15 @@ public final class ContentScan implements AutoCloseable {
   private final CRC32C checksum = new CRC32C();
   private volatile @Nullable Capture capture;
   private int familyIndex;
-  private byte[] nextKey = StoreKeys.FIRST_ROW;
+  private byte[] nextKey;
+  private long remainingBytes;
   private long hash;
 
-  ContentScan(Store store, Database database, long systemTime) {
+  /** A position is the index of a column family, followed by a key. */
+  ContentScan(Store store, Database database, long systemTime, ByteString start, long rangeBytes) {
+    familyIndex = start.isEmpty() ? 0 : start.byteAt(0);
+    nextKey = start.isEmpty() ? StoreKeys.FIRST_ROW : start.substring(1).toByteArray();
+    remainingBytes = rangeBytes;
     this.store = store;
     this.database = database;
     this.systemTime = systemTime;
@@ -51,23 +63,32 @@ public final class ContentScan implements AutoCloseable {
     return capture != null;
   }
 
-  /** Hashes about {@code byteCount} further bytes. Returns null until the last row is hashed. */
+  /**
+   * Hashes about {@code byteCount} further bytes. Returns null until the range's last row is
+   * hashed. Replicas must pass the same {@code byteCount}.
+   */
   public @Nullable Result hashRows(int byteCount) {
     Capture captured = Objects.requireNonNull(capture);
     byte[] remainingFrom =
         database.visitRows(captured.snapshot(), familyIndex, nextKey, byteCount, this::addBytes);
     if (remainingFrom != null) {
       nextKey = remainingFrom;
-      return null;
+      return remainingBytes > 0
+          ? null
+          : new Result(
+              captured.commitIndex(),
+              hash,
+              ByteString.copyFrom(Bytes.concat(new byte[] {(byte) familyIndex}, nextKey)));
     }
     nextKey = StoreKeys.FIRST_ROW;
     return ++familyIndex < database.countFamilies()
         ? null
-        : new Result(captured.commitIndex(), hash);
+        : new Result(captured.commitIndex(), hash, ByteString.EMPTY);
   }
 
   private void addBytes(ByteBuffer bytes) {
     long length = bytes.remaining();
+    remainingBytes -= length;
     checksum.reset();
     checksum.update(bytes);
     hash = (hash + (length << Integer.SIZE | checksum.getValue())) * Store.DIGEST_MULTIPLIER;

@@ -320,6 +320,10 @@ final class Database implements AutoCloseable {
     });
   }
 
+  Path getDirectory() {
+    return openRecord.directory();
+  }
+
   boolean hasLostTableFiles() {
     return hasLostTableFiles;
   }
@@ -430,6 +434,11 @@ final class Database implements AutoCloseable {
 
   long getStoredBytes() {
     return runNativeCall(() -> database.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  long getTableReaderBytes() {
+    return runNativeCall(
+        () -> database.getAggregatedLongProperty("rocksdb.estimate-table-readers-mem"));
   }
 
   long estimateBytes(Table table) {

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -107,6 +108,10 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return buffer.get(StoreKeys.ATTACHMENT);
   }
 
+  public Path getDirectory() {
+    return database.getDirectory();
+  }
+
   public StoreState getState() {
     return buffer.getState();
   }
@@ -179,12 +184,17 @@ public final class Store implements KeyValueReader, AutoCloseable {
     buffer.commit(List.of(new Write(Write.Operation.PUT, StoreKeys.ATTACHMENT, value)), getState());
   }
 
-  /** Returns a scan of the content as of {@code systemTime}, or null if the store is past it. */
-  public synchronized @Nullable ContentScan openContentScan(long systemTime) {
+  /**
+   * Returns a scan of about {@code rangeBytes} of the content as of {@code systemTime}, or null if
+   * the store is past that time. {@code start} is empty, or a replica's {@link
+   * ContentScan.Result#nextStart}.
+   */
+  public synchronized @Nullable ContentScan openContentScan(
+      long systemTime, ByteString start, long rangeBytes) {
     if (getState().position().systemTime() > systemTime) {
       return null;
     }
-    var scan = new ContentScan(this, database, systemTime);
+    var scan = new ContentScan(this, database, systemTime, start, rangeBytes);
     uncapturedScans.add(scan);
     nextCaptureTime = uncapturedScans.element().getSystemTime();
     return scan;
@@ -245,6 +255,11 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   public long getStoredBytes() {
     return database.getStoredBytes();
+  }
+
+  /** Returns the memory that the open table files take outside the block cache. */
+  long getTableReaderBytes() {
+    return database.getTableReaderBytes();
   }
 
   /** Estimates the flushed size of {@code table}, with its share of index and filter blocks. */

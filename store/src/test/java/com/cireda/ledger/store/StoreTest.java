@@ -87,6 +87,21 @@ class StoreTest {
   }
 
   @Test
+  void filtersAndIndexesTakeNoMemoryOutsideTheBudget() {
+    int keyCount = 200_000;
+    var writes = new WriteSet();
+    for (long key = 0; key < keyCount; key++) {
+      writes.put(Table.CHARTS, Keys.encode(key), KEY);
+    }
+    store.commit(new Position(1, 1), writes);
+    store.flush();
+
+    assertThat(store.get(Table.CHARTS, Keys.encode(5L))).isEqualTo(KEY);
+    // The filter alone has 10 bits per key.
+    assertThat(store.getTableReaderBytes()).isLessThan(keyCount / 10);
+  }
+
+  @Test
   void lossOfUnflushedWritesIsNoEdit() {
     for (int round = 0; round < 10; round++) {
       Path checkpoint = directory.resolve("checkpoint-" + round);

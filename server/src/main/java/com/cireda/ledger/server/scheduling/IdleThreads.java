@@ -27,15 +27,13 @@ final class IdleThreads {
   private IdleThreads() {}
 
   static ThreadFactory createFactory(String namePrefix) {
-    ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
-    return task ->
-        factory.newThread(() -> {
-          Linker.nativeLinker()
-              .defaultLookup()
-              .find("sched_setscheduler")
-              .ifPresent(IdleThreads::setIdlePolicy);
-          task.run();
-        });
+    return PreemptibleThreads.createFactory(
+        namePrefix,
+        () ->
+            Linker.nativeLinker()
+                .defaultLookup()
+                .find("sched_setscheduler")
+                .ifPresent(IdleThreads::setIdlePolicy));
   }
 
   @SuppressWarnings("restricted")

@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Makes a thread yield to those that serve requests, without the starvation of {@link IdleThreads}.
@@ -47,6 +48,20 @@ public final class PreemptibleThreads {
    */
   public static void lowerPriority() {
     setAttributes(NICE_INCREMENT, 0);
+  }
+
+  /** Returns a factory of daemon threads that start with {@link #lowerPriority}. */
+  public static ThreadFactory createLowPriorityFactory(String namePrefix) {
+    return createFactory(namePrefix, PreemptibleThreads::lowerPriority);
+  }
+
+  static ThreadFactory createFactory(String namePrefix, Runnable initializer) {
+    ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+    return task ->
+        factory.newThread(() -> {
+          initializer.run();
+          task.run();
+        });
   }
 
   /** A kernel that refuses leaves the thread as it is. */

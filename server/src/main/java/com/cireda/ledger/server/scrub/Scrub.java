@@ -5,6 +5,7 @@ import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.server.transport.wire.ScrubReply.State;
 import com.cireda.ledger.server.transport.wire.ScrubRequest;
 import com.cireda.ledger.store.ContentScan;
+import com.cireda.ledger.store.StoreException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -21,11 +22,13 @@ final class Scrub implements AutoCloseable {
 
   final ScrubRequest request;
   final ScrubTarget target;
+  final boolean isInitiator;
   private final ContentScan scan;
   private final Map<NodeAddress, CompletableFuture<ScrubReply>> peerReplies = new HashMap<>();
   private ScrubReply ownReply = RUNNING;
 
-  Scrub(ScrubRequest request, ScrubTarget target, ContentScan scan) {
+  Scrub(ScrubRequest request, ScrubTarget target, ContentScan scan, boolean isInitiator) {
+    this.isInitiator = isInitiator;
     this.request = request;
     this.target = target;
     this.scan = scan;
@@ -41,23 +44,35 @@ final class Scrub implements AutoCloseable {
     }
   }
 
-  /** Continues hashing until {@code deadlineNanos}, and returns the reply for the peers. */
-  ScrubReply hashContent(long appliedTime, long deadlineNanos) {
-    while (ownReply.equals(RUNNING)
-        && scan.tryCapture(appliedTime)
-        && System.nanoTime() - deadlineNanos < 0) {
-      ContentScan.Result result = scan.hashRows(CHUNK_BYTES);
-      if (result != null) {
-        scan.close();
-        ownReply =
-            ScrubReply.newBuilder()
-                .setState(State.HASHED)
-                .setCommitIndex(result.commitIndex())
-                .setHash(result.hash())
-                .build();
-      }
-    }
+  /** Returns whether the content is fixed and not yet hashed. */
+  boolean prepareHashing(long appliedTime) {
+    return ownReply.equals(RUNNING) && scan.tryCapture(appliedTime);
+  }
+
+  ScrubReply getOwnReply() {
     return ownReply;
+  }
+
+  /** Continues hashing until {@code deadlineNanos}, after {@link #prepareHashing} returned true. */
+  void hashContent(long deadlineNanos) {
+    try {
+      while (ownReply.equals(RUNNING) && System.nanoTime() - deadlineNanos < 0) {
+        ContentScan.Result result = scan.hashRows(CHUNK_BYTES);
+        if (result != null) {
+          scan.close();
+          ownReply =
+              ScrubReply.newBuilder()
+                  .setState(State.HASHED)
+                  .setCommitIndex(result.commitIndex())
+                  .setHash(result.hash())
+                  .setNextStart(result.nextStart())
+                  .build();
+        }
+      }
+    } catch (StoreException _) {
+      // The store is closed, or has recorded the failure for which its replica is replaced.
+      ownReply = DECLINED;
+    }
   }
 
   /** Whether no outstanding reply can change {@link #decideFinding}. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.scrub;
 
 import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.server.transport.wire.ScrubRequest;
 import com.cireda.ledger.store.ContentScan;
@@ -20,8 +21,11 @@ import java.util.Queue;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * opened, and then daily. The rolling digests cover only what was written, so they miss an edited
  * store and a fault in a drain, merge or compaction (journal/scrubber.md).
  *
- * <p>A node whose store is due names a system time just ahead. Every replica hashes its content as
- * of that time, collects the others' hashes and judges only itself.
+ * <p>A node whose store is due names a system time just ahead. Every replica hashes one range of
+ * its content as of that time, collects the others' hashes and judges only itself.
  */
 public final class Scrubber {
   /** Sends a request to the {@link #handleRequest} of another node. */
@@ -46,15 +50,29 @@ public final class Scrubber {
 
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  /** Limits hashing to 5% of one thread. */
+  /** Limits hashing to 5% of each of its threads. */
   private static final Duration STEP_BUDGET = STEP_DELAY.dividedBy(20);
 
   /** Lets the peers learn of a scrub before they pass its system time. */
   private static final long LEAD_MICROS = TimeUnit.MICROSECONDS.convert(STEP_DELAY.multipliedBy(5));
 
-  private static final Duration SCRUB_INTERVAL = Duration.ofDays(1);
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final int MAX_RUNNING_COUNT = 8;
+
+  /** A replica that hashes more slowly than the majority must not accumulate snapshots. */
+  private static final int MAX_ACCEPTED_COUNT = 8 * MAX_RUNNING_COUNT;
+
+  /** Bounds the time for which a snapshot is held, and the work that a restart repeats. */
+  private static final long RANGE_BYTES = 64 << 20;
+
+  /** Keeps a pass at a few hours as the stores grow. */
+  private static final long STORED_BYTES_PER_THREAD = 32L << 30;
+
+  private final long rangeBytes;
+  private final long storedBytesPerThread;
+
+  /** Its threads exist only while they are in use, so it needs no closing. */
+  private final Executor hashThreads =
+      Executors.newCachedThreadPool(PreemptibleThreads.createLowPriorityFactory("scrubber-hash-"));
 
   private final Supplier<List<ScrubTarget>> targetSource;
   private final Transport transport;
@@ -64,26 +82,39 @@ public final class Scrubber {
           .executor(Runnable::run)
           .build();
   private final Queue<ScrubRequest> invitations = new ConcurrentLinkedQueue<>();
-  private final Map<Store, Finding> findings = Collections.synchronizedMap(new WeakHashMap<>());
+  private final Map<Store, ScrubProgress> progressByStore =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   // Used only by runStep.
   private final List<Scrub> running = new ArrayList<>();
-  private final Map<Store, Long> dueNanos = new WeakHashMap<>();
 
   public Scrubber(Supplier<List<ScrubTarget>> targetSource, Transport transport) {
+    this(targetSource, transport, RANGE_BYTES, STORED_BYTES_PER_THREAD);
+  }
+
+  Scrubber(
+      Supplier<List<ScrubTarget>> targetSource,
+      Transport transport,
+      long rangeBytes,
+      long storedBytesPerThread) {
+    this.rangeBytes = rangeBytes;
+    this.storedBytesPerThread = storedBytesPerThread;
     this.targetSource = targetSource;
     this.transport = transport;
   }
 
   /** Returns the result of the last comparison of {@code store}. Does not block. */
   public Finding getFinding(Store store) {
-    return findings.getOrDefault(store, Finding.NO_DIFFERENCE);
+    ScrubProgress progress = progressByStore.get(store);
+    return progress == null ? Finding.NO_DIFFERENCE : progress.getFinding();
   }
 
   /** Counts the stores that have peers and were not compared with one since they were opened. */
   public long countUnscrubbedStores() {
     return targetSource.get().stream()
-        .filter(target -> !target.peers().isEmpty() && !findings.containsKey(target.store()))
+        .filter(target -> !target.peers().isEmpty())
+        .map(target -> progressByStore.get(target.store()))
+        .filter(progress -> progress == null || !progress.isCompared())
         .count();
   }
 
@@ -101,21 +132,53 @@ public final class Scrubber {
   public void runStep() {
     var targets = new HashMap<Integer, ScrubTarget>();
     targetSource.get().forEach(target -> targets.put(target.storeId(), target));
-    acceptInvitations(targets);
-    inviteForDueStores(targets.values());
-    acceptInvitations(targets);
-    long deadlineNanos = System.nanoTime() + STEP_BUDGET.toNanos();
+    while (!invitations.isEmpty()) {
+      ScrubRequest request = invitations.remove();
+      startScrub(request, targets.get(request.getStoreId()), /* isInitiator= */ false);
+    }
+    startDueScrubs(targets.values());
+    var hashable = new ArrayList<Scrub>();
     for (Scrub scrub : List.copyOf(running)) {
-      if (!advanceScrub(scrub, targets.get(scrub.request.getStoreId()), deadlineNanos)) {
+      if (!advanceScrub(scrub, targets.get(scrub.request.getStoreId()), hashable)) {
         replies.asMap().replace(scrub.request, Scrub.RUNNING, Scrub.DECLINED);
         running.remove(scrub);
         scrub.close();
       }
     }
+    if (!hashable.isEmpty()) {
+      hashRanges(hashable, targets.values());
+    }
   }
 
-  private void inviteForDueStores(Collection<ScrubTarget> targets) {
-    long nowNanos = System.nanoTime();
+  private void hashRanges(List<Scrub> scrubs, Collection<ScrubTarget> targets) {
+    long storedBytes = targets.stream().mapToLong(target -> target.store().getStoredBytes()).sum();
+    var queue = new ConcurrentLinkedQueue<>(scrubs);
+    Runnable task =
+        () -> {
+          long deadlineNanos = System.nanoTime() + STEP_BUDGET.toNanos();
+          for (Scrub scrub = queue.poll(); scrub != null; scrub = queue.poll()) {
+            scrub.hashContent(deadlineNanos);
+            replies.put(scrub.request, scrub.getOwnReply());
+          }
+        };
+    CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(task, hashThreads))
+                .limit(Math.min(1 + storedBytes / storedBytesPerThread, scrubs.size()))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private ScrubProgress getProgress(Store store) {
+    ScrubProgress progress = progressByStore.get(store);
+    if (progress == null) {
+      // Reads a file, so it must not hold the map's lock.
+      progress = new ScrubProgress(store.getDirectory(), store.isEdited());
+      progressByStore.put(store, progress);
+    }
+    return progress;
+  }
+
+  private void startDueScrubs(Collection<ScrubTarget> targets) {
     // Nodes that start together would otherwise each begin a scrub of the same stores.
     var shuffled = new ArrayList<>(targets);
     Collections.shuffle(shuffled);
@@ -123,40 +186,54 @@ public final class Scrubber {
     shuffled.sort(Comparator.comparing(target -> !target.store().isEdited()));
     shuffled.stream()
         .filter(target -> !target.peers().isEmpty())
-        .filter(target -> nowNanos - dueNanos.getOrDefault(target.store(), nowNanos) >= 0)
+        .filter(target -> getProgress(target.store()).isDue())
         .filter(target ->
             running.stream().noneMatch(scrub -> scrub.target.storeId() == target.storeId()))
         .limit(Math.max(0, MAX_RUNNING_COUNT - running.size()))
-        .forEach(target ->
-            handleRequest(
-                ScrubRequest.newBuilder()
-                    .setStoreId(target.storeId())
-                    .setSystemTime(target.appliedTime() + LEAD_MICROS)
-                    .build()));
+        .toList()
+        .forEach(target -> {
+          ScrubRequest request =
+              ScrubRequest.newBuilder()
+                  .setStoreId(target.storeId())
+                  .setSystemTime(target.appliedTime() + LEAD_MICROS)
+                  .setStart(getProgress(target.store()).getNextStart())
+                  .build();
+          if (replies.asMap().putIfAbsent(request, Scrub.RUNNING) == null) {
+            startScrub(request, target, /* isInitiator= */ true);
+          }
+        });
   }
 
-  private void acceptInvitations(Map<Integer, ScrubTarget> targets) {
-    while (!invitations.isEmpty()) {
-      ScrubRequest request = invitations.remove();
-      ScrubTarget target = targets.get(request.getStoreId());
-      ContentScan scan =
-          target == null ? null : target.store().openContentScan(request.getSystemTime());
-      if (target == null || scan == null) {
-        replies.put(request, Scrub.DECLINED);
-      } else {
-        running.add(new Scrub(request, target, scan));
-      }
+  private void startScrub(ScrubRequest request, @Nullable ScrubTarget target, boolean isInitiator) {
+    ContentScan scan =
+        target == null || running.size() >= MAX_ACCEPTED_COUNT
+            ? null
+            : target
+                .store()
+                .openContentScan(request.getSystemTime(), request.getStart(), rangeBytes);
+    if (target == null || scan == null) {
+      replies.put(request, Scrub.DECLINED);
+    } else {
+      running.add(new Scrub(request, target, scan, isInitiator));
     }
   }
 
-  /** Returns whether {@code scrub} needs another step. */
-  private boolean advanceScrub(Scrub scrub, @Nullable ScrubTarget current, long deadlineNanos) {
-    if (current == null || !current.store().equals(scrub.target.store())) {
+  /**
+   * Returns whether {@code scrub} needs another step. Adds it to {@code hashable} if it has rows to
+   * hash.
+   */
+  private boolean advanceScrub(Scrub scrub, @Nullable ScrubTarget current, List<Scrub> hashable) {
+    if (scrub.getOwnReply().equals(Scrub.DECLINED)
+        || current == null
+        || !current.store().equals(scrub.target.store())) {
       return false;
     }
     scrub.pollPeers(transport);
     try {
-      replies.put(scrub.request, scrub.hashContent(current.appliedTime(), deadlineNanos));
+      if (!scrub.isFinished() && scrub.prepareHashing(current.appliedTime())) {
+        hashable.add(scrub);
+        return true;
+      }
     } catch (StoreException _) {
       // The store is closed, or has recorded the failure for which its replica is replaced.
       return false;
@@ -164,21 +241,29 @@ public final class Scrubber {
     if (!scrub.isFinished()) {
       return true;
     }
-    recordFinding(current, scrub.decideFinding());
+    recordFinding(scrub);
     return false;
   }
 
-  private void recordFinding(ScrubTarget target, @Nullable Finding finding) {
-    Duration delay = finding == Finding.NO_DIFFERENCE ? SCRUB_INTERVAL : RETRY_DELAY;
-    dueNanos.put(target.store(), System.nanoTime() + delay.toNanos());
-    if (finding == Finding.NO_DIFFERENCE) {
-      target.store().markVerified();
-    }
-    if (finding != null
-        && findings.put(target.store(), finding) != finding
-        && finding != Finding.NO_DIFFERENCE) {
-      LOG.warn(
-          "The content of store {} differs from another replica's: {}", target.storeId(), finding);
+  private void recordFinding(Scrub scrub) {
+    ScrubProgress progress = getProgress(scrub.target.store());
+    Finding finding = scrub.decideFinding();
+    if (finding == null) {
+      progress.scheduleRetry();
+    } else if (finding == Finding.NO_DIFFERENCE) {
+      progress.recordAgreement(
+          scrub.request.getStart(), scrub.getOwnReply().getNextStart(), scrub.isInitiator);
+      if (progress.isCompared() && progress.getFinding() == Finding.NO_DIFFERENCE) {
+        scrub.target.store().markVerified();
+      }
+    } else {
+      if (progress.getFinding() != finding) {
+        LOG.warn(
+            "The content of store {} differs from another replica's: {}",
+            scrub.target.storeId(),
+            finding);
+      }
+      progress.recordDifference(scrub.request.getStart(), finding);
     }
   }
 }

@@ -6,15 +6,21 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.transport.wire.ScrubReply;
+import com.cireda.ledger.server.transport.wire.ScrubRequest;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
 import com.cireda.ledger.testing.Polling;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,9 +33,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ScrubberTest {
   private static final int NODE_COUNT = 3;
   private static final long ENTRY_INTERVAL_MICROS = 100_000;
+  private static final long RANGE_BYTES = 256 << 10;
 
   private final List<Store> stores = new ArrayList<>();
   private final List<Scrubber> scrubbers = new ArrayList<>();
+  private final SequencedSet<ByteString> requestedStarts = new LinkedHashSet<>();
   private StorageEngine engine;
   private int runningNodeCount = NODE_COUNT;
 
@@ -37,25 +45,39 @@ class ScrubberTest {
   void createReplicas(@TempDir Path directory) throws IOException {
     engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
     for (int node = 0; node < NODE_COUNT; node++) {
-      Store store = engine.createStore(directory.resolve("n" + node));
+      stores.add(engine.createStore(directory.resolve("n" + node)));
+    }
+    startScrubbers();
+  }
+
+  private void startScrubbers() {
+    scrubbers.clear();
+    requestedStarts.clear();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      Store store = stores.get(node);
       var peers =
           new ArrayList<>(
               IntStream.range(0, NODE_COUNT)
                   .mapToObj(id -> new NodeAddress("" + id, "z", "h", 1, 2, 3))
                   .toList());
       peers.remove(node);
-      stores.add(store);
       scrubbers.add(
           new Scrubber(
               () ->
                   List.of(
                       new ScrubTarget(0, store, store.getState().position().systemTime(), peers)),
-              (peer, request) ->
-                  Integer.parseInt(peer.id()) < runningNodeCount
-                      ? CompletableFuture.completedFuture(
-                          scrubbers.get(Integer.parseInt(peer.id())).handleRequest(request))
-                      : CompletableFuture.failedFuture(new IOException("the node is stopped"))));
+              this::sendRequest,
+              RANGE_BYTES,
+              /* storedBytesPerThread= */ 1));
     }
+  }
+
+  private CompletableFuture<ScrubReply> sendRequest(NodeAddress peer, ScrubRequest request) {
+    requestedStarts.add(request.getStart());
+    int node = Integer.parseInt(peer.id());
+    return node < runningNodeCount
+        ? CompletableFuture.completedFuture(scrubbers.get(node).handleRequest(request))
+        : CompletableFuture.failedFuture(new IOException("the node is stopped"));
   }
 
   @AfterEach
@@ -92,6 +114,27 @@ class ScrubberTest {
 
     assertThat(scrubUntil(findings -> !findings.contains(Finding.UNDECIDED)))
         .containsExactly(Finding.NO_DIFFERENCE, Finding.OUTVOTED, Finding.NO_DIFFERENCE);
+  }
+
+  @Test
+  void aRestartedScrubResumesAtItsRangeAndThenComparesTheEarlierOnes() {
+    stores.forEach(store -> commitLargeRow(store, 0));
+    scrubUntil(_ ->
+        requestedStarts.size() == 2
+            && stores.stream()
+                .allMatch(store -> Files.exists(store.getDirectory().resolve("scrub-position"))));
+    ByteString secondStart = requestedStarts.getLast();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      var writes = new WriteSet();
+      writes.put(Table.PENDING, Keys.encode("in-first-range"), Keys.encode(node % 2));
+      commitWrites(stores.get(node), writes);
+    }
+
+    startScrubbers();
+
+    assertThat(scrubUntilCompared())
+        .containsExactly(Finding.NO_DIFFERENCE, Finding.OUTVOTED, Finding.NO_DIFFERENCE);
+    assertThat(requestedStarts).containsExactly(secondStart, ByteString.EMPTY);
   }
 
   private List<Finding> scrubUntilCompared() {
