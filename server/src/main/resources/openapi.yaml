@@ -60,6 +60,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/clinicians/{clinicianId}/access-limit:
+    parameters:
+      - {name: clinicianId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    get:
+      operationId: getAccessLimit
+      summary: How many members without a visit the clinician may open in 24 hours
+      security: [token: [admin, auditor, steward]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AccessLimit"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setAccessLimit
+      summary: Change that limit, as for a clinician on call
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AccessLimit"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/devices/{deviceId}/storage-key:
     parameters:
       - $ref: "#/components/parameters/deviceId"
@@ -626,6 +648,28 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PackageReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{memberId}/packages/{packageId}/renewal:
+    parameters:
+      - $ref: "#/components/parameters/memberId"
+      - $ref: "#/components/parameters/packageId"
+    get:
+      operationId: getRenewal
+      summary: The package with the freshness and expiry of its last renewal up to `asOf`
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [asOf]
+                properties:
+                  asOf: {$ref: "#/components/schemas/SystemTime"}
+                  payload: {$ref: "#/components/schemas/PackagePayload", description: "Absent without a renewal. Its systemTime is the renewal's."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/members/{memberId}/changes:
     parameters:
@@ -1430,6 +1474,11 @@ components:
     NodeName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
     Time: {type: string, format: date-time, description: "In the years 0001 to 9999, with at most nine fractional digits and no leap second."}
     SystemTime: {type: string, format: date-time, pattern: '\.\d{6}Z$'}
+    AccessLimit:
+      type: object
+      required: [maxCount]
+      properties:
+        maxCount: {type: integer, minimum: 1, maximum: 1000, description: "40 unless set. Each member after a quarter of it, but at least after 10, raises a review."}
     TimeOrDate:
       type: string
       description: RFC 3339, or a partial date (2026, 2026-03, 2026-03-05).
@@ -2567,6 +2616,7 @@ components:
         contradicting: {type: array, items: {$ref: "#/components/schemas/Fact"}}
         contradictingOmitted: {type: integer}
         watermarks: {$ref: "#/components/schemas/Watermarks"}
+        watermarksOmitted: {type: integer, description: "Only in an incremental sync, which lists the 8 oldest."}
     Recommendation:
       type: object
       allOf: [{$ref: "#/components/schemas/Conclusion"}, {$ref: "#/components/schemas/Evidence"}, {$ref: "#/components/schemas/Staleness"}]

@@ -8,20 +8,29 @@ import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.compact.DecodedReply;
 import com.cireda.ledger.client.compact.HeldContent;
+import com.cireda.ledger.client.compact.HeldPackages;
+import com.cireda.ledger.client.compact.ReplyReader;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
+  private static final long MAX_POLL_SECONDS = 50;
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(30);
+
   private final Transport transport;
   private final String deviceId;
   private final String token;
@@ -54,6 +63,25 @@ public final class DeviceClient {
   public Request createCompactSyncRequest(SyncRequest body, List<Long> heldDigests) {
     return createSyncRequest(
         CompactFormat.MEDIA_TYPE, CompactCodec.encodeRequest(body, heldDigests));
+  }
+
+  /** The same for an incremental sync, whose reply a {@link ReplyReader} reads. */
+  public Request createIncrementalSyncRequest(
+      SyncRequest body, HeldPackages held, Wire.Incremental incremental) {
+    return createSyncRequest(
+        CompactFormat.MEDIA_TYPE, CompactCodec.encodeRequest(body, held, incremental));
+  }
+
+  /** Starts an incremental sync, for a caller that can resend fewer actions if the link fails. */
+  public ReplyReader openSync(SyncRequest body, HeldPackages held, Wire.Incremental incremental) {
+    return new ReplyReader(
+        transport.openStream(
+            createIncrementalSyncRequest(body, held, incremental)
+                .withSplittable(body.actions().size() > 1)));
+  }
+
+  public Duration getRequestTimeout() {
+    return transport.getOptions().timeouts().request();
   }
 
   /** Returns a reply of status 200 or 202, whose body is a {@link SyncReply}. */
@@ -107,6 +135,49 @@ public final class DeviceClient {
     return transport.execute(
         Request.of(
             "POST", Request.formatPath("/v1/devices/%s/%s", deviceId, operation), token, body));
+  }
+
+  /**
+   * Waits until the device has urgent news after the system time {@code after}, and returns false
+   * after {@code timeout}. A failed poll is repeated after a random delay, so that devices that
+   * lost their connections together return apart.
+   */
+  public boolean awaitNews(Instant after, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
+    for (int failureCount = 0; deadlineNanos - System.nanoTime() > 0; ) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      long waitSeconds =
+          Math.min(
+              TimeUnit.NANOSECONDS.toSeconds(remainingNanos) + 1,
+              ThreadLocalRandom.current().nextLong(MAX_POLL_SECONDS - 10, MAX_POLL_SECONDS));
+      Request poll =
+          Request.of(
+                  "POST",
+                  Request.formatPath("/v1/devices/%s/news", deviceId),
+                  token,
+                  Map.of("after", after, "waitSeconds", waitSeconds))
+              .withAffinityKey(deviceId);
+      Reply reply;
+      try {
+        reply =
+            transport
+                .sendLongPoll(poll, Duration.ofSeconds(waitSeconds), failureCount)
+                .get()
+                .reply();
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+      }
+      if (reply == null || reply.status() != 200) {
+        failureCount++;
+        TimeUnit.NANOSECONDS.sleep(
+            Math.min(
+                deadlineNanos - System.nanoTime(),
+                ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY.toNanos())));
+      } else if (reply.parseBody(JsonNode.class).path("news").asBoolean()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public KeySet fetchKeys() {

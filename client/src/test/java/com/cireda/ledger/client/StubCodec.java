@@ -59,8 +59,25 @@ final class StubCodec {
   }
 
   static void sendReply(HttpServerRequest request, int status, Wire.SyncReply reply) {
+    sendReply(request, status, reply, List.of());
+  }
+
+  /** The bundle of {@code reply} has at most one entry. */
+  static void sendReply(
+      HttpServerRequest request,
+      int status,
+      Wire.SyncReply reply,
+      List<Wire.IncrementalReply.Key> keys) {
     if (CompactFormat.MEDIA_TYPE.equals(request.getHeader("Accept"))) {
-      request.response().setStatusCode(status).end(Buffer.buffer(reply.toByteArray()));
+      var incremental = Wire.IncrementalReply.newBuilder();
+      incremental.getHeadBuilder().setReply(reply.toBuilder().clearBundle()).addAllKeys(keys);
+      if (reply.hasBundle()) {
+        incremental.addPackages(reply.getBundle()).getHeadBuilder().setPackageCount(1);
+      }
+      request
+          .response()
+          .setStatusCode(status)
+          .end(Buffer.buffer(incremental.build().toByteArray()));
     } else {
       StubGateways.sendJson(request, status, CompactJson.convertReply(reply));
     }

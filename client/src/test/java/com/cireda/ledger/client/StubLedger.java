@@ -57,10 +57,11 @@ final class StubLedger {
   }
 
   synchronized void handleRequest(HttpServerRequest request, byte[] body) {
+
+    byte[] encoded = keyPair.getPublic().getEncoded();
+    String kid = "k" + keyGeneration;
+    String x = encodeBase64(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length));
     if (request.path().endsWith("jwks.json")) {
-      byte[] encoded = keyPair.getPublic().getEncoded();
-      String kid = "k" + keyGeneration;
-      String x = encodeBase64(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length));
       // A verifier must skip the first two.
       var keys =
           List.of(
@@ -106,13 +107,17 @@ final class StubLedger {
       request
           .response()
           .putHeader("Content-Length", "1000")
-          .write("{\"systemTime\"")
+          .write("\n\177")
           .onComplete(_ -> request.connection().close());
     } else if (undecidedReplyCount > 0) {
       undecidedReplyCount = undecidedReplyCount - 1;
       StubCodec.sendReply(request, 202, startReply().build());
     } else {
-      StubCodec.sendReply(request, 200, createReply(sync));
+      StubCodec.sendReply(
+          request,
+          200,
+          createReply(sync),
+          List.of(Wire.IncrementalReply.Key.newBuilder().setKid(kid).setX(x).build()));
     }
   }
 
@@ -152,6 +157,7 @@ final class StubLedger {
     ByteString manifest =
         Wire.Manifest.newBuilder()
             .setDeviceId(packageDeviceId)
+            .setSystemTime(StubCodec.toMicros(now))
             .setExpiresAt(StubCodec.toMicros(now.plus(Duration.ofDays(4))))
             .addStalenesses(
                 Wire.Staleness.newBuilder()

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 
 /** The definitions of {@code sync.proto} that are not messages. */
 public final class CompactFormat {
@@ -32,5 +33,18 @@ public final class CompactFormat {
   /** Returns the element of {@code held_digests} for the digest at the start of {@code bytes}. */
   public static long truncateDigest(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong();
+  }
+
+  /** Returns {@code Manifest.renewed_digest}. */
+  public static ByteString digestRenewed(List<Wire.HeldPackage> renewed) {
+    MessageDigest digest = createDigest();
+    for (Wire.HeldPackage held : renewed) {
+      digest.update(held.getPackageIdBytes().asReadOnlyByteBuffer());
+      digest.update(
+          ByteBuffer.allocate(1 + Long.BYTES)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .putLong(1, held.getContentTag()));
+    }
+    return ByteString.copyFrom(digest.digest());
   }
 }

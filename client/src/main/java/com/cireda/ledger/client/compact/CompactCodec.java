@@ -45,6 +45,22 @@ public final class CompactCodec {
 
   /** {@code heldDigests} comes from {@link HeldContent#computeDigests}, and may be empty. */
   public static byte[] encodeRequest(SyncRequest request, List<Long> heldDigests) {
+    return createRequest(request, heldDigests).build().toByteArray();
+  }
+
+  /** Encodes an incremental request that offers the packages of {@code held} for renewal. */
+  public static byte[] encodeRequest(
+      SyncRequest request, HeldPackages held, Wire.Incremental incremental) {
+    Wire.SyncRequest.Builder wire =
+        createRequest(request, held.computeChartDigests()).setIncremental(incremental);
+    wire.getHeldBuilderList()
+        .forEach(item ->
+            item.setContentTag(held.getContentTag(item.getMemberId(), item.getPackageId())));
+    return wire.build().toByteArray();
+  }
+
+  private static Wire.SyncRequest.Builder createRequest(
+      SyncRequest request, List<Long> heldDigests) {
     if (!canEncode(request)) {
       throw new IllegalArgumentException("actions must have consecutive sequences and known kinds");
     }
@@ -83,7 +99,7 @@ public final class CompactCodec {
     if (request.lastVerdictTime() != null) {
       wire.setLastVerdictTime(toMicros(request.lastVerdictTime()));
     }
-    return wire.build().toByteArray();
+    return wire;
   }
 
   /** Throws {@link UncheckedIOException} if {@code body} is malformed. */
@@ -123,7 +139,7 @@ public final class CompactCodec {
     return wire;
   }
 
-  private static long toMicros(Instant time) {
+  public static long toMicros(Instant time) {
     return TimeUnit.SECONDS.toMicros(time.getEpochSecond())
         + TimeUnit.NANOSECONDS.toMicros(time.getNano());
   }

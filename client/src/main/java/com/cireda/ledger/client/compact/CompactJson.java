@@ -52,7 +52,7 @@ public final class CompactJson {
   public static ObjectNode convertPackage(Wire.Manifest manifest, Wire.PackageBundle.Entry entry) {
     Wire.Package payload = CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload());
     ObjectNode json = convertMessage(payload);
-    json.remove("watermarkMask");
+    json.remove(List.of("watermarkMask", "contentTag"));
     json.put("deviceId", manifest.getDeviceId());
     if (manifest.hasClinicianId()) {
       json.put("clinicianId", manifest.getClinicianId());
@@ -117,7 +117,7 @@ public final class CompactJson {
   }
 
   /** Follows the conventions at the top of {@code sync.proto}. */
-  private static ObjectNode convertMessage(Message message) {
+  public static ObjectNode convertMessage(Message message) {
     ObjectNode json = NODES.objectNode();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       if (field.isRepeated()) {
@@ -170,7 +170,7 @@ public final class CompactJson {
     return name.toString();
   }
 
-  private static Instant toInstant(long micros) {
+  public static Instant toInstant(long micros) {
     return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 }

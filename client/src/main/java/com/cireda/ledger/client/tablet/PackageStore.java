@@ -1,141 +1,229 @@
 package com.cireda.ledger.client.tablet;
 
-import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SignedPackage;
-import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactJson;
-import com.cireda.ledger.client.compact.DecodedReply;
+import com.cireda.ledger.client.compact.HeldPackages;
+import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.protocol.Stored;
 import com.cireda.ledger.protocol.Wire;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The verified packages that a device holds, one per member, and the keys that verify them. */
+/**
+ * The verified packages that a device holds, one per member, their last renewal, and the keys that
+ * verify them.
+ */
 final class PackageStore {
-  private final Map<String, MemberPackage> payloadsByMember = new LinkedHashMap<>();
-  private final Map<String, Wire.PackageBundle.Entry> entriesByMember = new LinkedHashMap<>();
-
-  /** What release 0.1.0 stored, until the next download. */
-  private final Map<String, SignedPackage> jwsByMember = new LinkedHashMap<>();
-
-  private final Wire.PackageBundle header;
+  private final String deviceId;
+  private final Map<String, VerifiedPackage> packagesByMember = new LinkedHashMap<>();
+  private final Map<String, MemberPackage> renewedById = new HashMap<>();
   private final KeySet keys;
-  private final Instant keysFetchedAt;
 
-  private PackageStore(Wire.PackageBundle bundle, KeySet keys, Instant keysFetchedAt) {
-    header = bundle.toBuilder().clearEntries().build();
+  /** Without bundles. */
+  private final Stored.Download download;
+
+  private PackageStore(String deviceId, KeySet keys, Stored.Download download) {
+    this.deviceId = deviceId;
     this.keys = keys;
-    this.keysFetchedAt = keysFetchedAt;
+    this.download = download;
   }
 
   /** Loads the stored packages that still verify. The next sync replaces the others. */
   static PackageStore loadStored(String deviceId, TabletState state) {
-    var store =
-        new PackageStore(
-            Wire.PackageBundle.getDefaultInstance(), state.keys(), state.keysFetchedAt());
+    Stored.Download stored = parseDownload(state.bundle());
+    var store = new PackageStore(deviceId, state.keys(), stored.toBuilder().clearBundles().build());
     for (SignedPackage signed : state.packages()) {
-      try {
-        MemberPackage payload = PackageVerifier.verifyOrigin(signed, state.keys(), deviceId);
-        store.payloadsByMember.put(payload.memberId(), payload);
-        store.jwsByMember.put(payload.memberId(), signed);
-      } catch (InvalidPackageException _) {
-        // Not shown.
-      }
+      ignoreIfInvalid(() ->
+          store.putPackage(
+              new VerifiedPackage(
+                  PackageVerifier.verifyOrigin(signed, state.keys(), deviceId),
+                  Wire.PackageBundle.getDefaultInstance(),
+                  signed)));
     }
-    try {
-      var bundle = Wire.PackageBundle.parseFrom(Base64.getDecoder().decode(state.bundle()));
-      return bundle.getEntriesCount() == 0
-          ? store
-          : new PackageStore(bundle, state.keys(), state.keysFetchedAt())
-              .addListed(bundle, deviceId);
-    } catch (InvalidProtocolBufferException
-        | IllegalArgumentException
-        | InvalidPackageException _) {
-      return store;
+    for (Wire.PackageBundle bundle : stored.getBundlesList()) {
+      ignoreIfInvalid(() -> {
+        Wire.Manifest manifest = PackageVerifier.verifyManifest(bundle, state.keys(), deviceId);
+        bundle
+            .getEntriesList()
+            .forEach(entry ->
+                ignoreIfInvalid(
+                    () -> store.putPackage(VerifiedPackage.verifyEntry(bundle, manifest, entry))));
+      });
     }
+    ignoreIfInvalid(store::applyRenewal);
+    return store;
   }
 
   /**
-   * Returns a store of every package of {@code reply}, or throws {@link InvalidPackageException}.
+   * Returns the store after the head of a reply with packages. A package that it does not renew is
+   * outdated, until the reply replaces it or ends.
+   *
+   * @throws InvalidPackageException if the renewal is invalid
    */
-  static PackageStore verifyDownload(
-      String deviceId, DecodedReply reply, KeySet newKeys, Instant fetchedAt) {
-    Wire.PackageBundle bundle = reply.bundle();
-    var store = new PackageStore(bundle, newKeys, fetchedAt);
-    if (bundle.getEntriesCount() > 0
-        && store.addListed(bundle, deviceId).entriesByMember.size() < bundle.getEntriesCount()) {
-      throw new InvalidPackageException("the signature does not match a package");
-    }
-    store
-        .getPackages()
-        .forEach(payload -> PackageVerifier.checkExpiry(payload, reply.body().systemTime()));
+  PackageStore beginDownload(Wire.IncrementalReply.Head head, List<Wire.HeldPackage> renewed) {
+    boolean hasKeys = head.getKeysCount() > 0;
+    var store =
+        new PackageStore(
+            deviceId,
+            hasKeys
+                ? new KeySet(
+                    head.getKeysList().stream()
+                        .map(key -> new KeySet.Key(key.getKid(), key.getX()))
+                        .toList())
+                : keys,
+            Stored.Download.newBuilder()
+                .setRenewal(head.getRenewal())
+                .addAllRenewed(renewed)
+                .setSystemTime(head.getReply().getSystemTime())
+                .setKeySetTag(hasKeys ? head.getKeySetTag() : getKeySetTag())
+                .build());
+    packagesByMember.values().stream()
+        .filter(held -> store.keys.findKey(held.bundle().getKeyId()).isPresent())
+        .forEach(store::putPackage);
+    store.applyRenewal();
     return store;
+  }
+
+  /** Verifies a manifest of the last reply. */
+  Wire.Manifest verifyManifest(Wire.PackageBundle signed) {
+    Wire.Manifest manifest = PackageVerifier.verifyManifest(signed, keys, deviceId);
+    if (manifest.getSystemTime() != download.getSystemTime()) {
+      throw new InvalidPackageException("the manifest is that of another reply");
+    }
+    return manifest;
+  }
+
+  void putPackage(VerifiedPackage verified) {
+    packagesByMember.put(verified.issued().memberId(), verified);
   }
 
   KeySet getKeys() {
     return keys;
   }
 
-  Instant getKeysFetchedAt() {
-    return keysFetchedAt;
+  long getKeySetTag() {
+    return download.getKeySetTag();
   }
 
+  /** Returns the system time of the last reply with packages. */
+  Instant getDownloadTime() {
+    return CompactJson.toInstant(download.getSystemTime());
+  }
+
+  boolean isOutdated(MemberPackage payload) {
+    return download.getSystemTime() != 0 && payload.systemTime().isBefore(getDownloadTime());
+  }
+
+  /** Returns the packages by soonest visit. */
   List<MemberPackage> getPackages() {
-    return List.copyOf(payloadsByMember.values());
-  }
-
-  Optional<MemberPackage> findPackage(String memberId) {
-    return Optional.ofNullable(payloadsByMember.get(memberId));
-  }
-
-  Wire.PackageBundle getBundle() {
-    return header.toBuilder().addAllEntries(entriesByMember.values()).build();
-  }
-
-  List<SignedPackage> getJwsPackages() {
-    return List.copyOf(jwsByMember.values());
-  }
-
-  List<SyncRequest.Held> getHeld() {
-    return getPackages().stream()
-        .map(held -> new SyncRequest.Held(held.memberId(), held.packageId()))
+    return packagesByMember.values().stream()
+        .map(this::getPayload)
+        .sorted(
+            Comparator.comparing(payload ->
+                payload.visits().isEmpty() ? Instant.MAX : payload.visits().getFirst().start()))
         .toList();
   }
 
-  void removeAll() {
-    payloadsByMember.clear();
-    entriesByMember.clear();
-    jwsByMember.clear();
+  Optional<MemberPackage> findPackage(String memberId) {
+    return Optional.ofNullable(packagesByMember.get(memberId)).map(this::getPayload);
   }
 
-  void removeRecalled(List<SyncReply.Recall> recalls) {
-    for (SyncReply.Recall recall : recalls) {
-      payloadsByMember.computeIfPresent(
-          recall.memberId(),
-          (_, held) -> held.packageId().equals(recall.packageId()) ? null : held);
+  HeldPackages createOffer() {
+    return new HeldPackages(
+        packagesByMember.values().stream()
+            .flatMap(held -> held.bundle().getEntriesList().stream())
+            .toList());
+  }
+
+  /** Returns {@link TabletState#bundle}. */
+  String encodeDownload() {
+    var bundlesBySignature = new LinkedHashMap<ByteString, Wire.PackageBundle.Builder>();
+    for (VerifiedPackage held : packagesByMember.values()) {
+      bundlesBySignature
+          .computeIfAbsent(
+              held.bundle().getSignature(), _ -> held.bundle().toBuilder().clearEntries())
+          .addAllEntries(held.bundle().getEntriesList());
     }
-    entriesByMember.keySet().retainAll(payloadsByMember.keySet());
-    jwsByMember.keySet().retainAll(payloadsByMember.keySet());
+    Stored.Download.Builder stored = download.toBuilder();
+    bundlesBySignature.values().forEach(stored::addBundles);
+    return Base64.getEncoder().encodeToString(stored.build().toByteArray());
   }
 
-  private PackageStore addListed(Wire.PackageBundle bundle, String deviceId) {
-    Wire.Manifest manifest = PackageVerifier.verifyManifest(bundle, keys, deviceId);
-    for (Wire.PackageBundle.Entry entry : bundle.getEntriesList()) {
-      if (PackageVerifier.isListed(entry, manifest)) {
-        MemberPackage payload =
-            Json.MAPPER.convertValue(
-                CompactJson.convertPackage(manifest, entry), MemberPackage.class);
-        payloadsByMember.put(payload.memberId(), payload);
-        entriesByMember.put(payload.memberId(), entry);
+  List<SignedPackage> getJwsPackages() {
+    return packagesByMember.values().stream()
+        .flatMap(held -> Stream.ofNullable(held.jws()))
+        .toList();
+  }
+
+  List<SyncRequest.Held> getHeld() {
+    return getPackages().stream().map(PackageStore::toHeld).toList();
+  }
+
+  /** Returns the packages that it removed. */
+  List<SyncRequest.Held> removePackages(Predicate<MemberPackage> filter) {
+    List<SyncRequest.Held> removed =
+        getPackages().stream().filter(filter).map(PackageStore::toHeld).toList();
+    removed.forEach(held -> packagesByMember.remove(held.memberId()));
+    return removed;
+  }
+
+  private static SyncRequest.Held toHeld(MemberPackage payload) {
+    return new SyncRequest.Held(payload.memberId(), payload.packageId());
+  }
+
+  private MemberPackage getPayload(VerifiedPackage held) {
+    return renewedById.getOrDefault(held.issued().packageId(), held.issued());
+  }
+
+  private void applyRenewal() {
+    if (download.getRenewedCount() == 0) {
+      return;
+    }
+    Wire.Manifest manifest = verifyManifest(download.getRenewal());
+    if (!manifest
+        .getRenewedDigest()
+        .equals(CompactFormat.digestRenewed(download.getRenewedList()))) {
+      throw new InvalidPackageException("the renewal is for other packages");
+    }
+    for (int index = 0; index < download.getRenewedCount(); index++) {
+      VerifiedPackage held = packagesByMember.get(download.getRenewed(index).getMemberId());
+      if (held != null && held.matches(download.getRenewed(index))) {
+        renewedById.put(
+            held.issued().packageId(), held.applyRenewal(manifest, manifest.getRenewals(index)));
       }
     }
-    return this;
+  }
+
+  private static Stored.Download parseDownload(String base64) {
+    try {
+      byte[] bytes = Base64.getDecoder().decode(base64);
+      Stored.Download stored = Stored.Download.parseFrom(bytes);
+      return stored.getUnknownFields().hasField(Wire.PackageBundle.MANIFEST_FIELD_NUMBER)
+          ? Stored.Download.newBuilder().addBundles(Wire.PackageBundle.parseFrom(bytes)).build()
+          : stored;
+    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+      return Stored.Download.getDefaultInstance();
+    }
+  }
+
+  private static void ignoreIfInvalid(Runnable verification) {
+    try {
+      verification.run();
+    } catch (InvalidPackageException _) {
+      // What does not verify is not shown.
+    }
   }
 }

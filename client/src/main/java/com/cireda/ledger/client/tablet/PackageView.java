@@ -11,12 +11,19 @@ import org.jspecify.annotations.Nullable;
  * A verified package as of the device's time {@code now}, which ages it without a connection.
  *
  * @param isAgeUnknown whether the clock was set back, so that more time may have passed
+ * @param isOutdated whether a sync has found the package changed or unscheduled, and ended before
+ *     replacing it
  */
-public record PackageView(MemberPackage payload, Instant now, boolean isAgeUnknown) {
+public record PackageView(
+    MemberPackage payload, Instant now, boolean isAgeUnknown, boolean isOutdated) {
   private static final Duration UNKNOWN_LAG = Duration.ofMinutes(15);
 
   public PackageView(MemberPackage payload, Instant now) {
     this(payload, now, false);
+  }
+
+  public PackageView(MemberPackage payload, Instant now, boolean isAgeUnknown) {
+    this(payload, now, isAgeUnknown, false);
   }
 
   public boolean isExpired() {
@@ -60,6 +67,7 @@ public record PackageView(MemberPackage payload, Instant now, boolean isAgeUnkno
   public boolean hasAged() {
     Instant staleAt = payload.staleAt();
     return isAgeUnknown
+        || isOutdated
         || isExpired()
         || (staleAt != null
             && now.isAfter(
@@ -78,6 +86,10 @@ public record PackageView(MemberPackage payload, Instant now, boolean isAgeUnkno
   }
 
   private boolean isStale(boolean flagged, @Nullable Instant staleAt) {
-    return flagged || isAgeUnknown || isExpired() || (staleAt != null && now.isAfter(staleAt));
+    return flagged
+        || isAgeUnknown
+        || isOutdated
+        || isExpired()
+        || (staleAt != null && now.isAfter(staleAt));
   }
 }

@@ -3,31 +3,36 @@ package com.cireda.ledger.client.tablet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.AccessReply;
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactCodec;
+import com.cireda.ledger.client.compact.CompactJson;
 import com.cireda.ledger.client.compact.DecodedReply;
 import com.cireda.ledger.client.compact.HeldContent;
+import com.cireda.ledger.client.compact.HeldPackages;
+import com.cireda.ledger.client.compact.ReplyReader;
 import com.cireda.ledger.client.transport.ApiException;
+import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.UnavailableException;
+import com.cireda.ledger.protocol.Wire;
+import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -41,7 +46,7 @@ public final class Tablet {
   private static final int HELD_COUNT_MAX = 10_000;
   private static final int READ_COUNT_MAX = 500;
   private static final Duration EXPIRED_RETENTION = Duration.ofDays(7);
-  private static final Duration KEY_MAX_AGE = Duration.ofHours(12);
+  private static final Duration DOWNLOAD_SAVE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
   private final DeviceClient client;
@@ -76,6 +81,27 @@ public final class Tablet {
 
   private @Nullable Instant visitsOmittedFrom;
 
+  /** Guarded by {@link #syncLock}. */
+  private ResumeLimit resumeLimit = new ResumeLimit(Duration.ZERO);
+
+  /**
+   * Guarded by {@link #syncLock}. After a failed verification, a sync relies on no stored key or
+   * content.
+   */
+  private boolean distrustsStore;
+
+  /** Guarded by {@link #syncLock}. When the last reply began, from which its packages age. */
+  private Instant replyDeviceTime = Instant.EPOCH;
+
+  /**
+   * Guarded by {@link #syncLock}. The access that the running sync requests, until its result
+   * arrives.
+   */
+  private Wire.Incremental.@Nullable Access access;
+
+  private Wire.IncrementalReply.AccessResult accessResult =
+      Wire.IncrementalReply.AccessResult.getDefaultInstance();
+
   /** Recalled packages that are still stored. A sync without them would confirm their deletion. */
   private final Set<SyncRequest.Held> undeleted = new LinkedHashSet<>();
 
@@ -107,18 +133,17 @@ public final class Tablet {
     Instant previous = latestDeviceTime.plusMillis(clockLagMillis);
     if (!deviceTime.isAfter(latestDeviceTime)) {
       boolean wasSetBack = deviceTime.plus(CLOCK_TOLERANCE).isBefore(latestDeviceTime);
-      return held -> new PackageView(held, previous, wasSetBack);
+      return held -> new PackageView(held, previous, wasSetBack, packages.isOutdated(held));
     }
     latestDeviceTime = deviceTime;
     Instant now = deviceTime.plusMillis(clockLagMillis);
-    if (packages.getPackages().stream()
-        .anyMatch(held -> now.isAfter(held.expiresAt().plus(EXPIRED_RETENTION)))) {
-      deletePackages();
-    } else if (packages.getPackages().stream()
-        .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
+    if (undeleted.addAll(
+            packages.removePackages(held -> now.isAfter(held.expiresAt().plus(EXPIRED_RETENTION))))
+        || packages.getPackages().stream()
+            .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
       saveState(outbox, packages);
     }
-    return held -> new PackageView(held, now);
+    return held -> new PackageView(held, now, false, packages.isOutdated(held));
   }
 
   /** Returns the applied decisions that were later undermined, until they are marked as read. */
@@ -204,14 +229,75 @@ public final class Tablet {
     }
   }
 
-  /** Uploads the outbox and replaces the packages. An incomplete sync keeps both. */
+  /**
+   * Uploads the outbox, and renews or replaces the packages. An incomplete sync keeps what has
+   * arrived.
+   */
   public SyncReport sync() {
     return runSync(true);
+  }
+
+  /**
+   * Returns true as soon as a sync would bring a critical alert, a recall or a changed visit, and
+   * false after {@code timeout}.
+   */
+  public boolean awaitNews(Duration timeout) throws InterruptedException {
+    Instant downloadTime;
+    synchronized (this) {
+      downloadTime = packages.getDownloadTime();
+    }
+    return client.awaitNews(downloadTime, timeout);
   }
 
   /** Uploads the outbox and applies recalls, without downloading packages. */
   public SyncReport uploadActions() {
     return runSync(false);
+  }
+
+  /**
+   * Syncs, and downloads the person whom {@code cited} was for, as {@link
+   * DeviceClient#requestAccess} would.
+   *
+   * @throws ApiException if the access is refused; a failure of the sync is thrown too
+   */
+  public AccessReply syncWithAccess(
+      SyncRequest.Held cited, @Nullable String visitId, String reason) {
+    var wire =
+        Wire.Incremental.Access.newBuilder()
+            .setMemberId(cited.memberId())
+            .setPackageId(cited.packageId())
+            .setReason(reason);
+    return runAccessSync((visitId == null ? wire : wire.setVisitId(visitId)).build());
+  }
+
+  /** The same for any member without a visit. */
+  public void syncWithAccess(String memberId, String reason) {
+    var _ =
+        runAccessSync(
+            Wire.Incremental.Access.newBuilder().setMemberId(memberId).setReason(reason).build());
+  }
+
+  private AccessReply runAccessSync(Wire.Incremental.Access requested) {
+    syncLock.lock();
+    try {
+      access = requested;
+      RuntimeException failure = sync().failure();
+      if (failure != null) {
+        throw failure;
+      }
+      if (access != null) {
+        throw new IllegalStateException(
+            "device " + client.getDeviceId() + " was reassigned, and needs a new token");
+      }
+      byte[] json = Json.encode(CompactJson.convertMessage(accessResult));
+      return new Reply(
+              accessResult.hasStatus() ? accessResult.getStatus() : 200, Duration.ZERO, false, json)
+          .requireSuccess()
+          .parseBody(AccessReply.class);
+    } finally {
+      access = null;
+      syncLock.unlock();
+    }
   }
 
   private SyncReport runSync(boolean download) {
@@ -220,19 +306,16 @@ public final class Tablet {
     syncLock.lock();
     try {
       batchLimit = new BatchLimit();
+      resumeLimit = new ResumeLimit(client.getRequestTimeout());
       sendsSingly = false;
       int resendCount = 0;
       while (resendCount <= RESEND_COUNT_MAX) {
         switch (sendSync(download, results, recalls)) {
           case COMPLETE -> {
-            sendReadMarks();
             return new SyncReport(null, results, recalls, visitsOmittedFrom);
           }
           case PARTIAL -> resendCount = 0;
-          case RESEND ->
-              LockSupport.parkNanos(
-                  TimeUnit.MILLISECONDS.toNanos(
-                      ThreadLocalRandom.current().nextLong(25, 50) << resendCount++));
+          case RESEND -> ResumeLimit.backOff(resendCount++);
         }
       }
       return new SyncReport(
@@ -245,6 +328,7 @@ public final class Tablet {
         | UnavailableException
         | InvalidPackageException
         | UncheckedIOException e) {
+      distrustsStore |= e instanceof InvalidPackageException;
       return new SyncReport(e, results, recalls, null);
     } finally {
       syncLock.unlock();
@@ -261,20 +345,15 @@ public final class Tablet {
     switchClinician(notices.clinicianId());
   }
 
-  private synchronized List<SyncReply.Notice> listUnsentReads() {
-    return notices.listUnsentReads();
-  }
-
-  private void sendReadMarks() {
-    while (!listUnsentReads().isEmpty()) {
-      List<SyncReply.Notice> sent = listUnsentReads().stream().limit(READ_COUNT_MAX).toList();
-      client.markNoticesRead(sent);
-      synchronized (this) {
-        notices = notices.withUnsentReads(listUnsentReads().stream().skip(sent.size()).toList());
-        saveState(outbox, packages);
-      }
-    }
-  }
+  /** One request of a sync, and the lists of that sync's report. */
+  private record Exchange(
+      SyncRequest request,
+      HeldPackages held,
+      int readCount,
+      long sentThrough,
+      boolean isLastBatch,
+      List<SyncReply.Result> results,
+      List<SyncReply.Recall> recalls) {}
 
   private enum Progress {
     COMPLETE,
@@ -285,7 +364,8 @@ public final class Tablet {
   private Progress sendSync(
       boolean download, List<SyncReply.Result> results, List<SyncReply.Recall> recalls) {
     SyncRequest request;
-    HeldContent heldContent;
+    HeldPackages held;
+    Wire.Incremental incremental;
     BatchLimit.Batch batch;
     boolean lastBatch;
     long sentThrough;
@@ -307,13 +387,33 @@ public final class Tablet {
               joinPackages(outbox.streamCited(), notices.streamCited()),
               /* clinicianNotices= */ true,
               /* chart= */ true);
-      heldContent =
-          request.packages() == null ? new HeldContent(packages.getBundle()) : HeldContent.NONE;
+      held =
+          request.packages() == null && !distrustsStore
+              ? packages.createOffer()
+              : HeldPackages.NONE;
+      incremental = createIncremental(lastBatch);
     }
-    DecodedReply decoded;
+    var exchange =
+        new Exchange(
+            request,
+            held,
+            incremental.getReadNoticesCount(),
+            sentThrough,
+            lastBatch,
+            results,
+            recalls);
+    ReplyReader reader;
     try {
+      if (!CompactCodec.canEncode(request)) {
+        DecodedReply decoded = client.sendCompactSync(request, HeldContent.NONE);
+        return processReply(
+            exchange,
+            decoded.body(),
+            decoded.isComplete(),
+            () -> storeReply(exchange, decoded.body(), packages));
+      }
       long startNanos = System.nanoTime();
-      decoded = client.sendCompactSync(request, heldContent);
+      reader = client.openSync(request, held, incremental);
       batchLimit.recordSuccess(batch, Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (UnavailableException e) {
       if (!e.isSplitAdvised()) {
@@ -336,7 +436,47 @@ public final class Tablet {
         default -> throw e;
       };
     }
-    SyncReply reply = decoded.body();
+    replyDeviceTime = clock.instant();
+    try (reader) {
+      Wire.IncrementalReply.Head head = reader.readHead();
+      SyncReply reply =
+          Json.MAPPER.convertValue(CompactJson.convertReply(head.getReply()), SyncReply.class);
+      if (head.hasAccess()) {
+        access = null;
+        accessResult = head.getAccess();
+      }
+      return processReply(
+          exchange,
+          reply,
+          reader.isComplete(),
+          request.packages() == null
+              ? () -> receivePackages(exchange, reply, head, reader)
+              : () -> storeReply(exchange, reply, packages));
+    } catch (UnavailableException truncation) {
+      resumeLimit.awaitResume(truncation);
+      return Progress.PARTIAL;
+    }
+  }
+
+  private synchronized Wire.Incremental createIncremental(boolean isLastBatch) {
+    var wire =
+        Wire.Incremental.newBuilder().setKeySetTag(distrustsStore ? 0 : packages.getKeySetTag());
+    if (!isLastBatch) {
+      return wire.build();
+    }
+    notices.listUnsentReads().stream()
+        .limit(READ_COUNT_MAX)
+        .forEach(notice ->
+            wire.addReadNoticesBuilder()
+                .setDeviceId(Objects.requireNonNullElse(notice.deviceId(), client.getDeviceId()))
+                .setSequence(notice.sequence())
+                .setSystemTime(CompactCodec.toMicros(notice.systemTime())));
+    return (access == null ? wire : wire.setAccess(access)).build();
+  }
+
+  /** Applies what must be deleted, and then calls {@code store} if the reply has every verdict. */
+  private Progress processReply(
+      Exchange exchange, SyncReply reply, boolean isComplete, Runnable store) {
     boolean isReassigned = applyReassignment(reply);
     if (reply.tokenReplaced()) {
       lastReplacedReplyTime = reply.systemTime();
@@ -345,23 +485,27 @@ public final class Tablet {
     // A lost package stays valid; applyReply erases only the facts that were kept from it.
     List<SyncReply.Recall> deletions =
         reply.recalls().stream().filter(recall -> !recall.reason().equals("packageLost")).toList();
-    recalls.addAll(deletions);
+    exchange.recalls().addAll(deletions);
     deleteRecalled(deletions);
-    if (reply.acknowledgedThrough() < sentThrough) {
+    if (reply.acknowledgedThrough() < exchange.sentThrough()) {
       return rewindOutbox(reply.acknowledgedThrough());
     }
     if (isReassigned) {
       return Progress.RESEND; // The request had the earlier clinician's noticesAfter.
     }
-    boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
+    boolean decided = isComplete && reply.results().size() == exchange.request().actions().size();
     if (!decided) {
       return Progress.RESEND;
     }
-    List<SyncReply.Result> ownResults = listOwnResults(reply);
-    applyReply(decoded, request.packages() == null);
-    results.addAll(ownResults);
+    store.run();
     visitsOmittedFrom = reply.visitsOmittedFrom();
-    return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
+    return exchange.isLastBatch() && (reply.tokenReplaced() || !hasUnsentReads())
+        ? Progress.COMPLETE
+        : Progress.PARTIAL;
+  }
+
+  private synchronized boolean hasUnsentReads() {
+    return !notices.listUnsentReads().isEmpty();
   }
 
   private static List<SyncRequest.Held> joinPackages(
@@ -434,8 +578,7 @@ public final class Tablet {
   }
 
   private synchronized void deletePackages() {
-    undeleted.addAll(packages.getHeld());
-    packages.removeAll();
+    undeleted.addAll(packages.removePackages(_ -> true));
     saveState(outbox, packages);
   }
 
@@ -444,54 +587,99 @@ public final class Tablet {
     if (!recalls.isEmpty()) {
       recalls.forEach(
           recall -> undeleted.add(new SyncRequest.Held(recall.memberId(), recall.packageId())));
-      packages.removeRecalled(recalls);
+      var _ =
+          packages.removePackages(
+              held -> undeleted.contains(new SyncRequest.Held(held.memberId(), held.packageId())));
       outbox.eraseFacts(recalls);
       notices = notices.withoutRecalled(recalls);
       saveState(outbox, packages);
     }
   }
 
-  /**
-   * Stores the verdicts and the packages together or not at all: beside the earlier packages, a
-   * decided recommendation would look open.
-   */
-  private void applyReply(DecodedReply reply, boolean hasPackages) {
-    // Only a sync replaces the packages, so they can be verified outside the monitor.
-    PackageStore newPackages = hasPackages ? verifyPackages(reply) : packages;
+  /** Each package is usable once it is verified. If the first one is invalid, nothing is stored. */
+  private void receivePackages(
+      Exchange exchange, SyncReply reply, Wire.IncrementalReply.Head head, ReplyReader reader) {
+    PackageStore store;
     synchronized (this) {
-      Outbox newOutbox = outbox.copy();
-      newOutbox.recordResults(reply.body());
-      newOutbox.eraseFacts(reply.body().recalls());
-      NoticeInbox newNotices =
-          notices
-              .withReply(reply.body(), client.getDeviceId())
-              .withoutRecalled(reply.body().recalls());
-      if (!reply.body().tokenReplaced()) {
-        newOutbox.revealEntries(reply.body().clinicianId());
-        newNotices = newNotices.withCursor(reply.body().systemTime());
+      store = packages.beginDownload(head, exchange.held().listRenewed(exchange.request(), head));
+    }
+    var manifestsBySignature = new HashMap<ByteString, Wire.Manifest>();
+    long saveDueNanos = System.nanoTime();
+    try {
+      for (int missingCount = head.getPackageCount(); missingCount > 0; missingCount--) {
+        resumeLimit.recordMissing(missingCount);
+        Wire.PackageBundle signed = reader.readPackage();
+        VerifiedPackage verified =
+            VerifiedPackage.verifyEntry(
+                signed,
+                manifestsBySignature.computeIfAbsent(
+                    signed.getSignature(), _ -> store.verifyManifest(signed)),
+                exchange.held().expandEntry(signed.getEntries(0)));
+        synchronized (this) {
+          // The replaced package stays stored until the next save.
+          store
+              .findPackage(verified.issued().memberId())
+              .ifPresent(replaced ->
+                  undeleted.add(new SyncRequest.Held(replaced.memberId(), replaced.packageId())));
+          store.putPackage(verified);
+        }
+        if (missingCount > 1 && System.nanoTime() - saveDueNanos >= 0) {
+          saveDownload(exchange, reply, store);
+          saveDueNanos = System.nanoTime() + DOWNLOAD_SAVE_INTERVAL.toNanos();
+        }
       }
-      Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
-      long lagMillis =
-          hasPackages
-              ? Math.max(0, Duration.between(deviceTime, reply.body().systemTime()).toMillis())
-              : clockLagMillis;
-      saveState(newOutbox, newPackages, newNotices, deviceTime, lagMillis);
+    } catch (UnavailableException truncation) {
+      saveDownload(exchange, reply, store);
+      throw truncation;
+    }
+    synchronized (this) {
+      undeleted.addAll(store.removePackages(store::isOutdated));
+      saveDownload(exchange, reply, store);
+    }
+    distrustsStore = false;
+  }
+
+  private synchronized void saveDownload(Exchange exchange, SyncReply reply, PackageStore store) {
+    if (packages.equals(store)) {
+      saveState(outbox, store);
+    } else {
+      storeReply(exchange, reply, store);
     }
   }
 
-  /** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */
-  private PackageStore verifyPackages(DecodedReply reply) {
-    Instant systemTime = reply.body().systemTime();
-    Instant fetchedAt = packages.getKeysFetchedAt();
-    if (!systemTime.isAfter(fetchedAt.plus(KEY_MAX_AGE))) {
-      try {
-        return PackageStore.verifyDownload(
-            client.getDeviceId(), reply, packages.getKeys(), fetchedAt);
-      } catch (InvalidPackageException _) {
-        // Verified again below, with the current keys.
-      }
+  /**
+   * Stores the verdicts together with {@code newPackages}, in which the packages that they outdate
+   * are flagged.
+   */
+  private synchronized void storeReply(
+      Exchange exchange, SyncReply reply, PackageStore newPackages) {
+    List<SyncReply.Result> ownResults = listOwnResults(reply);
+    Outbox newOutbox = outbox.copy();
+    newOutbox.recordResults(reply);
+    newOutbox.eraseFacts(reply.recalls());
+    NoticeInbox newNotices = notices;
+    if (!reply.tokenReplaced() && exchange.readCount() > 0) {
+      newNotices =
+          notices.withUnsentReads(
+              notices.listUnsentReads().stream().skip(exchange.readCount()).toList());
     }
-    return PackageStore.verifyDownload(client.getDeviceId(), reply, client.fetchKeys(), systemTime);
+    newNotices = newNotices.withReply(reply, client.getDeviceId()).withoutRecalled(reply.recalls());
+    if (!reply.tokenReplaced()) {
+      newOutbox.revealEntries(reply.clinicianId());
+      newNotices = newNotices.withCursor(reply.systemTime());
+    }
+    boolean hasPackages = exchange.request().packages() == null;
+    Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
+
+    long lagMillis =
+        hasPackages
+            ? Math.max(0, Duration.between(replyDeviceTime, reply.systemTime()).toMillis())
+            : clockLagMillis;
+    saveState(newOutbox, newPackages, newNotices, deviceTime, lagMillis);
+    exchange.results().addAll(ownResults);
+    if (!reply.results().isEmpty()) {
+      resumeLimit.recordProgress();
+    }
   }
 
   private synchronized void saveState(Outbox newOutbox, PackageStore newPackages) {
@@ -512,10 +700,10 @@ public final class Tablet {
             newOutbox.getEntries(),
             newPackages.getJwsPackages(),
             newPackages.getKeys(),
-            newPackages.getKeysFetchedAt(),
+            newPackages.getDownloadTime(),
             deviceTime,
             newNotices,
-            Base64.getEncoder().encodeToString(newPackages.getBundle().toByteArray()),
+            newPackages.encodeDownload(),
             lagMillis));
     hasFailedSave = false;
     clockLagMillis = lagMillis;

@@ -275,6 +275,18 @@ final class Call {
               }
 
               @Override
+              public Throwable wrapFailure(Throwable failure) {
+                return body != null
+                        && target.equals(streamingTarget)
+                        && !result.isCompletedExceptionally()
+                    ? new TruncatedReplyException(
+                        new Reply(
+                            200, Duration.ZERO, result.join().compressed(), body.joinReceived()),
+                        failure)
+                    : failure;
+              }
+
+              @Override
               public void onBodyChunk(boolean isCompressed, ByteBuf chunk) {
                 if (body != null) {
                   streamChunk(target, body, isCompressed, chunk);
@@ -367,6 +379,9 @@ final class Call {
     target.isConnected = false;
     if (body != null && target.equals(streamingTarget)) {
       body.finishBody(attempt.failure());
+      if (attempt.failure() != null && attempt.failure().getCause() instanceof TimeoutException) {
+        gateways.markSuspect(target.index);
+      }
     }
     if (result.isDone() || attempt.failure() instanceof CancellationException) {
       return;

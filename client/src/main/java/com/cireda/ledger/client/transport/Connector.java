@@ -24,6 +24,11 @@ final class Connector {
   interface SendGate extends Connection.Listener {
     /** A result of false ends the attempt without sending. */
     CompletableFuture<Boolean> requestPermit(ProgressMonitor progress);
+
+    /** Returns the failure that the attempt reports. */
+    default Throwable wrapFailure(Throwable failure) {
+      return failure;
+    }
   }
 
   private final EventLoop eventLoop;
@@ -72,6 +77,7 @@ final class Connector {
     private @Nullable ConnectionPool pool;
     private @Nullable Connection connection;
     private Duration sentTimeout = options.timeouts().attempt();
+    private boolean isLongPoll;
     private boolean isSent;
     private boolean isFinished;
 
@@ -82,6 +88,14 @@ final class Connector {
       this.gateway = gateway;
       this.headers = headers;
       this.gate = gate;
+    }
+
+    /**
+     * Makes it a long poll, which reuses a connection but does not count towards the pool's limit.
+     */
+    void setPollDuration(Duration duration) {
+      isLongPoll = true;
+      sentTimeout = sentTimeout.plus(duration);
     }
 
     /** Replaces {@code attemptTimeout} from when the request is sent. */
@@ -98,6 +112,8 @@ final class Connector {
       scheduleCheck(options.timeouts().attempt());
       if (options.connections().reuse() && !needsNewConnection) {
         pool = pools.computeIfAbsent(gateway, _ -> new ConnectionPool(eventLoop));
+      }
+      if (pool != null && !isLongPoll) {
         pool.acquireSlot(slotUser);
       } else {
         connectAndSend();
@@ -175,7 +191,14 @@ final class Connector {
       }
       var attempt =
           new Attempt(
-              request, number, gateway, isSent, startNanos, System.nanoTime(), reply, failure);
+              request,
+              number,
+              gateway,
+              isSent,
+              startNanos,
+              System.nanoTime(),
+              reply,
+              failure == null ? null : gate.wrapFailure(failure));
       try {
         releaseResources(failure);
         options.listener().accept(attempt);
@@ -199,7 +222,7 @@ final class Connector {
           connection.close();
         }
       }
-      if (pool != null) {
+      if (pool != null && !isLongPoll) {
         pool.releaseSlot(slotUser);
       }
     }

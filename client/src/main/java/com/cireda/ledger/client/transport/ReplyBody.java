@@ -1,16 +1,20 @@
 package com.cireda.ledger.client.transport;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a body from an event loop to a reader, who gets a failure after the bytes before it. */
 final class ReplyBody extends InputStream {
   private final Queue<ByteBuffer> chunks = new ArrayDeque<>();
+  private final List<byte[]> receivedChunks = new ArrayList<>();
   private Runnable cancellation = () -> {};
   private boolean isFinished;
   private @Nullable Throwable failure;
@@ -22,8 +26,15 @@ final class ReplyBody extends InputStream {
   synchronized void addChunk(byte[] chunk) {
     if (chunk.length > 0) {
       chunks.add(ByteBuffer.wrap(chunk));
+      receivedChunks.add(chunk);
       notifyAll();
     }
+  }
+
+  synchronized byte[] joinReceived() {
+    var received = new ByteArrayOutputStream();
+    receivedChunks.forEach(received::writeBytes);
+    return received.toByteArray();
   }
 
   /** {@code cause} is null if the body is complete. */

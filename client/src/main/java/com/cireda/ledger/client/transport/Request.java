@@ -34,7 +34,7 @@ public record Request(
     boolean splittable,
     @Nullable String idempotencyKey) {
   private static final String JSON = "application/json";
-  private static final int COMPRESSED_BYTES_MIN = 1024;
+  private static final int COMPRESSED_BYTES_MIN = 512;
 
   public Request(
       String method,

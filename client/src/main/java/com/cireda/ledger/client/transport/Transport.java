@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,15 +103,35 @@ public final class Transport implements AutoCloseable {
 
   /** Makes exactly one attempt at {@code gateway}, which need not be in the options. */
   public CompletableFuture<Attempt> sendOnce(Request request, URI gateway) {
+    return startAttempt(request, gateway, _ -> {});
+  }
+
+  /**
+   * Makes one attempt, whose reply may take {@code duration}. {@code failureCount} selects the
+   * gateway.
+   */
+  public CompletableFuture<Attempt> sendLongPoll(
+      Request request, Duration duration, int failureCount) {
+    List<Integer> order = gateways.chooseOrder(request.affinityKey());
+    return startAttempt(
+        request,
+        options.gateways().get(order.get(failureCount % order.size())),
+        exchange -> exchange.setPollDuration(duration));
+  }
+
+  private CompletableFuture<Attempt> startAttempt(
+      Request request, URI gateway, Consumer<Connector.Exchange> configuration) {
     var result = new CompletableFuture<Attempt>();
     runOnEventLoop(
         request,
         result,
         connector -> {
+          Connector.Exchange exchange =
+              connector.createExchange(
+                  request, 1, gateway, Map.of(), _ -> CompletableFuture.completedFuture(true));
+          configuration.accept(exchange);
           var _ =
-              connector
-                  .createExchange(
-                      request, 1, gateway, Map.of(), _ -> CompletableFuture.completedFuture(true))
+              exchange
                   .start(false)
                   .handle((attempt, failure) ->
                       failure == null

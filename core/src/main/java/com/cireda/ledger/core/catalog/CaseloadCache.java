@@ -48,6 +48,10 @@ final class CaseloadCache {
     changeTimes.set(findSlot(clinicianId), systemTime);
   }
 
+  long getChangeTime(String clinicianId) {
+    return changeTimes.get(findSlot(clinicianId));
+  }
+
   private static int findSlot(String clinicianId) {
     return Keys.getSlot(clinicianId.hashCode(), SLOT_COUNT);
   }

@@ -66,11 +66,11 @@ public final class Credentials {
   }
 
   /** Returns the latest value, which has no history; the audit trail has that. */
-  public List<RecentAccesses.Access> listRecentAccesses(String clinicianId) {
+  public RecentAccesses getRecentAccesses(String clinicianId) {
     byte[] stored = reader.get(Table.CLINICIAN_ACCESSES, Keys.encode(clinicianId));
     return stored == null
-        ? List.of()
-        : Messages.parse(RecentAccesses.parser(), stored).getAccessesList();
+        ? RecentAccesses.newBuilder().setClinicianId(clinicianId).build()
+        : Messages.parse(RecentAccesses.parser(), stored);
   }
 
   /** Returns empty text until the first node has started. */

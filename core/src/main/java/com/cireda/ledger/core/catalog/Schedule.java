@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Visits by id, clinician and member. A visit keeps its member id; reads follow merges. */
 public final class Schedule {
-  private static final long LOOK_BACK_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofHours(12));
+  public static final long LOOK_BACK_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofHours(12));
   private static final long LOOK_AHEAD_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3));
 
   /** Bounds a sync's entry and reply. A clinician has about 20. */
@@ -95,6 +95,14 @@ public final class Schedule {
     boolean isCut = known.hasOmittedFrom() && known.getOmittedFrom() <= asOf + LOOK_AHEAD_MICROS;
     return new SyncWindow(
         caseload, isCut ? OptionalLong.of(known.getOmittedFrom()) : OptionalLong.empty());
+  }
+
+  /**
+   * Returns false if this process has applied no change of the clinician's visits after {@code
+   * systemTime}.
+   */
+  public boolean mayHaveChangedSince(String clinicianId, long systemTime) {
+    return caseloads.getChangeTime(clinicianId) > systemTime;
   }
 
   /** Returns the clinicians whose visits have changed since the last call, up to a limit. */

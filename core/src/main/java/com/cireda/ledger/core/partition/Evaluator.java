@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.storage.Keys;
@@ -80,6 +81,17 @@ final class Evaluator {
   /** Returns the state of an enrolled member after bringing it up to date. */
   MemberState refreshState(String memberId, ApplyContext context) {
     return refreshMember(Objects.requireNonNull(store.getHead(memberId)), context).state();
+  }
+
+  /** Whether {@link #refreshState} would evaluate the member. */
+  boolean isOutdated(String memberId, ApplyContext context) {
+    MemberStore.Head head = Objects.requireNonNull(store.getHead(memberId));
+    return pending.contains(memberId)
+        || !Triggers.listWithoutFacts(
+                head.state().getEvaluation(),
+                context.environment(),
+                context.getFreshness(head.member()))
+            .isEmpty();
   }
 
   private boolean isCurrent(String memberId, Recomputation memo, ApplyContext context) {
@@ -238,5 +250,8 @@ final class Evaluator {
     }
     byte[] key = Keys.encodeVersion(version.getMemberId(), rule.id(), version.getVersion());
     context.writer().put(Table.VERSIONS, key, stamped.build().toByteArray());
+    if (version.getSeverity() == Severity.CRITICAL) {
+      ListIndex.putNews(version.getMemberId(), context);
+    }
   }
 }

@@ -95,6 +95,17 @@ public record FlatEvent(
     return packageNumber != NO_PACKAGE;
   }
 
+  /** Returns this event's state as that of the renewed package {@code packageId}. */
+  public FlatEvent withPackage(String packageId, String holderId, ByteSpan packageVisits) {
+    return new FlatEvent(
+        PackageIds.parseSystemTime(packageId),
+        ByteSpan.ofText(holderId),
+        PackageIds.parseNumber(packageId),
+        packageVisits,
+        state,
+        ByteSpan.EMPTY);
+  }
+
   public PackageRecord parsePackage() {
     return visits.parseMessage(PackageRecord.parser()).toBuilder()
         .setPackageId(PackageIds.format(systemTime, packageNumber))

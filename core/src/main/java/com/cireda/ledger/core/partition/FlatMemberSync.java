@@ -21,6 +21,7 @@ record FlatMemberSync(
     ByteSpan visits,
     List<FlatCitation> citations,
     ByteSpan packedActions,
+    String offeredPackageId,
     @Nullable MemberSync released) {
   static FlatMemberSync of(ByteSpan serialized) {
     byte[] memberKey =
@@ -33,7 +34,13 @@ record FlatMemberSync(
     ByteSpan visits = input.readBytes();
     ByteSpan actions = input.readBytes();
     return new FlatMemberSync(
-        memberKey, packageNumber, visits, ActionBatches.unpackCitations(actions), actions, null);
+        memberKey,
+        packageNumber,
+        visits,
+        ActionBatches.unpackCitations(actions),
+        actions,
+        WireReader.findBytes(serialized, MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER).decodeText(),
+        null);
   }
 
   boolean hasFinding() {
@@ -68,6 +75,7 @@ record FlatMemberSync(
             .map(citation -> FlatCitation.of(sync.getMemberId(), citation))
             .toList(),
         ByteSpan.EMPTY,
+        "",
         sync);
   }
 }

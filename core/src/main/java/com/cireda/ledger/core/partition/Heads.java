@@ -4,7 +4,6 @@ import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,8 @@ final class Heads {
 
   /**
    * By member: a pending mark and the latest event. By member and time: an earlier event whose
-   * package a device may still cite. By device, with a second terminator: its cursor.
+   * package a device may still cite. By device, with a second terminator: what {@link
+   * DeviceSyncRecorder} needs of its last record.
    */
   private final ByteCache cache;
 
@@ -98,12 +98,11 @@ final class Heads {
     return changeTimes.isUnchangedSince(memberKey, systemTime);
   }
 
-  OptionalLong findCursor(byte[] deviceKey) {
-    byte[] cursor = cache.get(Keys.getSuccessor(deviceKey), true);
-    return cursor == null ? OptionalLong.empty() : OptionalLong.of(Keys.decodeNumber(cursor));
+  byte @Nullable [] findDeviceHead(byte[] deviceKey) {
+    return cache.get(Keys.getSuccessor(deviceKey), true);
   }
 
-  void putCursor(byte[] deviceKey, long cursor) {
-    cache.put(Keys.getSuccessor(deviceKey), Keys.encode(cursor));
+  void putDeviceHead(byte[] deviceKey, byte[] head) {
+    cache.put(Keys.getSuccessor(deviceKey), head);
   }
 }

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,6 +22,8 @@ public enum ListIndex {
   /** Under the empty id, the records that may concern any member of a source. */
   AUDIT_BY_MEMBER("m", IndexBuild.Index.AUDIT),
   AUDIT_BY_ACTOR("u", IndexBuild.Index.AUDIT);
+
+  private static final String NEWS_TAG = "!";
 
   private final String tag;
   private final IndexBuild.Index build;
@@ -52,6 +55,25 @@ public enum ListIndex {
                     audit.getUnattributedSourceId().isEmpty() ? Stream.empty() : Stream.of(""))
                 .map(id -> AUDIT_BY_MEMBER.encodeKey(id, audit.getSystemTime())))
         .toList();
+  }
+
+  /**
+   * Returns the first key at {@code systemTime} of the index of urgent news, whose keys end in a
+   * member id. It needs no build.
+   */
+  public static byte[] encodeNewsKey(long systemTime) {
+    return Keys.encode(NEWS_TAG, systemTime);
+  }
+
+  /**
+   * Records a critical version or a change of identity, of which the member's tablets are told at
+   * once.
+   */
+  static void putNews(String memberId, ApplyContext context) {
+    putKey(
+        Bytes.concat(encodeNewsKey(context.systemTime()), Keys.encode(memberId)),
+        context.environment(),
+        context.writer());
   }
 
   static void putKey(byte[] key, Environment environment, KeyValueWriter writer) {

@@ -9,14 +9,12 @@ import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.Objects;
@@ -101,10 +99,15 @@ final class MemberStore {
     return event;
   }
 
-  long readCursor(byte[] deviceKey) {
-    return WireReader.findVarint(
-        ByteSpan.of(readLatest(Table.DEVICE_SYNCS, deviceKey)),
-        DeviceSync.ACKNOWLEDGED_THROUGH_FIELD_NUMBER);
+  /** Returns the device's last record, or the default instance. */
+  DeviceSync readDeviceSync(byte[] deviceKey) {
+    return Messages.parse(DeviceSync.parser(), readLatest(Table.DEVICE_SYNCS, deviceKey));
+  }
+
+  DeviceSync readDeviceSync(byte[] deviceKey, long systemTime) {
+    return Messages.parse(
+        DeviceSync.parser(),
+        Objects.requireNonNull(reader.get(Table.DEVICE_SYNCS, Keys.append(deviceKey, systemTime))));
   }
 
   private byte[] readLatest(Table table, byte[] prefix) {

@@ -92,6 +92,9 @@ final class MemberUpdates {
     MemberState state = before == null ? MemberState.getDefaultInstance() : before.state();
     boolean identityChanged =
         before != null && state.getIdentityVersion() != member.getIdentityVersion();
+    if (identityChanged) {
+      ListIndex.putNews(memberId, context);
+    }
     Cause cause = identityChanged ? Cause.IDENTITY : Cause.ENROLMENT;
     var head = new MemberStore.Head(member, state);
     store.putState(

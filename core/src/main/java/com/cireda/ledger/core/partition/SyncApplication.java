@@ -3,23 +3,21 @@ package com.cireda.ledger.core.partition;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.ActionBatch;
-import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one sync's slice from its serialized form. It returns the rows that the gateway needs: an
- * event per member in the slice's order, then the device's record if the slice has one.
+ * event per member in the slice's order, then the device's record if the slice has one. A member
+ * whose package is renewed gets no event, and its row is its latest one.
  */
 final class SyncApplication {
   private static final int EXPECTED_HEAD_BYTES = 256;
@@ -33,7 +31,16 @@ final class SyncApplication {
       int headLength,
       boolean issuesPackage,
       List<Verdict> verdicts,
-      long previousDecisionTime) {}
+      long previousDecisionTime) {
+    static Outcome ofRenewal(FlatMemberSync sync, Heads.Head head) {
+      return new Outcome(
+          sync, head, head.bytes().toByteString().toByteArray(), 0, false, List.of(), 0);
+    }
+
+    boolean isRenewal() {
+      return headLength == 0;
+    }
+  }
 
   private final MemberStore store;
   private final Heads heads;
@@ -42,7 +49,7 @@ final class SyncApplication {
   private final ApplyContext context;
   private final List<FlatMemberSync> memberSyncs;
   private final ByteSpan deviceId;
-  private final ByteSpan deviceSync;
+  private final @Nullable DeviceSyncRecorder recorder;
   private boolean lacksCitedEvent;
 
   SyncApplication(
@@ -58,7 +65,8 @@ final class SyncApplication {
     this.context = context;
     memberSyncs = slice.memberSyncs;
     deviceId = slice.deviceId;
-    deviceSync = slice.deviceSync;
+    recorder =
+        slice.deviceSync.getLength() == 0 ? null : new DeviceSyncRecorder(store, slice.deviceSync);
   }
 
   /** Returns null, having changed nothing, if the slice needs a read or an evaluation. */
@@ -69,23 +77,32 @@ final class SyncApplication {
       if (head == null || mayBeOutdated(head) || sync.hasFinding()) {
         return null;
       }
-      outcomes.add(decideMember(sync, head, head.latest().state(), false));
+      outcomes.add(
+          isRenewable(sync, head, false)
+              ? Outcome.ofRenewal(sync, head)
+              : decideMember(sync, head, head.latest().state(), false));
     }
-    OptionalLong cursor = findCursor(false);
-    if (lacksCitedEvent || cursor.isEmpty()) {
+    if (lacksCitedEvent || (recorder != null && !recorder.loadPrevious(false))) {
       return null;
     }
     var rows = new ArrayList<byte[]>(outcomes.size() + 1);
     for (Outcome outcome : outcomes) {
       rows.add(recordOutcome(outcome));
     }
-    return recordDeviceSync(cursor.getAsLong(), rows);
+    return recordDeviceSync(rows);
   }
 
   List<byte[]> applyWithReads() {
     var rows = new ArrayList<byte[]>(memberSyncs.size() + 1);
     for (FlatMemberSync sync : memberSyncs) {
       Heads.Head head = store.readHead(sync.memberKey());
+      // Replicas agree on whether a member is outdated, but not on whether it may be.
+      if (isRenewable(sync, head, true)
+          && !(mayBeOutdated(head)
+              && evaluator.isOutdated(Keys.decodeId(sync.memberKey()), context))) {
+        rows.add(Outcome.ofRenewal(sync, head).event());
+        continue;
+      }
       FlatState state = head.latest().state();
       if (state != null && sync.hasFinding()) {
         var result =
@@ -103,7 +120,10 @@ final class SyncApplication {
       }
       rows.add(recordOutcome(decideMember(sync, head, state, true)));
     }
-    return recordDeviceSync(findCursor(true).getAsLong(), rows);
+    if (recorder != null) {
+      var _ = recorder.loadPrevious(true);
+    }
+    return recordDeviceSync(rows);
   }
 
   /** The member was up to date at its latest event, so only a later recovery can matter. */
@@ -120,6 +140,19 @@ final class SyncApplication {
             List.of(), context.systemTime(), mayHaveRecovered ? 0 : evaluation.getBehindKinds());
     return head.mayBePending()
         || !Triggers.listWithoutFacts(evaluation, context.environment(), freshness).isEmpty();
+  }
+
+  private boolean isRenewable(FlatMemberSync sync, Heads.Head head, boolean mayRead) {
+    if (sync.offeredPackageId().isEmpty()) {
+      return false;
+    }
+    long issuedAt = PackageIds.parseSystemTime(sync.offeredPackageId());
+    FlatEvent latest = head.latest();
+    return Renewal.isCurrent(
+        sync,
+        deviceId,
+        issuedAt == latest.systemTime() ? latest : findEvent(sync.memberKey(), issuedAt, mayRead),
+        latest);
   }
 
   private Outcome decideMember(
@@ -167,6 +200,9 @@ final class SyncApplication {
   }
 
   private byte[] recordOutcome(Outcome outcome) {
+    if (outcome.isRenewal()) {
+      return outcome.event();
+    }
     FlatMemberSync sync = outcome.sync();
     boolean replacesPackage =
         outcome.issuesPackage() && outcome.previous().latest().deviceId().equals(deviceId);
@@ -217,38 +253,10 @@ final class SyncApplication {
     context.reviews().addLostPackageActions(memberId, event, catalog.getLostIntervals());
   }
 
-  /** Returns the device's cursor after this sync, or zero if this is not its home partition. */
-  private OptionalLong findCursor(boolean mayRead) {
-    long cursor = WireReader.findVarint(deviceSync, DeviceSync.ACKNOWLEDGED_THROUGH_FIELD_NUMBER);
-    if (cursor != 0 || deviceSync.getLength() == 0) {
-      return OptionalLong.of(cursor);
+  private List<byte[]> recordDeviceSync(List<byte[]> rows) {
+    if (recorder != null) {
+      rows.add(recorder.writeRecord(context));
     }
-    byte[] deviceKey = Keys.encode(getSyncedDeviceId());
-    return mayRead ? OptionalLong.of(store.readCursor(deviceKey)) : heads.findCursor(deviceKey);
-  }
-
-  private ByteSpan getSyncedDeviceId() {
-    return WireReader.findBytes(deviceSync, DeviceSync.DEVICE_ID_FIELD_NUMBER);
-  }
-
-  private List<byte[]> recordDeviceSync(long cursor, List<byte[]> rows) {
-    if (deviceSync.getLength() == 0) {
-      return rows;
-    }
-    ByteSpan syncedId = getSyncedDeviceId();
-    var row = new WireWriter(deviceSync.getLength() + 32);
-    row.putBytes(DeviceSync.DEVICE_ID_FIELD_NUMBER, syncedId);
-    if (WireReader.findVarint(deviceSync, DeviceSync.FIRST_SEQUENCE_FIELD_NUMBER) == 0) {
-      row.putVarint(DeviceSync.ACKNOWLEDGED_THROUGH_FIELD_NUMBER, cursor);
-    }
-    row.appendBytes(new ByteSpan(deviceSync.data(), syncedId.end(), deviceSync.end()));
-    row.putVarint(DeviceSync.SYSTEM_TIME_FIELD_NUMBER, context.systemTime());
-    rows.add(row.toByteArray());
-    byte[] deviceKey = Keys.encode(syncedId);
-    heads.putCursor(deviceKey, cursor);
-    context
-        .writer()
-        .put(Table.DEVICE_SYNCS, Keys.append(deviceKey, context.systemTime()), rows.getLast());
     return rows;
   }
 }

@@ -34,7 +34,8 @@ record SavedActions(Snapshot snapshot, String deviceId) {
   /** Whether the device's last sync listed a package. */
   boolean holdsPackages() {
     Iterator<DeviceSync> syncs = scanSyncs(1);
-    return syncs.hasNext() && syncs.next().getHeldPackageIdsCount() > 0;
+    return syncs.hasNext()
+        && DeviceSyncs.resolveLists(snapshot, deviceId, syncs.next()).getHeldPackageIdsCount() > 0;
   }
 
   /**

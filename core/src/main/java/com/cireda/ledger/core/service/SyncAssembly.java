@@ -86,7 +86,9 @@ final class SyncAssembly {
       if (state != null) {
         noticeReader.addMember(member.memberId(), state);
         for (FlatRecommendation item : state.recommendations()) {
-          if (event.hasPackage() && item.withdrawal() == null) {
+          if (event.hasPackage()
+              && event.systemTime() == snapshot.asOf()
+              && item.withdrawal() == null) {
             unreadVersionIds.add(new VersionId(member.memberId(), item.ruleId(), item.version()));
           }
         }
@@ -215,7 +217,10 @@ final class SyncAssembly {
     var reads = new ArrayList<Read>();
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
       if (!pushedRows.containsKey(member.partition())) {
-        reads.add(snapshot.planEventRead(member.memberId(), snapshot.asOf()));
+        reads.add(
+            member.offeredPackageId().isEmpty()
+                ? snapshot.planEventRead(member.memberId(), snapshot.asOf())
+                : snapshot.planStateRead(member.memberId()));
       }
     }
     Iterator<List<Row>> answers = snapshot.streamRows(reads);
@@ -223,7 +228,12 @@ final class SyncAssembly {
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
       List<byte[]> rows = pushedRows.get(member.partition());
       byte[] event = rows == null ? answers.next().getFirst().value() : rows.get(member.rowIndex());
-      events.put(member.memberId(), FlatEvent.of(event));
+      FlatEvent latest = FlatEvent.of(event);
+      events.put(
+          member.memberId(),
+          latest.systemTime() == snapshot.asOf()
+              ? latest
+              : latest.withPackage(member.offeredPackageId(), plan.getDeviceId(), member.visits()));
     }
     return events;
   }

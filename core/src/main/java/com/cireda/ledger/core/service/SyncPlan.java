@@ -5,8 +5,10 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.HeldPackage;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,8 @@ final class SyncPlan {
    *
    * @param rowIndex its index in the partition's slice
    * @param citationIndexes per action, the index of its verdict in the member's event
+   * @param visits as in {@link com.cireda.ledger.core.partition.FlatEvent}
+   * @param offeredPackageId empty unless the partition may renew it
    */
   @SuppressWarnings("ArrayRecordComponent")
   record PlannedMember(
@@ -34,10 +39,13 @@ final class SyncPlan {
       int rowIndex,
       List<Action> actions,
       int[] citationIndexes,
-      boolean hasExtraFields) {}
+      boolean hasExtraFields,
+      ByteSpan visits,
+      String offeredPackageId) {}
 
   private final Principal device;
   private final SyncService.Request request;
+  private final RenewalOffer offer;
 
   /** If present, the sync must issue the package of exactly one member that passes it. */
   private final @Nullable Predicate<String> packageFilter;
@@ -50,7 +58,11 @@ final class SyncPlan {
   private OptionalLong visitsOmittedFrom = OptionalLong.empty();
 
   SyncPlan(
-      Principal device, SyncService.Request request, @Nullable Predicate<String> packageFilter) {
+      Principal device,
+      SyncService.Request request,
+      RenewalOffer offer,
+      @Nullable Predicate<String> packageFilter) {
+    this.offer = offer;
     this.packageFilter = packageFilter;
     this.device = device;
     this.request = request;
@@ -101,7 +113,9 @@ final class SyncPlan {
         DeviceSync.newBuilder()
             .setDeviceId(device.id())
             .addAllActionMemberIds(actionsByMember.keySet());
-    request.held().forEach(held -> record.addHeldPackageIds(held.packageId()));
+    record.setDiscardedTime(offer.discardedTime());
+    Map<String, String> offeredIds =
+        snapshot.getEnvironment().engineVersion() < 4 ? Map.of() : offer.packageIdsByMember();
     if (request.statesCursor()) {
       record.setNoticesAfter(request.noticesAfter());
     }
@@ -119,10 +133,20 @@ final class SyncPlan {
         .forEach((memberId, visits) -> {
           List<Action> filed =
               Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of());
-          members.add(slices.addMember(memberId, members.size(), visits, filed));
+          String offeredId = filed.isEmpty() ? offeredIds.getOrDefault(memberId, "") : "";
+          if (!offeredId.isEmpty()) {
+            record.addOfferedMemberIds(memberId).addHeldPackageIds(offeredId);
+          }
+          members.add(slices.addMember(memberId, members.size(), visits, filed, offeredId));
         });
     actionsByMember.forEach((memberId, filed) ->
-        members.add(slices.addMember(memberId, members.size(), List.of(), filed)));
+        members.add(slices.addMember(memberId, members.size(), List.of(), filed, "")));
+    Set<String> listedIds = Set.copyOf(record.getHeldPackageIdsList());
+    for (HeldPackage held : request.held()) {
+      if (!listedIds.contains(held.packageId())) {
+        record.addHeldPackageIds(held.packageId());
+      }
+    }
     slices.finishSlices(record.build(), proposal);
     partitionCount = proposal.countSlices();
     proposal.setAdvisedMemberIds(Lists.transform(members, PlannedMember::memberId));

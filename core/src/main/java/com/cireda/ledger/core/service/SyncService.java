@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.CacheCounter;
@@ -95,6 +96,11 @@ public final class SyncService {
           includeCharts);
     }
 
+    public Request withoutPackages() {
+      return new Request(
+          actions, held, false, noticesAfter, statesCursor, lastVerdictTime, inbox, false);
+    }
+
     public Request withCharts(boolean isRequested) {
       return new Request(
           actions,
@@ -122,7 +128,29 @@ public final class SyncService {
   }
 
   public SyncReply syncDevice(Principal device, Request request, RenderedVersions rendered) {
-    return runSync(new SyncPlan(device, request, null), rendered);
+    return syncDevice(device, request, RenewalOffer.NONE, rendered);
+  }
+
+  public SyncReply syncDevice(
+      Principal device, Request request, RenewalOffer offer, RenderedVersions rendered) {
+    return runSync(new SyncPlan(device, request, offer, null), rendered);
+  }
+
+  /** Returns the executor of the calling request's blocking steps. */
+  public Executor createRequestExecutor() {
+    return cluster.createRequestExecutor();
+  }
+
+  public SigningKeys getSigningKeys(SyncReply reply) {
+    return cluster.getCatalog().getCredentials().getSigningKeys(reply.systemTime());
+  }
+
+  /** Returns when {@code packageId} was issued, or zero if a restore has lost that history. */
+  public long findIssueTime(String packageId) {
+    long issuedAt = PackageIds.parseSystemTime(packageId);
+    return cluster.getCatalog().getLostIntervals().findInterval(issuedAt, Long.MAX_VALUE) == null
+        ? issuedAt
+        : 0;
   }
 
   /**
@@ -130,7 +158,9 @@ public final class SyncService {
    * filter}. Otherwise fails with {@code NOT_FOUND} and records nothing.
    */
   public SyncReply issuePackage(Principal device, Predicate<String> filter) {
-    return runSync(new SyncPlan(device, new Request(List.of(), List.of(), true), filter), _ -> {});
+    return runSync(
+        new SyncPlan(device, new Request(List.of(), List.of(), true), RenewalOffer.NONE, filter),
+        _ -> {});
   }
 
   private SyncReply runSync(SyncPlan plan, RenderedVersions rendered) {
@@ -148,8 +178,17 @@ public final class SyncService {
    */
   public CompletableFuture<SyncReply> startSync(
       Principal device, Request request, RenderedVersions rendered, Executor eventLoop) {
+    return startSync(device, request, RenewalOffer.NONE, rendered, eventLoop);
+  }
+
+  public CompletableFuture<SyncReply> startSync(
+      Principal device,
+      Request request,
+      RenewalOffer offer,
+      RenderedVersions rendered,
+      Executor eventLoop) {
     CompletableFuture<SyncReply> reply =
-        startSync(new SyncPlan(device, request, null), rendered, eventLoop);
+        startSync(new SyncPlan(device, request, offer, null), rendered, eventLoop);
     return SequenceReuseCheck.findCheck(transactions.getLocalSnapshot(), device.id(), request)
         .map(check ->
             reply

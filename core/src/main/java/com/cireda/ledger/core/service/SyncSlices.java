@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,11 @@ final class SyncSlices {
 
   /** Requests the package {@code packageNumber} unless {@code visits} is empty. */
   SyncPlan.PlannedMember addMember(
-      String memberId, int packageNumber, List<Visit> visits, List<Action> actions) {
+      String memberId,
+      int packageNumber,
+      List<Visit> visits,
+      List<Action> actions,
+      String offeredPackageId) {
     int partition = catalog.getPartition(memberId);
     WireWriter slice = getSlice(partition);
     if (memberCounts[partition] == 0) {
@@ -44,19 +49,35 @@ final class SyncSlices {
     int syncStart = slice.beginField(Slice.MEMBER_SYNCS_FIELD_NUMBER);
     slice.putText(MemberSync.MEMBER_ID_FIELD_NUMBER, memberId);
     int packedStart = slice.beginField(MemberSync.PACKED_FIELD_NUMBER);
-    writePackage(packageNumber, visits, slice);
+    slice.appendVarint(visits.isEmpty() ? 0 : packageNumber + 1);
+    int packageStart = slice.beginDelimited();
+    writeVisits(visits, slice);
+    ByteSpan offeredVisits =
+        offeredPackageId.isEmpty()
+            ? ByteSpan.EMPTY
+            : ByteSpan.of(
+                Arrays.copyOfRange(slice.toSpan().data(), packageStart, slice.getLength()));
+    slice.endField(packageStart);
     int actionsStart = slice.beginDelimited();
     int[] citationIndexes =
         actions.isEmpty() ? NO_INDEXES : ActionBatches.packActions(memberId, actions, slice);
     slice.endField(actionsStart);
     slice.endField(packedStart);
+    slice.putText(MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER, offeredPackageId);
     slice.endField(syncStart);
     boolean hasExtraFields = false;
     for (Action action : actions) {
       hasExtraFields |= action.getExtraFieldsCount() > 0;
     }
     return new SyncPlan.PlannedMember(
-        memberId, partition, memberCounts[partition]++, actions, citationIndexes, hasExtraFields);
+        memberId,
+        partition,
+        memberCounts[partition]++,
+        actions,
+        citationIndexes,
+        hasExtraFields,
+        offeredVisits,
+        offeredPackageId);
   }
 
   /** Adds the device's record, which follows the members, and passes the slices on. */
@@ -71,9 +92,7 @@ final class SyncSlices {
     }
   }
 
-  private void writePackage(int packageNumber, List<Visit> visits, WireWriter slice) {
-    slice.appendVarint(visits.isEmpty() ? 0 : packageNumber + 1);
-    int packageStart = slice.beginDelimited();
+  private void writeVisits(List<Visit> visits, WireWriter slice) {
     for (Visit visit : visits) {
       int visitStart = slice.beginField(PackageRecord.VISITS_FIELD_NUMBER);
       slice.putText(Visit.VISIT_ID_FIELD_NUMBER, visit.getVisitId());
@@ -82,7 +101,6 @@ final class SyncSlices {
     }
     slice.putVarint(
         PackageRecord.HAS_CHART_FIELD_NUMBER, includesCharts && !visits.isEmpty() ? 1 : 0);
-    slice.endField(packageStart);
   }
 
   private WireWriter getSlice(int partition) {

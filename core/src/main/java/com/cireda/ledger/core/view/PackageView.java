@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.partition.PackageIds;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public record PackageView(
 
   public long getSystemTime() {
     return advice.freshness().systemTime();
+  }
+
+  /** Whether this is an earlier package with the freshness and expiry of a later sync. */
+  public boolean isRenewed() {
+    return PackageIds.parseSystemTime(issued.getPackageId()) != getSystemTime();
   }
 
   public long getExpiresAt() {

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
+import com.cireda.ledger.server.gateway.api.AccessLimitRoutes;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;
 import com.cireda.ledger.server.gateway.api.AuditRoutes;
 import com.cireda.ledger.server.gateway.api.DependencyRoutes;
@@ -60,6 +61,7 @@ final class RoutingTable {
             new ExplanationRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),
             new AccessRoutes(ledger, tokens).getRoutes(),
+            new AccessLimitRoutes(ledger).getRoutes(),
             new AuditRoutes(ledger).getRoutes(),
             sessions.getRoutes(),
             confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),

@@ -413,8 +413,18 @@ class ApiContractTest {
         "/v1/devices/covering/access",
         otherToken,
         "{'memberId': 'contract', 'reason': 'Urgent call'}");
-    assertThat(node.post("/v1/devices/covering/sync", otherToken, "{}").json().get("packages"))
-        .hasSize(1);
+    Response download = node.post("/v1/devices/covering/sync", otherToken, "{}");
+    assertThat(download.json().get("packages")).hasSize(1);
+    String packageId =
+        TestNode.parseJson(download.getText("/packages/0/payload")).get("packageId").asText();
+    assertThat(
+            node.get("/v1/members/contract/packages/" + packageId + "/renewal", ADMIN)
+                .json()
+                .has("payload"))
+        .isFalse();
+    node.send("PUT", "/v1/clinicians/covering/access-limit", ADMIN, "{\"maxCount\": 250}");
+    assertThat(node.get("/v1/clinicians/covering/access-limit", ADMIN).getText("/maxCount"))
+        .isEqualTo("250");
     node.post(
         "/v1/devices/covering/read-notices",
         otherToken,

@@ -53,7 +53,10 @@ record DeviceSyncs(
     }
     return new DeviceSyncs(
         attempts.stream()
-            .allMatch(attempt -> attempt.isFinal() || !attempt.operation().mayHaveCommitted()),
+            .allMatch(attempt ->
+                attempt.isFinal()
+                    ? !attempt.mayHaveRepeated()
+                    : !attempt.operation().mayHaveCommitted()),
         heldByTime,
         receiptsByTime);
   }

@@ -36,11 +36,21 @@ record FreshnessCheck(
   }
 
   void checkView(MemberView view) {
+    checkView(view, false);
+  }
+
+  /** If {@code isAbridged}, a package may omit the watermark of a source that is not behind. */
+  void checkView(MemberView view, boolean isAbridged) {
     view.recommendations().forEach(this::checkPinnedWatermarks);
     if (subject.isPackage()) {
       expectEqual("pendingRecompute", view.isPendingRecompute(), false);
       for (SourceState source : freshness.sources()) {
-        checkWatermark(findings, subject, source, view.currentWatermarks().get(source.sourceId()));
+        if (!isAbridged
+            || source.isCertainlyBehind(subject.time())
+            || view.currentWatermarks().containsKey(source.sourceId())) {
+          checkWatermark(
+              findings, subject, source, view.currentWatermarks().get(source.sourceId()));
+        }
       }
     }
     if (!freshness.isDecided()) {
@@ -90,9 +100,11 @@ record FreshnessCheck(
   }
 
   private void checkPinnedWatermarks(MemberView.Recommendation item) {
+    int unlistedCount = 0;
     for (SourceState source :
         initialSources.getNeededSources(Rule.parseRecommendationId(item.recommendationId()))) {
-      if (!item.watermarks().containsKey(source.sourceId())) {
+      if (!item.watermarks().containsKey(source.sourceId())
+          && ++unlistedCount > item.watermarksOmitted()) {
         findings.reportViolation(
             Violation.Kind.FRESHNESS,
             "%s pins %s to no watermark of %s"

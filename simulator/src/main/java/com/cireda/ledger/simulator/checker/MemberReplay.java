@@ -250,7 +250,8 @@ final class MemberReplay {
             shown + " cites content that no source sent in " + key);
       }
       checkPinnedTime(shown, version, content.pinnedUntil());
-      if (first.content.watermarksHash() != content.watermarksHash()) {
+      if (first.content.watermarksOmitted() == content.watermarksOmitted()
+          && first.content.watermarksHash() != content.watermarksHash()) {
         findings.reportViolation(
             Violation.Kind.RECOMMENDATION_CONTENT,
             shown + " changed the pinned watermarks of " + key);

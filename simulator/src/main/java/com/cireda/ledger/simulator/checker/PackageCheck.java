@@ -1,6 +1,5 @@
 package com.cireda.ledger.simulator.checker;
 
-import com.cireda.ledger.client.tablet.PackageVerifier;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.Schedule;
@@ -13,6 +12,7 @@ import com.cireda.ledger.simulator.checker.wire.ReceivedPackage;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
 import com.cireda.ledger.simulator.checker.wire.SyncRequest;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one device's packages and recalls as far as the catalog decides them. */
@@ -30,6 +31,12 @@ final class PackageCheck {
   private final Catalog catalog;
   private final SigningKeys keys;
   private final Findings findings;
+
+  /**
+   * A renewal must show the member's state at its time, as a read does, and gives no new authority.
+   */
+  private final List<ShownState> renewals = new ArrayList<>();
+
   private final Map<String, ShownState> packagesById = new HashMap<>();
   private final IdentityHashMap<Wire.PackageBundle, Boolean> signatureResults =
       new IdentityHashMap<>();
@@ -46,7 +53,7 @@ final class PackageCheck {
     List<SyncAttempt> completed = attempts.stream().filter(SyncAttempt::isFinal).toList();
     completed.forEach(attempt -> checkPackages(attempt, Objects.requireNonNull(attempt.reply())));
     completed.forEach(attempt -> checkRecalls(attempt, Objects.requireNonNull(attempt.reply())));
-    return packagesById.values();
+    return Stream.concat(packagesById.values().stream(), renewals.stream()).toList();
   }
 
   private void checkPackages(SyncAttempt attempt, SyncReply reply) {
@@ -58,12 +65,14 @@ final class PackageCheck {
                 checkSigned(
                     Json.parse(
                         envelope.payload().getBytes(StandardCharsets.UTF_8), MemberView.class),
-                    keys.verifyEnvelope(envelope));
+                    keys.verifyEnvelope(envelope),
+                    false);
             case CompactPackage compact ->
                 checkSigned(
                     compact.toView(),
                     signatureResults.computeIfAbsent(compact.bundle(), keys::verifyManifest)
-                        && PackageVerifier.isListed(compact.entry(), compact.manifest()));
+                        && compact.isListed(),
+                    reply.isIncremental());
             case PackageSummary summary -> ShownState.ofSummary(summary, deviceId);
           };
       expectEqual(shown, "systemTime", shown.time(), reply.systemTime());
@@ -73,18 +82,35 @@ final class PackageCheck {
           .ifPresent(member ->
               expectEqual(
                   shown, "identityVersion", shown.identityVersion(), member.identityVersion()));
-      expectEqual(
-          shown,
-          "an earlier package with this id",
-          packagesById.put(shown.packageId(), shown),
-          null);
+      if (received instanceof CompactPackage compact && compact.isRenewed()) {
+        findings.addCount("renewals", 1);
+        renewals.add(
+            ShownState.ofRead(compact.toView(), shown.memberId(), shown.time(), catalog.sources()));
+        expectEqual(
+            shown,
+            "renewal of a recalled package",
+            reply
+                .recalls()
+                .contains(new SyncRequest.HeldPackage(shown.memberId(), shown.packageId())),
+            false);
+      } else {
+        expectEqual(
+            shown,
+            "an earlier package with this id",
+            packagesById.put(shown.packageId(), shown),
+            null);
+      }
       expectEqual(shown, "repetition of its member", !memberIds.add(shown.memberId()), false);
     }
     Schedule.Caseload caseload =
         attempt.request().isUploadOnly()
             ? new Schedule.Caseload(Set.of(), Set.of())
             : catalog.schedule().getCaseload(deviceId, reply.systemTime(), catalog.members());
-    if (!memberIds.containsAll(caseload.required()) || !caseload.allowed().containsAll(memberIds)) {
+    int missingCount = Objects.requireNonNullElse(reply.missingCount(), 0);
+    findings.addCount("truncatedReplies", Math.min(missingCount, 1));
+    if (caseload.required().stream().filter(memberId -> !memberIds.contains(memberId)).count()
+            > missingCount
+        || !caseload.allowed().containsAll(memberIds)) {
       if (caseload.allowed().stream()
           .allMatch(
               memberId -> catalog.members().findState(memberId, reply.systemTime()).isPresent())) {
@@ -101,7 +127,7 @@ final class PackageCheck {
     }
   }
 
-  private ShownState checkSigned(MemberView view, boolean hasValidSignature) {
+  private ShownState checkSigned(MemberView view, boolean hasValidSignature, boolean isAbridged) {
     ShownState shown = ShownState.ofPackage(view, deviceId, catalog.sources());
     findings.addCount("packagesVerified", 1);
     if (!hasValidSignature) {
@@ -117,7 +143,7 @@ final class PackageCheck {
           expectEqual(shown, "name", view.member().name(), member.demographics().name());
           expectEqual(
               shown, "birthDate", view.member().birthDate(), member.demographics().birthDate());
-          FreshnessCheck.of(shown, member, catalog, findings).checkView(view);
+          FreshnessCheck.of(shown, member, catalog, findings).checkView(view, isAbridged);
         });
     return shown;
   }

@@ -53,6 +53,7 @@ record ShownState(
       int supportingOmitted,
       int contradictingOmitted,
       int watermarksHash,
+      int watermarksOmitted,
       long pinnedUntil,
       List<Integer> evidenceHashes,
       String disposition) {
@@ -180,6 +181,7 @@ record ShownState(
         item.supportingOmitted(),
         item.contradictingOmitted(),
         item.watermarks().hashCode(),
+        item.watermarksOmitted(),
         sources.findFirstAdvance(item.watermarks()),
         Stream.concat(supporting.stream(), contradicting.stream()).map(Fact::hashContent).toList(),
         item.disposition());

@@ -41,6 +41,14 @@ record SyncAttempt(Operation operation, SyncRequest request, @Nullable SyncReply
             : null);
   }
 
+  /**
+   * Whether the gateway may have committed this sync twice, for an access or for a package that it
+   * could not renew.
+   */
+  boolean mayHaveRepeated() {
+    return reply != null && reply.isIncremental();
+  }
+
   long getFirstSequence() {
     return request.actions().isEmpty() ? 0 : request.actions().getFirst().sequence();
   }

@@ -8,7 +8,9 @@ import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.client.transport.TruncatedReplyException;
 import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.simulator.checker.wire.IncrementalReplies;
 import com.cireda.ledger.simulator.history.Body;
 import com.cireda.ledger.simulator.history.Exchange;
 import com.cireda.ledger.simulator.history.HistoryWriter;
@@ -50,9 +52,13 @@ public final class RecordedTransport implements AutoCloseable {
                 .withListener(attempt -> {
                   if (!(attempt.request().tag() instanceof Interceptor interceptor
                       && interceptor.interceptAttempt(attempt))) {
-                    history.appendExchange(toExchange(getNodeId(attempt), attempt));
+                    recordAttempt(attempt);
                   }
                 }));
+  }
+
+  public void recordAttempt(Attempt attempt) {
+    history.appendExchange(toExchange(getNodeId(attempt), attempt));
   }
 
   public Transport getTransport() {
@@ -74,6 +80,10 @@ public final class RecordedTransport implements AutoCloseable {
 
   /** Returns the body of the reply as it was transferred, or null if none arrived. */
   public static @Nullable Body getReplyBody(Attempt attempt) {
+    if (attempt.failure() instanceof TruncatedReplyException truncated) {
+      byte[] fields = IncrementalReplies.decodeTruncated(truncated.getReceived());
+      return fields.length == 0 ? null : Body.of(Body.Format.COMPACT, fields);
+    }
     Reply reply = attempt.reply();
     return reply == null
         ? null
@@ -93,7 +103,9 @@ public final class RecordedTransport implements AutoCloseable {
             attempt.request().path(),
             attempt.startNanos(),
             attempt.endNanos(),
-            reply == null ? statusWithoutReply : Objects.requireNonNull(attempt.reply()).status()),
+            reply == null
+                ? statusWithoutReply
+                : attempt.reply() == null ? 200 : attempt.reply().status()),
         request,
         reply == null ? Body.EMPTY : reply);
   }

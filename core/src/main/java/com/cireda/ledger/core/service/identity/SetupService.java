@@ -12,6 +12,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -64,6 +65,31 @@ public final class SetupService {
         snapshot ->
             access.addRecords(
                 snapshot, planVisits(snapshot, List.of(access.createVisit(snapshot)))));
+  }
+
+  /** Returns how many members without a visit the clinician may open in 24 hours. */
+  public int getAccessLimit(Principal user, String clinicianId) {
+    return UnscheduledAccess.getMaxCount(
+        transactions
+            .beginRead(user, OptionalLong.empty())
+            .catalog()
+            .getCredentials()
+            .getRecentAccesses(clinicianId));
+  }
+
+  public long setAccessLimit(Principal admin, String clinicianId, int maxCount) {
+    return commitChange(
+        admin,
+        snapshot -> {
+          var proposal = new Proposal();
+          proposal.claimExclusive(ClaimKeys.hashRecentAccesses(clinicianId));
+          proposal
+              .editCatalog()
+              .setRecentAccesses(
+                  snapshot.catalog().getCredentials().getRecentAccesses(clinicianId).toBuilder()
+                      .setMaxCount(maxCount));
+          return proposal;
+        });
   }
 
   /** The caller checks that the cluster runs on a simulated clock. */

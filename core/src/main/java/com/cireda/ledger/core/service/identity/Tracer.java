@@ -13,6 +13,7 @@ import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.DeviceSyncs;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.SectionPager;
 import com.cireda.ledger.core.service.Snapshot;
@@ -125,12 +126,14 @@ final class Tracer {
         Iterables.partition(unconfirmedByDevice.keySet(), DEVICES_PER_READ)) {
       List<Read.Scan> scans = deviceIds.stream().map(this::planSyncScan).toList();
       Iterator<List<Row>> answers = snapshot.readRows(scans).iterator();
-      for (Read.Scan scan : scans) {
+      for (String deviceId : deviceIds) {
+        Read.Scan scan = planSyncScan(deviceId);
         List<Row> firstRows = answers.next();
         Iterable<Row> rows =
             RowScanner.scanRows(
                 scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read));
-        for (DeviceSync sync : RowScanner.parseRows(DeviceSync.parser(), rows)) {
+        for (DeviceSync stored : RowScanner.parseRows(DeviceSync.parser(), rows)) {
+          DeviceSync sync = DeviceSyncs.resolveLists(snapshot, deviceId, stored);
           var time = OptionalLong.of(sync.getSystemTime());
           recallTimes.putIfAbsent(sync.getDeviceId(), time);
           Set<Issued> unconfirmed =

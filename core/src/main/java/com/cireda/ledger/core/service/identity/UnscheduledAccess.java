@@ -22,7 +22,11 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
   /** A clinician sees about 8 patients a day, so this covers a colleague's whole round. */
   private static final int MAX_USUAL_COUNT = 10;
 
-  private static final int MAX_COUNT = 40;
+  private static final int DEFAULT_MAX_COUNT = 40;
+
+  static int getMaxCount(RecentAccesses accesses) {
+    return accesses.getMaxCount() == 0 ? DEFAULT_MAX_COUNT : accesses.getMaxCount();
+  }
 
   Visit createVisit(Snapshot snapshot) {
     // Ids may contain the separator, and two devices must never share a visit id.
@@ -46,30 +50,34 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
     String survivorId = snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf());
     String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
     proposal.claimExclusive(ClaimKeys.hashRecentAccesses(clinicianId));
+    RecentAccesses stored = snapshot.catalog().getCredentials().getRecentAccesses(clinicianId);
+    int maxCount = getMaxCount(stored);
     List<RecentAccesses.Access> recent =
-        snapshot.catalog().getCredentials().listRecentAccesses(clinicianId).stream()
+        stored.getAccessesList().stream()
             .filter(access -> access.getTime() > snapshot.asOf() - WINDOW_MICROS)
             .toList();
     if (recent.stream().noneMatch(access -> access.getMemberId().equals(memberId))) {
-      if (recent.size() >= MAX_COUNT) {
+      if (recent.size() >= maxCount) {
         throw new LedgerException(
             LedgerException.Code.ACCESS_LIMIT_REACHED,
             "clinician '"
                 + clinicianId
                 + "' has opened "
-                + MAX_COUNT
+                + maxCount
                 + " members without a visit in 24 hours; schedule a visit, or retry after "
-                + Transactions.formatTime(recent.getFirst().getTime() + WINDOW_MICROS));
+                + Transactions.formatTime(
+                    recent.get(recent.size() - maxCount).getTime() + WINDOW_MICROS));
       }
       proposal
           .editCatalog()
           .getRecentAccessesBuilder()
           .setClinicianId(clinicianId)
+          .setMaxCount(stored.getMaxCount())
           .addAllAccesses(recent)
           .addAccessesBuilder()
           .setMemberId(memberId)
           .setTime(snapshot.asOf());
-      if (recent.size() >= MAX_USUAL_COUNT) {
+      if (recent.size() >= Math.max(MAX_USUAL_COUNT, maxCount / 4)) {
         proposal
             .editSlice(snapshot.catalog().getPartition(survivorId))
             .getAccessReviewBuilder()

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.DeviceSyncs;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.MemberLists;
@@ -40,7 +41,9 @@ import com.cireda.ledger.core.view.VersionView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what a device was shown, why a version exists, and what changed between two times. */
@@ -79,6 +82,39 @@ public final class ExplanationService {
   public AsOf<StoredPackage> getPackage(
       Principal user, String memberId, String packageId, OptionalLong asOf) {
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
+    return readPackage(
+        snapshot,
+        memberId,
+        packageId,
+        (id, event) -> assemblePackage(snapshot, id, event, event.getSystemTime()));
+  }
+
+  /** Returns the package as its last renewal presented it, if there is one. */
+  public AsOf<Optional<PackageView>> getRenewal(
+      Principal user, String memberId, String packageId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
+    return new AsOf<>(
+        snapshot.asOf(),
+        readPackage(
+            snapshot,
+            memberId,
+            packageId,
+            (id, issue) -> {
+              long renewedAt = DeviceSyncs.findLastRenewal(snapshot, id, issue);
+              if (renewedAt == 0) {
+                return Optional.empty();
+              }
+              MemberEvent renewed =
+                  issue.toBuilder().setState(snapshot.rewindTo(renewedAt).readState(id)).build();
+              return Optional.of(assemblePackage(snapshot, id, renewed, renewedAt).value().view());
+            }));
+  }
+
+  private static <T> T readPackage(
+      Snapshot snapshot,
+      String memberId,
+      String packageId,
+      BiFunction<String, MemberEvent, T> assembler) {
     long issuedAt = PackageIds.parseSystemTime(packageId);
     for (String id : MemberLists.listMemberIds(snapshot, memberId)) {
       MemberEvent event =
@@ -86,7 +122,7 @@ public final class ExplanationService {
       if (event != null
           && issuedAt <= snapshot.asOf()
           && PackageIds.isIssued(event, packageId, event.getDeviceId())) {
-        return assemblePackage(snapshot, id, event);
+        return assembler.apply(id, event);
       }
     }
     throw new LedgerException(
@@ -94,8 +130,7 @@ public final class ExplanationService {
   }
 
   private static AsOf<StoredPackage> assemblePackage(
-      Snapshot snapshot, String memberId, MemberEvent event) {
-    long issuedAt = event.getSystemTime();
+      Snapshot snapshot, String memberId, MemberEvent event, long issuedAt) {
     var versions =
         snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
     var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));

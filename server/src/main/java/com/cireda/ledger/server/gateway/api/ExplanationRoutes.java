@@ -45,6 +45,7 @@ public final class ExplanationRoutes {
         Route.get(member + "/versions", Access.ANY_USER, this::listLatestVersions),
         Route.get(member + "/packages", Access.ANY_USER, this::listPackages),
         Route.get(member + "/packages/{packageId}", Access.ANY_USER, this::getPackage),
+        Route.get(member + "/packages/{packageId}/renewal", Access.ANY_USER, this::getRenewal),
         Route.get(member + "/changes", Access.ANY_USER, this::getChanges));
   }
 
@@ -108,6 +109,21 @@ public final class ExplanationRoutes {
               "payload", payload, inner -> advice.writePayload(inner, stored.view()));
           if (isSigned) {
             json.put("signature", key.sign(payload.getArray(), payload.size()));
+          }
+        });
+  }
+
+  private Reply getRenewal(Request request) {
+    AdviceWriter advice = versionCache.createWriter();
+    return Replies.ofRead(
+        explanations.getRenewal(
+            request.getCaller(),
+            request.getPathIdentifier("memberId"),
+            request.getPathParameter("packageId", ActionJson::checkReference),
+            Queries.findAsOf(request)),
+        (json, view) -> {
+          if (view.isPresent()) {
+            json.putObject("payload", inner -> advice.writePayload(inner, view.get()));
           }
         });
   }

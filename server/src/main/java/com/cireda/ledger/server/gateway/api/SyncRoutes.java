@@ -12,6 +12,7 @@ import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.cireda.ledger.server.gateway.sync.IncrementalSync;
 import com.cireda.ledger.server.gateway.sync.SyncCodec;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.metrics.SyncStage;
@@ -20,14 +21,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
 /** The sync, and the public keys that verify its packages. */
 public final class SyncRoutes {
   private static final int MAX_SYNC_BYTES = 8 << 20;
-
-  /** Signing more would delay the event loop's other connections by several milliseconds. */
-  private static final int MAX_EVENT_LOOP_PACKAGE_COUNT = 64;
 
   private final Ledger ledger;
   private final SigningKeyRing keyRing;
@@ -58,6 +55,10 @@ public final class SyncRoutes {
             request.findHeader("Content-Type"),
             request.findHeader("Accept"),
             request.getBody());
+    IncrementalSync incremental = codec.findIncrementalSync(ledger, request);
+    if (incremental != null) {
+      return incremental.startSync(eventLoop);
+    }
     long parsedNanos = timer.recordParsed();
     CompletableFuture<SyncReply> assembled =
         ledger
@@ -83,18 +84,14 @@ public final class SyncRoutes {
   }
 
   private static CompletableFuture<SyncReply> moveToWorkerIfLarge(SyncReply reply) {
-    return reply.packages().size() > MAX_EVENT_LOOP_PACKAGE_COUNT
+    return reply.packages().size() > SyncCodec.MAX_EVENT_LOOP_PACKAGE_COUNT
         ? CompletableFuture.supplyAsync(() -> reply, Thread::startVirtualThread)
         : CompletableFuture.completedFuture(reply);
   }
 
-  /** Includes the next key, so that a tablet already holds it when a rotation starts using it. */
   private Reply getKeySet() {
     SigningKeys generations = ledger.getAccess().getSigningKeys();
-    List<SigningKey> keys =
-        IntStream.rangeClosed(generations.getRevokeBefore(), generations.getGeneration() + 1)
-            .mapToObj(keyRing::getKey)
-            .toList();
+    List<SigningKey> keys = keyRing.listPublishedKeys(generations);
     return Reply.ofJson(json -> {
       json.put("generation", generations.getGeneration());
       json.putObjects("keys", keys, SyncRoutes::writeKey);

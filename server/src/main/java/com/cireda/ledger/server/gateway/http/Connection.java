@@ -39,6 +39,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int TLS_RECORD_BYTES = 16 << 10;
 
+  /** Three packets. A record can be decrypted only as a whole. */
+  private static final int INCREMENTAL_RECORD_BYTES = 4000;
+
   /** One read of the socket can hold ten thousand chunks. */
   private static final int MAX_PIPELINED_MESSAGE_COUNT = 256;
 
@@ -232,10 +235,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     keepsAlive &= !services.limiter().isDraining();
     var _ = channel.write(createHead(encoded));
     ByteBuf body = Unpooled.wrappedBuffer(encoded.body());
-    while (body.readableBytes() > TLS_RECORD_BYTES) {
+    boolean isIncremental = encoded.reply().body() instanceof Reply.IncrementalBody;
+    int recordBytes = isIncremental ? INCREMENTAL_RECORD_BYTES : TLS_RECORD_BYTES;
+    while (body.readableBytes() > recordBytes) {
       channel
-          .write(new DefaultHttpContent(body.readRetainedSlice(TLS_RECORD_BYTES)))
+          .write(new DefaultHttpContent(body.readRetainedSlice(recordBytes)))
           .addListener(_ -> onProgress.run());
+      if (isIncremental) {
+        channel.flush();
+      }
     }
     channel.writeAndFlush(new DefaultLastHttpContent(body)).addListener(_ -> finishReply());
   }
@@ -258,10 +266,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return head;
   }
 
+  void markIdle() {
+    services.limiter().markIdle(channel);
+  }
+
   private void finishReply() {
     replyState = ReplyState.SENT;
     endExchange();
-    services.limiter().markIdle(channel);
+    markIdle();
     processMessages();
   }
 

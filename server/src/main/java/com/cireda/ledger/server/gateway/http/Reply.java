@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A response whose body is rendered later, straight into the buffer that is compressed. */
 public record Reply(int status, Map<String, String> headers, Body body) {
@@ -17,6 +18,25 @@ public record Reply(int status, Map<String, String> headers, Body body) {
   /** Renders a body. It must not block. */
   public interface Body {
     void writeTo(OutputBuffer output) throws IOException;
+  }
+
+  /**
+   * A body of which a client uses each prefix, so it is compressed and encrypted in small parts.
+   */
+  public interface IncrementalBody extends Body {}
+
+  /** Stands for the reply of a long poll. */
+  record DeferredBody(CompletableFuture<Reply> reply) implements Body {
+    @Override
+    public void writeTo(OutputBuffer output) {}
+  }
+
+  /**
+   * Until {@code reply} completes, its request holds no slot or memory, and its connection counts
+   * as idle. It must be small.
+   */
+  public static Reply ofDeferred(CompletableFuture<Reply> reply) {
+    return new Reply(200, Map.of(), new DeferredBody(reply));
   }
 
   /** Returns a 200 reply with a JSON object that has {@code fields}. */

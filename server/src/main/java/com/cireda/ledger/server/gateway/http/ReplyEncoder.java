@@ -1,10 +1,12 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -14,6 +16,11 @@ import java.util.zip.GZIPOutputStream;
 /** Renders and compresses replies in pooled buffers, on the calling thread. */
 final class ReplyEncoder {
   private static final int MIN_COMPRESSED_BYTES = 1024;
+  private static final int MIN_INCREMENTAL_COMPRESSED_BYTES = 512;
+
+  /** About two packages. A zstd block, by default of 128 KiB, can be decoded only as a whole. */
+  private static final int INCREMENTAL_BLOCK_BYTES = 8 << 10;
+
   private static final int MAX_POOLED_BYTES = 1 << 20;
 
   /** A reply with its final body. */
@@ -41,16 +48,24 @@ final class ReplyEncoder {
   private static final class Workspace {
     final OutputBuffer plain = new OutputBuffer(16 * 1024);
     final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1).setMinMatch(7);
+    final ByteBuffer plainBlock = ByteBuffer.allocateDirect(INCREMENTAL_BLOCK_BYTES);
+    final ByteBuffer compressedBlock = ByteBuffer.allocateDirect(INCREMENTAL_BLOCK_BYTES);
     byte[] compressed = new byte[0];
 
     Encoded encodeReply(Reply reply, ContentCoding accepted) throws IOException {
       plain.reset();
       reply.body().writeTo(plain);
+      boolean isIncremental = reply.body() instanceof Reply.IncrementalBody;
       ContentCoding coding =
-          plain.size() < MIN_COMPRESSED_BYTES ? ContentCoding.IDENTITY : accepted;
+          plain.size() < (isIncremental ? MIN_INCREMENTAL_COMPRESSED_BYTES : MIN_COMPRESSED_BYTES)
+              ? ContentCoding.IDENTITY
+              : accepted;
       byte[] body =
           switch (coding) {
-            case ZSTD -> compressZstd();
+            case ZSTD ->
+                isIncremental && plain.size() > INCREMENTAL_BLOCK_BYTES
+                    ? compressZstdBlocks()
+                    : compressZstd();
             case GZIP -> compressGzip();
             case IDENTITY -> plain.toByteArray();
           };
@@ -65,6 +80,24 @@ final class ReplyEncoder {
           zstd.compressByteArray(
               compressed, 0, compressed.length, plain.getArray(), 0, plain.size());
       return Arrays.copyOf(compressed, length);
+    }
+
+    private byte[] compressZstdBlocks() {
+      var output = new OutputBuffer(plain.size() / 4);
+      for (int offset = 0; offset < plain.size(); offset += INCREMENTAL_BLOCK_BYTES) {
+        int length = Math.min(INCREMENTAL_BLOCK_BYTES, plain.size() - offset);
+        plainBlock.clear().put(plain.getArray(), offset, length).flip();
+        EndDirective directive =
+            offset + length == plain.size() ? EndDirective.END : EndDirective.FLUSH;
+        for (boolean isFlushed = false; !isFlushed; ) {
+          isFlushed =
+              zstd.compressDirectByteBufferStream(compressedBlock.clear(), plainBlock, directive);
+          byte[] block = new byte[compressedBlock.flip().remaining()];
+          compressedBlock.get(block);
+          output.writeBytes(block);
+        }
+      }
+      return output.toByteArray();
     }
 
     private byte[] compressGzip() throws IOException {

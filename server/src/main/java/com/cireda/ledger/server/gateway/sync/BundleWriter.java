@@ -1,11 +1,12 @@
 package com.cireda.ledger.server.gateway.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.RenderedCharts;
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.WireWriter;
-import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.protocol.CompactFormat;
@@ -13,6 +14,8 @@ import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.ChartRenderings;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.MessageDigest;
@@ -20,22 +23,29 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Digests and signs the packages of one reply. Their versions are copied only to its output. */
 final class BundleWriter implements RenderedVersions {
-  /** A cached version, whose bytes belong at {@code offset} of {@link #entries}. */
+  /**
+   * A manifest's digests precede its packages, and a lost connection wastes those that are unused.
+   */
+  private static final int INCREMENTAL_MANIFEST_PACKAGE_COUNT = 32;
+
+  /** A cached version, whose bytes belong at {@code offset} of its entry's {@code fields}. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Insertion(int offset, byte[] version) {}
+
+  /** An element of a bundle's entries. With its insertions it has {@code byteCount} bytes. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(ByteSpan fields, List<Insertion> insertions, int byteCount, byte[] digest) {}
 
   private final CompactVersions versions;
   private final ChartRenderings.ReplyCharts charts;
   private final Map<VersionId, byte[]> foundVersions = HashMap.newHashMap(96);
   private final Map<Long, Integer> heldIndexes = new HashMap<>();
-  private final List<Insertion> insertions = new ArrayList<>();
-  private WireWriter entries = new WireWriter(0);
-  private int insertedBytes;
+  private final MessageDigest digest = CompactFormat.createDigest();
 
   BundleWriter(CompactVersions versions, ChartRenderings cachedCharts, List<Long> heldDigests) {
     this.versions = versions;
@@ -56,90 +66,138 @@ final class BundleWriter implements RenderedVersions {
     ids.removeIf(foundVersions::containsKey);
   }
 
-  /** Writes the bundle field of a {@link Wire.SyncReply}, once. */
+  /** Writes the bundle field of a {@link Wire.SyncReply}. */
   void writeBundle(List<PackageView> packages, SigningKey key, OutputBuffer output) {
-    entries = new WireWriter(PackageEncoder.EXPECTED_PACKAGE_BYTES * packages.size());
-    var encoder = new PackageEncoder();
-    MessageDigest digest = CompactFormat.createDigest();
-    var packageDigests = new ArrayList<byte[]>(packages.size());
+    var encoder = new PackageEncoder(_ -> true);
+    var entries = new ArrayList<Entry>(packages.size());
     for (PackageView view : packages) {
-      packageDigests.add(addEntry(encoder.encodePackage(view), view, digest));
+      entries.add(createEntry(encoder.encodePackage(view), view, findChart(view), 0));
     }
-    ByteSpan manifest = encoder.encodeManifest(packages.getFirst(), packageDigests);
-    var signed = new WireWriter(manifest.getLength() + 256);
-    signed.putBytes(Wire.PackageBundle.MANIFEST_FIELD_NUMBER, manifest);
-    signed.putText(Wire.PackageBundle.KEY_ID_FIELD_NUMBER, key.getKeyId());
-    signed.putBytes(
-        Wire.PackageBundle.SIGNATURE_FIELD_NUMBER,
-        ByteSpan.of(key.signManifest(manifest.toByteString())));
-    var header = new WireWriter(32);
-    header.putHeader(
+    ByteSpan manifest =
+        encoder.encodeManifest(packages.getFirst(), Lists.transform(entries, Entry::digest));
+    writeField(
         Wire.SyncReply.BUNDLE_FIELD_NUMBER,
-        signed.getLength() + entries.getLength() + insertedBytes);
-    output.appendBytes(header.toSpan().data(), 0, header.getLength());
-    output.appendBytes(signed.toSpan().data(), 0, signed.getLength());
-    writeEntries(output);
+        signManifest(manifest.toByteString(), key),
+        entries,
+        output);
   }
 
-  /** Returns the package's digest. */
-  private byte[] addEntry(ByteSpan payload, PackageView view, MessageDigest digest) {
-    Advice advice = view.advice();
+  /**
+   * Writes the packages of a {@link Wire.IncrementalReply}.
+   *
+   * @param heldTimes returns when the device's package of a member was issued, or zero
+   */
+  void writePackages(
+      List<PackageView> packages,
+      SigningKey key,
+      ToLongFunction<String> heldTimes,
+      OutputBuffer output) {
+    for (List<PackageView> group : Lists.partition(packages, INCREMENTAL_MANIFEST_PACKAGE_COUNT)) {
+      PackageEncoder encoder = PackageEncoder.createAbridging(group);
+      var entries = new ArrayList<Entry>(group.size());
+      for (PackageView view : group) {
+        ChartRenderings.Rendering chart = findChart(view);
+        ByteString tag =
+            Wire.Package.newBuilder()
+                .setContentTag(computeContentTag(encoder, view, chart, key))
+                .build()
+                .toByteString();
+        ByteSpan payload =
+            ByteSpan.of(encoder.encodePackage(view).toByteString().concat(tag).toByteArray());
+        entries.add(
+            createEntry(
+                payload, view, chart, heldTimes.applyAsLong(view.advice().member().getMemberId())));
+      }
+      ByteSpan manifest =
+          encoder.encodeManifest(group.getFirst(), Lists.transform(entries, Entry::digest));
+      Wire.PackageBundle signed = signManifest(manifest.toByteString(), key);
+      for (Entry entry : entries) {
+        writeField(Wire.IncrementalReply.PACKAGES_FIELD_NUMBER, signed, List.of(entry), output);
+        signed = Wire.PackageBundle.getDefaultInstance();
+      }
+    }
+  }
+
+  long computeContentTag(PackageEncoder encoder, PackageView view, SigningKey key) {
+    return computeContentTag(encoder, view, findChart(view), key);
+  }
+
+  /** It covers the key, so that a package is issued again before its own key can be revoked. */
+  private long computeContentTag(
+      PackageEncoder encoder,
+      PackageView view,
+      ChartRenderings.@Nullable Rendering chart,
+      SigningKey key) {
+    digest.update((key.getKeyId() + '\0' + view.clinicianId() + '\0').getBytes(UTF_8));
+    if (chart != null) {
+      digest.update(chart.digest());
+    }
+    encoder.digestContent(view, digest);
+    return CompactFormat.truncateDigest(digest.digest());
+  }
+
+  static Wire.PackageBundle signManifest(ByteString manifest, SigningKey key) {
+    return Wire.PackageBundle.newBuilder()
+        .setManifest(manifest)
+        .setKeyId(key.getKeyId())
+        .setSignature(UnsafeByteOperations.unsafeWrap(key.signManifest(manifest)))
+        .build();
+  }
+
+  private ChartRenderings.@Nullable Rendering findChart(PackageView view) {
+    return view.chart() == null
+        ? null
+        : charts.getRendering(view.advice().member().getMemberId(), view.chart());
+  }
+
+  private Entry createEntry(
+      ByteSpan payload,
+      PackageView view,
+      ChartRenderings.@Nullable Rendering chart,
+      long heldTime) {
     digest.update(payload.data(), payload.start(), payload.getLength());
     digest.update(digest.digest());
-    var cached = new ArrayList<byte[]>(advice.recommendations().size());
-    int entryBytes = measureField(payload.getLength());
-    for (RecommendationView recommendation : advice.recommendations()) {
-      byte[] version = foundVersions.get(recommendation.id());
-      cached.add(version != null ? version : versions.addEntry(recommendation.version()));
-      digest.update(cached.getLast(), 0, CompactFormat.DIGEST_BYTES);
-      entryBytes += measureField(measureContent(cached.getLast()));
-    }
-    ByteSpan chart = null;
-    if (view.chart() != null) {
-      ChartRenderings.Rendering rendering =
-          charts.getRendering(advice.member().getMemberId(), view.chart());
-      digest.update(rendering.digest());
-      chart = encodeContent(rendering);
-      entryBytes += measureField(chart.getLength());
-    }
-    entries.putHeader(Wire.PackageBundle.ENTRIES_FIELD_NUMBER, entryBytes);
-    entries.putBytes(Wire.PackageBundle.Entry.PAYLOAD_FIELD_NUMBER, payload);
-    for (byte[] version : cached) {
-      addContent(version);
+    var fields = new WireWriter(payload.getLength() + 64);
+    fields.putBytes(Wire.PackageBundle.Entry.PAYLOAD_FIELD_NUMBER, payload);
+    var insertions = new ArrayList<Insertion>(view.advice().recommendations().size());
+    int insertedBytes = 0;
+    for (RecommendationView recommendation : view.advice().recommendations()) {
+      byte[] found = foundVersions.get(recommendation.id());
+      byte[] version = found != null ? found : versions.addEntry(recommendation.version());
+      digest.update(version, 0, CompactFormat.DIGEST_BYTES);
+      // A version that stands now has stood since it was made, so every later package has it.
+      Wire.Content held =
+          heldTime != 0 && CompactVersions.getSystemTime(version) <= heldTime
+              ? Wire.Content.newBuilder().setUnchanged(true).build()
+              : findHeld(version);
+      if (held != null) {
+        putContent(held, fields);
+      } else {
+        int byteCount = versions.measureVersion(version);
+        fields.putHeader(Wire.PackageBundle.Entry.VERSIONS_FIELD_NUMBER, measureField(byteCount));
+        fields.putHeader(Wire.Content.PLAIN_FIELD_NUMBER, byteCount);
+        insertions.add(new Insertion(fields.getLength(), version));
+        insertedBytes += byteCount;
+      }
     }
     if (chart != null) {
-      entries.putBytes(Wire.PackageBundle.Entry.VERSIONS_FIELD_NUMBER, chart);
+      digest.update(chart.digest());
+      Wire.Content held = findHeld(chart.digest());
+      putContent(
+          held != null
+              ? held
+              : Wire.Content.newBuilder()
+                  .setPlain(UnsafeByteOperations.unsafeWrap(chart.content()))
+                  .build(),
+          fields);
     }
-    return digest.digest();
+    return new Entry(
+        fields.toSpan(), insertions, fields.getLength() + insertedBytes, digest.digest());
   }
 
-  private ByteSpan encodeContent(ChartRenderings.Rendering chart) {
-    Wire.Content content =
-        Objects.requireNonNullElseGet(
-            findHeld(chart.digest()),
-            () ->
-                Wire.Content.newBuilder()
-                    .setPlain(UnsafeByteOperations.unsafeWrap(chart.content()))
-                    .build());
-    return ByteSpan.of(content.toByteArray());
-  }
-
-  private void addContent(byte[] version) {
-    entries.putHeader(Wire.PackageBundle.Entry.VERSIONS_FIELD_NUMBER, measureContent(version));
-    Wire.Content held = findHeld(version);
-    if (held != null) {
-      entries.appendBytes(ByteSpan.of(held.toByteArray()));
-      return;
-    }
-    int byteCount = versions.measureVersion(version);
-    entries.putHeader(Wire.Content.PLAIN_FIELD_NUMBER, byteCount);
-    insertions.add(new Insertion(entries.getLength(), version));
-    insertedBytes += byteCount;
-  }
-
-  private int measureContent(byte[] version) {
-    Wire.Content held = findHeld(version);
-    return held == null ? measureField(versions.measureVersion(version)) : held.getSerializedSize();
+  private static void putContent(Wire.Content content, WireWriter fields) {
+    fields.putBytes(
+        Wire.PackageBundle.Entry.VERSIONS_FIELD_NUMBER, ByteSpan.of(content.toByteArray()));
   }
 
   private Wire.@Nullable Content findHeld(byte[] version) {
@@ -148,15 +206,32 @@ final class BundleWriter implements RenderedVersions {
     return index == null ? null : Wire.Content.newBuilder().setHeldIndex(index).build();
   }
 
-  private void writeEntries(OutputBuffer output) {
-    byte[] data = entries.toSpan().data();
-    int offset = 0;
-    for (Insertion insertion : insertions) {
-      output.appendBytes(data, offset, insertion.offset() - offset);
-      versions.writeVersion(insertion.version(), output);
-      offset = insertion.offset();
+  /** Writes {@code signed} with {@code entries} added. */
+  private void writeField(
+      int fieldNumber, Wire.PackageBundle signed, List<Entry> entries, OutputBuffer output) {
+    int byteCount = signed.getSerializedSize();
+    for (Entry entry : entries) {
+      byteCount += measureField(entry.byteCount());
     }
-    output.appendBytes(data, offset, entries.getLength() - offset);
+    writeHeader(fieldNumber, byteCount, output);
+    output.writeBytes(signed.toByteArray());
+    for (Entry entry : entries) {
+      writeHeader(Wire.PackageBundle.ENTRIES_FIELD_NUMBER, entry.byteCount(), output);
+      byte[] data = entry.fields().data();
+      int offset = 0;
+      for (Insertion insertion : entry.insertions()) {
+        output.appendBytes(data, offset, insertion.offset() - offset);
+        versions.writeVersion(insertion.version(), output);
+        offset = insertion.offset();
+      }
+      output.appendBytes(data, offset, entry.fields().getLength() - offset);
+    }
+  }
+
+  private static void writeHeader(int fieldNumber, int valueBytes, OutputBuffer output) {
+    var header = new WireWriter(32);
+    header.putHeader(fieldNumber, valueBytes);
+    output.appendBytes(header.toSpan().data(), 0, header.getLength());
   }
 
   /** For a length-delimited field with a tag of one byte. */

@@ -22,6 +22,13 @@ final class CompactReplyWriter {
 
   static void writeReply(
       SyncReply reply, BundleWriter bundleWriter, SigningKey key, OutputBuffer output) {
+    output.writeBytes(encodeWithoutBundle(reply).toByteArray());
+    if (!reply.packages().isEmpty()) {
+      bundleWriter.writeBundle(reply.packages(), key, output);
+    }
+  }
+
+  static Wire.SyncReply encodeWithoutBundle(SyncReply reply) {
     Wire.SyncReply.Builder wire =
         Wire.SyncReply.newBuilder()
             .setSystemTime(reply.systemTime())
@@ -50,10 +57,7 @@ final class CompactReplyWriter {
               .setReason(Wire.Recall.Reason.valueOf(recall.reason().name())));
     }
     reply.notices().forEach(notice -> wire.addNotices(encodeNotice(notice)));
-    output.writeBytes(wire.build().toByteArray());
-    if (!reply.packages().isEmpty()) {
-      bundleWriter.writeBundle(reply.packages(), key, output);
-    }
+    return wire.build();
   }
 
   private static Wire.Result.Builder encodeResult(ActionView result, SyncReply reply) {

@@ -16,6 +16,7 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompactRequestReader {
   private static final int MAX_HELD_DIGEST_COUNT = 100_000;
+  private static final int MAX_INCREMENTAL_BYTES = 256 << 10;
 
   // A tag is the field number times FIELD plus the wire type, which is 0 for a varint.
   private static final int FIELD = 8;
@@ -53,6 +55,9 @@ final class CompactRequestReader {
   private final List<HeldPackage> held = new ArrayList<>();
   private final List<HeldPackage> cited = new ArrayList<>();
   private final List<Long> heldDigests = new ArrayList<>();
+  private final List<Long> contentTags = new ArrayList<>();
+  private long lastContentTag;
+  private Wire.@Nullable Incremental incremental;
 
   CompactRequestReader(byte[] body) {
     input = CodedInputStream.newInstance(body);
@@ -61,6 +66,15 @@ final class CompactRequestReader {
   /** Valid after {@link #decodeRequest}. */
   List<Long> getHeldDigests() {
     return heldDigests;
+  }
+
+  /** Returns that of each held package, or zero. */
+  List<Long> getContentTags() {
+    return contentTags;
+  }
+
+  Wire.@Nullable Incremental getIncremental() {
+    return incremental;
   }
 
   SyncService.Request decodeRequest() {
@@ -87,8 +101,11 @@ final class CompactRequestReader {
             addElement(citations, readCitation(), "citations", SyncJson.MAX_ACTION_COUNT);
         case Wire.SyncRequest.ACTIONS_FIELD_NUMBER * FIELD + DELIMITED ->
             addElement(actions, readAction(), "actions", SyncJson.MAX_ACTION_COUNT);
-        case Wire.SyncRequest.HELD_FIELD_NUMBER * FIELD + DELIMITED ->
-            addElement(held, readHeld(), "held", SyncJson.MAX_HELD_COUNT);
+        case Wire.SyncRequest.HELD_FIELD_NUMBER * FIELD + DELIMITED -> {
+          addElement(held, readHeld(), "held", SyncJson.MAX_HELD_COUNT);
+          contentTags.add(lastContentTag);
+        }
+        case Wire.SyncRequest.INCREMENTAL_FIELD_NUMBER * FIELD + DELIMITED -> readIncremental();
         case Wire.SyncRequest.CITED_FIELD_NUMBER * FIELD + DELIMITED ->
             addElement(cited, readHeld(), "cited", SyncJson.MAX_HELD_COUNT);
         case Wire.SyncRequest.CLINICIAN_NOTICES_FIELD_NUMBER * FIELD ->
@@ -123,6 +140,15 @@ final class CompactRequestReader {
         .withInbox(new SyncService.Inbox(followsClinician, cited));
   }
 
+  private void readIncremental() throws IOException {
+    ByteString serialized = input.readBytes();
+    if (incremental != null || serialized.size() > MAX_INCREMENTAL_BYTES) {
+      throw new IOException(
+          "incremental must occur once and have at most " + MAX_INCREMENTAL_BYTES + " bytes");
+    }
+    incremental = Wire.Incremental.parseFrom(serialized);
+  }
+
   private void readHeldDigest() throws IOException {
     addElement(heldDigests, input.readFixed64(), "held_digests", MAX_HELD_DIGEST_COUNT);
   }
@@ -140,6 +166,8 @@ final class CompactRequestReader {
         case Wire.Citation.PACKAGE_ID_FIELD_NUMBER * FIELD + DELIMITED -> packageId = readText();
         case Wire.Citation.RECOMMENDATION_ID_FIELD_NUMBER * FIELD + DELIMITED ->
             recommendationId = readText();
+        case Wire.HeldPackage.CONTENT_TAG_FIELD_NUMBER * FIELD + WIRETYPE_FIXED64 ->
+            lastContentTag = input.readFixed64();
         case Wire.Citation.RECOMMENDATION_VERSION_FIELD_NUMBER * FIELD ->
             citation.setRecommendationVersion(input.readUInt32());
         default -> skipField(tag);
@@ -191,6 +219,7 @@ final class CompactRequestReader {
   }
 
   private HeldPackage readHeld() throws IOException {
+    lastContentTag = 0;
     // A held package has the first two fields of a citation.
     Action citation = readCitation();
     if (citation.getMemberId().isEmpty() || citation.getPackageId().isEmpty()) {

@@ -3,15 +3,18 @@ package com.cireda.ledger.server.gateway.sync;
 import static com.cireda.ledger.protocol.CompactFormat.DIGEST_BYTES;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.CacheCounter;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.InternTable;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -23,29 +26,41 @@ import org.jspecify.annotations.Nullable;
  * gateway slower (journal/compact-sync.md). Thread-safe.
  */
 final class CompactVersions {
-  /** The digest, the indexes of the two interned parts, and the number of bytes between them. */
-  private static final int HEADER_BYTES = DIGEST_BYTES + 2 * Short.BYTES + Integer.BYTES;
+  /**
+   * What an incremental reply has of a version's or a manifest's watermarks, unless more sources
+   * are behind.
+   */
+  static final int ABRIDGED_WATERMARK_COUNT = 8;
+
+  /**
+   * The digest, the indexes of the two interned parts, the number of bytes between them, and the
+   * system time.
+   */
+  private static final int HEADER_BYTES =
+      DIGEST_BYTES + 2 * Short.BYTES + Integer.BYTES + Long.BYTES;
 
   private final ByteCache cache;
+  private final boolean abridgesWatermarks;
   private final InternTable<byte[]> parts = new InternTable<>(Function.identity());
 
-  CompactVersions(ByteCache cache) {
+  CompactVersions(ByteCache cache, boolean abridgesWatermarks) {
+    this.abridgesWatermarks = abridgesWatermarks;
     this.cache = cache;
   }
 
   /** Returns an entry, which starts with the version's digest. */
   byte @Nullable [] findEntry(VersionId id) {
-    return cache.get(id.encodeKey(), true);
+    return cache.get(encodeKey(id), true);
   }
 
   /** Adds the entries of those {@code ids} that have one to {@code found}. */
   void findEntries(List<VersionId> ids, Map<VersionId, byte[]> found) {
-    cache.getAll(ids, VersionId::encodeKey, RenderedVersions.MAX_HELD_BYTES, found::put);
+    cache.getAll(ids, this::encodeKey, RenderedVersions.MAX_HELD_BYTES, found::put);
     CacheCounter.VERSIONS.recordLookups(ids.size(), found.size());
   }
 
   byte[] addEntry(RecommendationVersion version) {
-    Wire.Version wire = WireMessages.encodeVersion(version);
+    Wire.Version wire = encodeVersion(version);
     byte[] plain = wire.toByteArray();
     // Fields are serialized in order. Any other offsets would only intern less.
     int conclusionEnd =
@@ -55,9 +70,13 @@ final class CompactVersions {
             .setSummary(wire.getSummary())
             .build()
             .getSerializedSize();
-    int sourcesStart = plain.length - wire.getWatermarks().getSerializedSize();
+    int watermarksEnd =
+        wire.hasWatermarksOmitted()
+            ? wire.toBuilder().clearWatermarksOmitted().build().getSerializedSize()
+            : plain.length;
+    int sourcesStart = watermarksEnd - wire.getWatermarks().getSerializedSize();
     int sourcesEnd =
-        plain.length
+        watermarksEnd
             - wire.getWatermarks().toBuilder().clearSourceIds().build().getSerializedSize();
     short conclusionIndex = parts.internRange(plain, 0, conclusionEnd);
     short sourcesIndex = parts.internRange(plain, sourcesStart, sourcesEnd);
@@ -69,11 +88,38 @@ final class CompactVersions {
             .putShort(conclusionIndex)
             .putShort(sourcesIndex)
             .putInt(sourcesStart - middleStart)
+            .putLong(version.getSystemTime())
             .put(plain, middleStart, sourcesStart - middleStart)
             .put(plain, tailStart, plain.length - tailStart)
             .array();
-    cache.put(VersionId.of(version).encodeKey(), entry);
+    cache.put(encodeKey(VersionId.of(version)), entry);
     return entry;
+  }
+
+  private byte[] encodeKey(VersionId id) {
+    return abridgesWatermarks ? Keys.getSuccessor(id.encodeKey()) : id.encodeKey();
+  }
+
+  private Wire.Version encodeVersion(RecommendationVersion version) {
+    int omittedCount = version.getWatermarksCount() - ABRIDGED_WATERMARK_COUNT;
+    if (!abridgesWatermarks || omittedCount <= 0) {
+      return WireMessages.encodeVersion(version);
+    }
+    List<Watermark> oldest =
+        version.getWatermarksList().stream()
+            .sorted(Comparator.comparing(Watermark::hasTime).thenComparingLong(Watermark::getTime))
+            .limit(ABRIDGED_WATERMARK_COUNT)
+            .sorted(Comparator.comparing(Watermark::getSourceId))
+            .toList();
+    return WireMessages.encodeVersion(
+            version.toBuilder().clearWatermarks().addAllWatermarks(oldest).build())
+        .toBuilder()
+        .setWatermarksOmitted(omittedCount)
+        .build();
+  }
+
+  static long getSystemTime(byte[] entry) {
+    return ByteBuffer.wrap(entry).getLong(HEADER_BYTES - Long.BYTES);
   }
 
   int measureVersion(byte[] entry) {

@@ -14,11 +14,18 @@ import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import java.security.MessageDigest;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Serializes the packages of one reply, and then the manifest of what they share. */
@@ -34,11 +41,87 @@ final class PackageEncoder {
   private final IdentityHashMap<Freshness, ByteSpan> watermarkMasks = new IdentityHashMap<>();
   private final Map<String, Integer> watermarkIndexes = HashMap.newHashMap(48);
 
+  private final Map<Wire.Staleness, Integer> indexesByMessage = new HashMap<>();
+  private final Predicate<Source> listsWatermark;
+
+  PackageEncoder(Predicate<Source> listsWatermark) {
+    this.listsWatermark = listsWatermark;
+  }
+
+  /**
+   * Lists the watermarks of only those sources of {@code packages} that are behind, or are the next
+   * to be.
+   */
+  static PackageEncoder createAbridging(List<PackageView> packages) {
+    Set<Freshness> distinct = Sets.newIdentityHashSet();
+    Set<Source> sources = Sets.newIdentityHashSet();
+    packages.forEach(view -> distinct.add(view.advice().freshness()));
+    distinct.forEach(freshness -> sources.addAll(freshness.sources()));
+    Set<Source> soonest = Sets.newIdentityHashSet();
+    soonest.addAll(
+        sources.stream()
+            .collect(
+                Comparators.least(
+                    CompactVersions.ABRIDGED_WATERMARK_COUNT,
+                    Comparator.comparingLong(Freshness::getStaleAt)
+                        .thenComparing(Source::getSourceId))));
+    long systemTime = packages.getFirst().getSystemTime();
+    return new PackageEncoder(
+        source -> soonest.contains(source) || Freshness.isBehind(source, systemTime));
+  }
+
   /** Returns a {@link Wire.Package}, which the next call overwrites. */
   ByteSpan encodePackage(PackageView view) {
+    return writePayload(view, view.issued().getPackageId(), findMask(view), this::findIndex);
+  }
+
+  Wire.Renewal encodeRenewal(PackageView view) {
+    var renewal =
+        Wire.Renewal.newBuilder()
+            .setWatermarkMask(findMask(view).toByteString())
+            .addStalenessIndexes(findIndex(view.advice().staleness()));
+    view.advice()
+        .recommendations()
+        .forEach(item -> renewal.addStalenessIndexes(findIndex(item.staleness())));
+    if (view.chart() != null) {
+      view.chart()
+          .stalenesses()
+          .values()
+          .forEach(staleness -> renewal.addStalenessIndexes(findIndex(staleness)));
+    }
+    return renewal.build();
+  }
+
+  /**
+   * Adds the payload and its stale flags to {@code digest}, without its id, times and watermarks.
+   */
+  void digestContent(PackageView view, MessageDigest digest) {
+    ByteSpan content =
+        writePayload(
+            view,
+            "",
+            ByteSpan.EMPTY,
+            staleness -> {
+              if (!staleness.isStale()) {
+                return 0;
+              }
+              byte[] reasons =
+                  WireMessages.encodeStaleness(staleness).clearStaleAt().build().toByteArray();
+              digest.update(reasons);
+              return reasons.length;
+            });
+    digest.update(content.data(), content.start(), content.getLength());
+  }
+
+  private ByteSpan findMask(PackageView view) {
+    return watermarkMasks.computeIfAbsent(view.advice().freshness(), this::addWatermarks);
+  }
+
+  private ByteSpan writePayload(
+      PackageView view, String packageId, ByteSpan mask, ToIntFunction<Staleness> indexer) {
     Advice advice = view.advice();
     payload.clear();
-    payload.putText(Wire.Package.PACKAGE_ID_FIELD_NUMBER, view.issued().getPackageId());
+    payload.putText(Wire.Package.PACKAGE_ID_FIELD_NUMBER, packageId);
     payload.putText(Wire.Package.MEMBER_ID_FIELD_NUMBER, advice.member().getMemberId());
     payload.putVarint(
         Wire.Package.IDENTITY_VERSION_FIELD_NUMBER, advice.member().getIdentityVersion());
@@ -46,11 +129,12 @@ final class PackageEncoder {
     for (int index = 0; index < view.issued().getVisitsCount(); index++) {
       writeVisit(view.issued().getVisits(index));
     }
-    ByteSpan mask = watermarkMasks.computeIfAbsent(advice.freshness(), this::addWatermarks);
+
     if (mask.getLength() > 0) {
       payload.putBytes(Wire.Package.WATERMARK_MASK_FIELD_NUMBER, mask);
     }
-    payload.putVarint(Wire.Package.STALENESS_INDEX_FIELD_NUMBER, findIndex(advice.staleness()));
+    payload.putVarint(
+        Wire.Package.STALENESS_INDEX_FIELD_NUMBER, indexer.applyAsInt(advice.staleness()));
     if (advice.reassessAt().isPresent()) {
       payload.putSignedVarint(
           Wire.Package.REASSESS_AT_FIELD_NUMBER, Times.clampTime(advice.reassessAt().getAsLong()));
@@ -61,19 +145,19 @@ final class PackageEncoder {
           ByteSpan.of(WireMessages.encodeCannotAssess(item).build().toByteArray()));
     }
     for (RecommendationView recommendation : advice.recommendations()) {
-      writeRecommendation(recommendation);
+      writeRecommendation(recommendation, indexer.applyAsInt(recommendation.staleness()));
     }
     if (view.chart() != null) {
-      writeChartFlags(view.chart());
+      writeChartFlags(view.chart(), indexer);
     }
     return payload.toSpan();
   }
 
-  private void writeChartFlags(ChartView chart) {
+  private void writeChartFlags(ChartView chart, ToIntFunction<Staleness> indexer) {
     int start = payload.beginField(Wire.Package.CHART_FIELD_NUMBER);
     int indexesStart = payload.beginField(Wire.ChartFlags.STALENESS_INDEXES_FIELD_NUMBER);
     for (Staleness staleness : chart.stalenesses().values()) {
-      payload.appendVarint(findIndex(staleness));
+      payload.appendVarint(indexer.applyAsInt(staleness));
     }
     payload.endField(indexesStart);
     payload.putVarint(Wire.ChartFlags.INCOMPLETE_FIELD_NUMBER, chart.hasUnlinkedPatient() ? 1 : 0);
@@ -114,7 +198,7 @@ final class PackageEncoder {
     payload.endField(start);
   }
 
-  private void writeRecommendation(RecommendationView view) {
+  private void writeRecommendation(RecommendationView view, int stalenessIndex) {
     int start = payload.beginField(Wire.Package.RECOMMENDATIONS_FIELD_NUMBER);
     payload.putText(Wire.Recommendation.RULE_ID_FIELD_NUMBER, view.id().ruleId());
     payload.putVarint(Wire.Recommendation.VERSION_FIELD_NUMBER, view.id().version());
@@ -129,8 +213,7 @@ final class PackageEncoder {
     writeDecision(Wire.Recommendation.DECISION_FIELD_NUMBER, view.state().decision());
     writeDecision(
         Wire.Recommendation.PREVIOUS_DECISION_FIELD_NUMBER, view.state().previousDecision());
-    payload.putVarint(
-        Wire.Recommendation.STALENESS_INDEX_FIELD_NUMBER, findIndex(view.staleness()));
+    payload.putVarint(Wire.Recommendation.STALENESS_INDEX_FIELD_NUMBER, stalenessIndex);
     payload.endField(start);
   }
 
@@ -143,21 +226,25 @@ final class PackageEncoder {
   }
 
   private int findIndex(Staleness staleness) {
-    Integer index = stalenessIndexes.get(staleness);
-    if (index == null) {
-      index = stalenessIndexes.size();
-      stalenessIndexes.put(staleness, index);
-      stalenesses.putBytes(
-          Wire.Manifest.STALENESSES_FIELD_NUMBER,
-          ByteSpan.of(WireMessages.encodeStaleness(staleness).build().toByteArray()));
-    }
-    return index;
+    return stalenessIndexes.computeIfAbsent(
+        staleness,
+        _ ->
+            indexesByMessage.computeIfAbsent(
+                WireMessages.encodeStaleness(staleness).build(), this::addStaleness));
+  }
+
+  private int addStaleness(Wire.Staleness message) {
+    stalenesses.putBytes(
+        Wire.Manifest.STALENESSES_FIELD_NUMBER, ByteSpan.of(message.toByteArray()));
+    return indexesByMessage.size();
   }
 
   private ByteSpan addWatermarks(Freshness freshness) {
     var mask = new BitSet();
     for (Source source : freshness.sources()) {
-      mask.set(watermarkIndexes.computeIfAbsent(source.getSourceId(), _ -> addWatermark(source)));
+      if (listsWatermark.test(source)) {
+        mask.set(watermarkIndexes.computeIfAbsent(source.getSourceId(), _ -> addWatermark(source)));
+      }
     }
     return ByteSpan.of(mask.toByteArray());
   }

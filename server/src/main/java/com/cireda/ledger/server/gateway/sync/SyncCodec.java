@@ -2,11 +2,13 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.SyncJson;
 import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import java.util.List;
@@ -17,12 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses one sync and renders its reply. For one thread at a time. */
 public final class SyncCodec {
+  /** Signing more would delay the event loop's other connections by several milliseconds. */
+  public static final int MAX_EVENT_LOOP_PACKAGE_COUNT = 64;
+
+  public static final int MAX_READ_NOTICE_COUNT = 500;
+
   private static final Pattern WEIGHT = Pattern.compile(";\\s*[qQ]=([01](?:\\.\\d*)?)");
 
   private final SigningKeyRing keyRing;
+  private final VersionCache versions;
   private final SyncService.Request request;
   private final RenderedVersions rendered;
   private final BiFunction<SyncReply, SigningKey, Reply> renderer;
+  private @Nullable CompactRequestReader reader;
 
   /** Parses {@code body}, which is JSON unless {@code contentType} is the compact one. */
   public SyncCodec(
@@ -32,9 +41,10 @@ public final class SyncCodec {
       @Nullable String accept,
       byte[] body) {
     this.keyRing = keyRing;
+    this.versions = versions;
     List<Long> heldDigests = List.of();
     if (contentType != null && hasMediaType(contentType, CompactFormat.MEDIA_TYPE)) {
-      var reader = new CompactRequestReader(body);
+      reader = new CompactRequestReader(body);
       request = reader.decodeRequest();
       heldDigests = reader.getHeldDigests();
     } else {
@@ -55,6 +65,13 @@ public final class SyncCodec {
       renderer =
           (reply, key) -> Reply.ofJson(json -> SyncJson.writeReply(json, reply, advice, key));
     }
+  }
+
+  /** Returns null unless the request asks for an incremental reply. */
+  public @Nullable IncrementalSync findIncrementalSync(Ledger ledger, Request httpRequest) {
+    return reader == null || reader.getIncremental() == null
+        ? null
+        : new IncrementalSync(ledger, keyRing, versions, httpRequest, request, reader);
   }
 
   public SyncService.Request getRequest() {

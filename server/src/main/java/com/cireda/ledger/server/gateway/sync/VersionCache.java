@@ -31,13 +31,19 @@ public final class VersionCache {
       long divergenceCount,
       JsonVersions json,
       CompactVersions compact,
+      CompactVersions incremental,
       JsonCharts jsonCharts,
       ChartRenderings compactCharts) {
     Generation(long divergenceCount) {
+      this(divergenceCount, createCache(5));
+    }
+
+    Generation(long divergenceCount, ByteCache compactCache) {
       this(
           divergenceCount,
           new JsonVersions(createCache(4)),
-          new CompactVersions(createCache(5)),
+          new CompactVersions(compactCache, false),
+          new CompactVersions(compactCache, true),
           new JsonCharts(createCache(40), createCache(20)),
           new ChartRenderings(
               createCache(40),
@@ -53,6 +59,7 @@ public final class VersionCache {
 
   private final LongSupplier divergenceCount;
   private volatile boolean hasJsonClient;
+  private volatile boolean hasIncrementalClient;
   private volatile Generation current = new Generation(0);
 
   public VersionCache(LongSupplier divergenceCount) {
@@ -78,13 +85,25 @@ public final class VersionCache {
     return new BundleWriter(generation.compact(), generation.compactCharts(), heldDigests);
   }
 
-  /** Returns false after the last device. JSON is loaded only once a sync has asked for it. */
+  BundleWriter createIncrementalWriter(List<Long> heldDigests) {
+    hasIncrementalClient = true;
+    Generation generation = getGeneration();
+    return new BundleWriter(generation.incremental(), generation.compactCharts(), heldDigests);
+  }
+
+  /**
+   * Returns false after the last device. The JSON and incremental forms are loaded only once a sync
+   * has asked for them.
+   */
   boolean loadNextDevice(StandingVersions source) {
     Generation generation = getGeneration();
     boolean loadsJson = hasJsonClient;
     Predicate<VersionId> lacksCompact = id -> generation.compact().findEntry(id) == null;
     Predicate<VersionId> lacksJson = id -> loadsJson && generation.json().findFragment(id) == null;
-    Iterator<RecommendationVersion> versions = source.readNextDevice(lacksCompact.or(lacksJson));
+    Predicate<VersionId> lacksIncremental =
+        id -> hasIncrementalClient && generation.incremental().findEntry(id) == null;
+    Iterator<RecommendationVersion> versions =
+        source.readNextDevice(lacksCompact.or(lacksJson).or(lacksIncremental));
     if (versions == null) {
       return false;
     }
@@ -94,6 +113,9 @@ public final class VersionCache {
       loadedBytes += version.getSerializedSize();
       if (lacksCompact.test(VersionId.of(version))) {
         var _ = generation.compact().addEntry(version);
+      }
+      if (lacksIncremental.test(VersionId.of(version))) {
+        var _ = generation.incremental().addEntry(version);
       }
       if (lacksJson.test(VersionId.of(version))) {
         var _ = generation.json().addVersion(version);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the compact representation to the checker's records. */
 final class CompactSync {
@@ -42,21 +43,37 @@ final class CompactSync {
 
   static SyncReply parseReply(
       byte[] content, Function<CompactPackage, ReceivedPackage> packageMapper) {
+    if (IncrementalReplies.isIncremental(content)) {
+      Wire.IncrementalReply wire = IncrementalReplies.parseMessage(content);
+      return createReply(
+          wire.getHead().getReply(),
+          IncrementalReplies.listPackages(wire).stream().map(packageMapper).toList(),
+          wire.getHead().getPackageCount() - wire.getPackagesCount());
+    }
     Wire.SyncReply reply = CompactCodec.parseReply(content);
     Wire.PackageBundle bundle = reply.getBundle();
     Wire.Manifest manifest =
         CompactCodec.parseMessage(Wire.Manifest.parser(), bundle.getManifest());
+    return createReply(
+        reply,
+        bundle.getEntriesList().stream()
+            .map(entry -> packageMapper.apply(new CompactPackage(bundle, manifest, entry)))
+            .toList(),
+        null);
+  }
+
+  private static SyncReply createReply(
+      Wire.SyncReply reply, List<ReceivedPackage> packages, @Nullable Integer missingCount) {
     return new SyncReply(
         reply.getSystemTime(),
         reply.getAcknowledgedThrough(),
         null,
         listVerdicts(reply),
-        bundle.getEntriesList().stream()
-            .map(entry -> packageMapper.apply(new CompactPackage(bundle, manifest, entry)))
-            .toList(),
+        packages,
         reply.getRecallsList().stream()
             .map(recall -> new SyncRequest.HeldPackage(recall.getMemberId(), recall.getPackageId()))
-            .toList());
+            .toList(),
+        missingCount);
   }
 
   private static List<Verdict> listVerdicts(Wire.SyncReply reply) {

@@ -57,7 +57,8 @@ final class JsonReplyScanner {
         null,
         reply.results(),
         summaries,
-        reply.recalls());
+        reply.recalls(),
+        null);
   }
 
   private PackageSummary scanPayload(int start, int end) {

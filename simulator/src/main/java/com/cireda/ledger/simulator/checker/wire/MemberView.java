@@ -35,6 +35,7 @@ public record MemberView(
       List<Observation> contradicting,
       int contradictingOmitted,
       @JsonDeserialize(contentUsing = Micros.Deserializer.class) Map<String, Long> watermarks,
+      int watermarksOmitted,
       boolean stale,
       @Timestamp @Nullable Long staleAt,
       List<StaleReason> staleReasons) {}

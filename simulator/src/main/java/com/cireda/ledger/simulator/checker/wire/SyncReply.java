@@ -14,7 +14,12 @@ public record SyncReply(
     @Nullable String code,
     List<Verdict> results,
     @JsonDeserialize(contentAs = Envelope.class) List<ReceivedPackage> packages,
-    List<SyncRequest.HeldPackage> recalls) {
+    List<SyncRequest.HeldPackage> recalls,
+    @Nullable Integer missingCount) {
+  /** Only such a reply has a {@code missingCount}: the packages that its truncation lost. */
+  public boolean isIncremental() {
+    return missingCount != null;
+  }
 
   /** A flattened JWS. */
   public record Envelope(@JsonProperty("protected") String header, String payload, String signature)
@@ -81,6 +86,7 @@ public record SyncReply(
                 input.readNullableString(),
                 time + input.readLong())),
         input.readList(PackageSummary::readFrom),
-        input.readList(SyncRequest.HeldPackage::readFrom));
+        input.readList(SyncRequest.HeldPackage::readFrom),
+        null);
   }
 }

@@ -1,0 +1,133 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Schedule;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.partition.ListIndex;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the connected devices that should sync now: for a critical alert, a recall or a changed
+ * visit. For one thread.
+ */
+public final class NewsDetector {
+  /** A device whose download is older is due for its periodic sync. */
+  private static final long WINDOW_MICROS = TimeUnit.MINUTES.toMicros(15);
+
+  private static final int MAX_MEMBER_COUNT = 100_000;
+
+  /** A device that has everything up to {@code afterTime}. */
+  public static final class Watch {
+    private final Principal device;
+    private final long afterTime;
+    private long checkedTime;
+    private @Nullable List<String> memberIds;
+
+    public Watch(Principal device, long afterTime) {
+      this.device = device;
+      this.afterTime = afterTime;
+      checkedTime = afterTime;
+    }
+  }
+
+  private final Transactions transactions;
+  private final SequencedMap<String, Long> newsTimesByMember = new LinkedHashMap<>();
+  private long scannedTime;
+  private long lastNewsTime;
+
+  public NewsDetector(Cluster cluster) {
+    transactions = new Transactions(cluster, null);
+  }
+
+  /**
+   * Reads what the partitions have indexed since the last call, and returns a test of whether a
+   * watch has news.
+   */
+  public Predicate<Watch> readNews() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    if (snapshot.asOf() > scannedTime) {
+      scanIndex(snapshot);
+      scannedTime = snapshot.asOf();
+    }
+    return watch -> watch.checkedTime < snapshot.asOf() && hasNews(watch, snapshot);
+  }
+
+  private void scanIndex(Snapshot snapshot) {
+    byte[] from =
+        ListIndex.encodeNewsKey(Math.max(scannedTime, snapshot.asOf() - WINDOW_MICROS) + 1);
+    byte[] to = ListIndex.encodeNewsKey(snapshot.asOf() + 1);
+    List<Read.Scan> scans =
+        IntStream.range(0, snapshot.catalog().getPartitionCount())
+            .mapToObj(partition ->
+                new Read.Scan(partition, Table.LIST_INDEXES, from, to, ScanLimit.BATCH, false))
+            .toList();
+    Iterator<List<Row>> answers = snapshot.streamRows(scans);
+    for (Read.Scan scan : scans) {
+      List<Row> firstRows = answers.next();
+      for (Row row :
+          RowScanner.scanRows(
+              scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read))) {
+        String memberId =
+            Keys.decodeId(Arrays.copyOfRange(row.key(), from.length, row.key().length));
+        if (snapshot.catalog().getSchedule().mayHaveVisit(memberId, snapshot.asOf())) {
+          addNews(
+              memberId,
+              Keys.decodeNumber(
+                  Arrays.copyOfRange(row.key(), from.length - Long.BYTES, from.length)));
+        }
+      }
+    }
+  }
+
+  private void addNews(String memberId, long systemTime) {
+    lastNewsTime = Math.max(lastNewsTime, systemTime);
+    newsTimesByMember.putLast(memberId, systemTime);
+    if (newsTimesByMember.size() > MAX_MEMBER_COUNT) {
+      newsTimesByMember.pollFirstEntry();
+    }
+  }
+
+  private boolean hasNews(Watch watch, Snapshot snapshot) {
+    Credential credential =
+        snapshot
+            .catalog()
+            .getCredentials()
+            .get(watch.device.kind(), watch.device.id(), snapshot.asOf());
+    if (credential == null || !watch.device.matchesCredential(credential)) {
+      return true;
+    }
+    Schedule schedule = snapshot.catalog().getSchedule();
+    String clinicianId = credential.getClinicianId();
+    if (schedule.mayHaveChangedSince(clinicianId, watch.checkedTime)
+        && !schedule
+            .listCaseload(clinicianId, watch.afterTime)
+            .equals(schedule.listCaseload(clinicianId, snapshot.asOf()))) {
+      return true;
+    }
+    if (lastNewsTime > watch.checkedTime) {
+      if (watch.memberIds == null) {
+        watch.memberIds = List.copyOf(schedule.listCaseload(clinicianId, snapshot.asOf()).keySet());
+      }
+      for (String memberId : watch.memberIds) {
+        if (newsTimesByMember.getOrDefault(memberId, 0L) > watch.afterTime) {
+          return true;
+        }
+      }
+    }
+    watch.checkedTime = snapshot.asOf();
+    return false;
+  }
+}

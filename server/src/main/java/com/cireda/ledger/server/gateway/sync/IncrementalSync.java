@@ -1,0 +1,230 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.cireda.ledger.core.model.SigningKeys;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.RenewalOffer;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.Recall;
+import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.http.Request;
+import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sync whose reply is a {@link Wire.IncrementalReply}. For one thread at a time.
+ *
+ * <p>A partition renews a package whose member's state is unchanged. Demographics, stale flags,
+ * ended deferrals and the chart are known only here. If one of them has changed, the reply is
+ * discarded and the sync is committed again without that offer.
+ */
+public final class IncrementalSync {
+  private final Ledger ledger;
+  private final SyncService service;
+  private final SigningKeyRing keyRing;
+  private final VersionCache versions;
+  private final Request httpRequest;
+  private final SyncService.Request request;
+  private final CompactRequestReader reader;
+  private final long keySetTag;
+  private final AttachedWrites writes;
+
+  /** By member, the index of its held package if that has a content tag. */
+  private final Map<String, Integer> offeredIndexes = new HashMap<>();
+
+  private BundleWriter writer;
+  private Wire.IncrementalReply.@Nullable AccessResult accessResult;
+
+  IncrementalSync(
+      Ledger ledger,
+      SigningKeyRing keyRing,
+      VersionCache versions,
+      Request httpRequest,
+      SyncService.Request request,
+      CompactRequestReader reader) {
+    this.ledger = ledger;
+    service = ledger.getSync();
+    this.keyRing = keyRing;
+    this.versions = versions;
+    this.httpRequest = httpRequest;
+    this.request = request;
+    this.reader = reader;
+    Wire.Incremental options = Objects.requireNonNull(reader.getIncremental());
+    keySetTag = options.getKeySetTag();
+    writes = AttachedWrites.decode(options);
+    for (int index = 0; index < request.held().size(); index++) {
+      if (reader.getContentTags().get(index) != 0) {
+        offeredIndexes.put(request.held().get(index).memberId(), index);
+      }
+    }
+    writer = versions.createIncrementalWriter(reader.getHeldDigests());
+  }
+
+  /** The attached writes follow the actions, so that a refused sync applies none of them. */
+  public CompletableFuture<Reply> startSync(Executor eventLoop) {
+    Executor workers = service.createRequestExecutor();
+    return service
+        .startSync(
+            httpRequest.getCaller(),
+            writes.access() == null ? request : request.withoutPackages(),
+            createOffer(Set.of(), 0),
+            writer,
+            eventLoop)
+        .thenCompose(reply -> {
+          boolean isFinal =
+              !reply.complete()
+                  || reply.isUploadOnly()
+                  || (writes.isEmpty()
+                      && reply.packages().size() <= SyncCodec.MAX_EVENT_LOOP_PACKAGE_COUNT
+                      && findChangedMembers(reply).isEmpty());
+          return isFinal
+              ? CompletableFuture.completedFuture(reply)
+              : CompletableFuture.supplyAsync(() -> finishSync(reply), workers);
+        })
+        .thenApply(reply ->
+            Reply.ofBody(
+                    CompactFormat.MEDIA_TYPE,
+                    (Reply.IncrementalBody) output -> writeReply(reply, output))
+                .withStatus(reply.complete() ? 200 : 202));
+  }
+
+  private SyncReply finishSync(SyncReply first) {
+    try {
+      accessResult = writes.commitWrites(ledger, httpRequest);
+      SyncReply reply = writes.access() == null ? first : repeatSync(Set.of(), first);
+      Set<String> changedIds = findChangedMembers(reply);
+      if (changedIds.isEmpty()) {
+        return reply;
+      }
+      reply = repeatSync(changedIds, reply);
+      return findChangedMembers(reply).isEmpty()
+          ? reply
+          : repeatSync(offeredIndexes.keySet(), reply);
+    } catch (LedgerException e) {
+      throw e.getCode() == LedgerException.Code.UNAUTHENTICATED ? e : createUnknownOutcome(e);
+    } catch (ProblemException e) {
+      throw createUnknownOutcome(e);
+    }
+  }
+
+  private static LedgerException createUnknownOutcome(RuntimeException cause) {
+    return new LedgerException(
+        LedgerException.Code.OUTCOME_UNKNOWN,
+        "the sync is saved, but its reply failed: " + cause.getMessage());
+  }
+
+  private SyncReply repeatSync(Set<String> reissuedIds, SyncReply discarded) {
+    writer = versions.createIncrementalWriter(reader.getHeldDigests());
+    return service.syncDevice(
+        httpRequest.getCaller(), request, createOffer(reissuedIds, discarded.systemTime()), writer);
+  }
+
+  private RenewalOffer createOffer(Set<String> excludedIds, long discardedTime) {
+    return new RenewalOffer(
+        Maps.transformValues(
+            Maps.filterKeys(offeredIndexes, memberId -> !excludedIds.contains(memberId)),
+            index -> request.held().get(index).packageId()),
+        discardedTime);
+  }
+
+  /** Finds the members whose renewed package differs from the held one. */
+  private Set<String> findChangedMembers(SyncReply reply) {
+    var encoder = new PackageEncoder(_ -> false);
+    SigningKey key = keyRing.getKey(reply.signingKeyGeneration());
+    var memberIds = new HashSet<String>();
+    for (PackageView view : reply.packages()) {
+      if (view.isRenewed()
+          && writer.computeContentTag(encoder, view, key)
+              != reader.getContentTags().get(getHeldIndex(view))) {
+        memberIds.add(view.advice().member().getMemberId());
+      }
+    }
+    return memberIds;
+  }
+
+  private int getHeldIndex(PackageView renewed) {
+    return Objects.requireNonNull(offeredIndexes.get(renewed.advice().member().getMemberId()));
+  }
+
+  private void writeReply(SyncReply reply, OutputBuffer output) {
+    SigningKey key = keyRing.getKey(reply.signingKeyGeneration());
+    List<PackageView> issued = reply.packages().stream().filter(view -> !view.isRenewed()).toList();
+    var head =
+        Wire.IncrementalReply.Head.newBuilder()
+            .setReply(CompactReplyWriter.encodeWithoutBundle(reply))
+            .setPackageCount(issued.size());
+    if (reply.complete() && request.includePackages()) {
+      addKeys(service.getSigningKeys(reply), head);
+    }
+    if (accessResult != null) {
+      head.setAccess(accessResult);
+    }
+    if (issued.size() < reply.packages().size()) {
+      addRenewal(reply.packages().stream().filter(PackageView::isRenewed).toList(), key, head);
+    }
+    output.writeBytes(Wire.IncrementalReply.newBuilder().setHead(head).build().toByteArray());
+    Set<HeldPackage> recalled =
+        reply.recalls().stream().map(Recall::held).collect(Collectors.toSet());
+    writer.writePackages(issued, key, memberId -> findHeldTime(memberId, recalled), output);
+  }
+
+  /** Returns zero unless the device keeps a package of the member whose versions are known. */
+  private long findHeldTime(String memberId, Set<HeldPackage> recalled) {
+    Integer index = offeredIndexes.get(memberId);
+    return index == null || recalled.contains(request.held().get(index))
+        ? 0
+        : service.findIssueTime(request.held().get(index).packageId());
+  }
+
+  private void addKeys(SigningKeys generations, Wire.IncrementalReply.Head.Builder head) {
+    List<SigningKey> keys = keyRing.listPublishedKeys(generations);
+    byte[] range = (keys.getFirst().getKeyId() + keys.getLast().getKeyId()).getBytes(UTF_8);
+    long tag = CompactFormat.truncateDigest(CompactFormat.createDigest().digest(range));
+    if (tag != keySetTag) {
+      head.setKeySetTag(tag);
+      keys.forEach(key -> head.addKeysBuilder().setKid(key.getKeyId()).setX(key.getPublicKey()));
+    }
+  }
+
+  private void addRenewal(
+      List<PackageView> renewed, SigningKey key, Wire.IncrementalReply.Head.Builder head) {
+    PackageEncoder encoder = PackageEncoder.createAbridging(renewed);
+    var renewals = Wire.Manifest.newBuilder();
+    var held = new ArrayList<Wire.HeldPackage>(renewed.size());
+    for (PackageView view : renewed) {
+      int index = getHeldIndex(view);
+      head.addRenewedIndexes(index);
+      renewals.addRenewals(encoder.encodeRenewal(view));
+      held.add(
+          Wire.HeldPackage.newBuilder()
+              .setPackageId(view.issued().getPackageId())
+              .setContentTag(reader.getContentTags().get(index))
+              .build());
+    }
+    renewals.setRenewedDigest(CompactFormat.digestRenewed(held));
+    ByteString shared = encoder.encodeManifest(renewed.getFirst(), List.of()).toByteString();
+    head.setRenewal(BundleWriter.signManifest(shared.concat(renewals.build().toByteString()), key));
+  }
+}
