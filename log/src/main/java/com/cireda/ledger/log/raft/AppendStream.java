@@ -258,7 +258,7 @@ final class AppendStream {
         }
         follower.updateCommitIndex(reply.getFollowerCommit());
         if (follower.updateMatchIndex(reply.getMatchIndex())) {
-          appender.getLeaderState().onFollowerSuccessAppendEntries(follower);
+          appender.recordMatch();
         }
         sendPendingUpdates();
       }

@@ -116,6 +116,13 @@ final class FollowerAppender extends LogAppenderBase {
     return gate.isExcluded(getFollowerId().toString());
   }
 
+  /** Lets the leader act on the follower's new match index. */
+  void recordMatch() {
+    if (!RatisInternals.tryCommitInline(getServer(), getLeaderState(), getFollower())) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+  }
+
   boolean isLeading() {
     return isRunning() && getServer().getInfo().getCurrentTerm() == term;
   }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.log.raft;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -11,13 +12,49 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
 
 /** The operations that Ratis 3.3 keeps private. */
 final class RatisInternals {
+  private static final Method IS_RUNNING = getMethod("LeaderStateImpl", "isRunning");
+  private static final Method UPDATE_COMMIT = getMethod("LeaderStateImpl", "updateCommit");
+  private static final Method GET_TRANSFER = getMethod("RaftServerImpl", "getTransferLeadership");
+  private static final Method ON_APPEND_REPLY =
+      getMethod("TransferLeadership", "onFollowerAppendEntriesReply", FollowerInfo.class);
+
   private RatisInternals() {}
+
+  /**
+   * Does the work of {@link LeaderState#onFollowerSuccessAppendEntries} on the calling thread,
+   * under the lock and the check of the leader's event thread. That saves a hand-off to it, and one
+   * back for the commit notice. Returns false during a change of voters, whose steps must stay on
+   * that thread.
+   */
+  static boolean tryCommitInline(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    try {
+      synchronized (division) {
+        if (!(boolean) IS_RUNNING.invoke(leader)
+            || leader.isFollowerBootstrapping(follower)
+            || division.getRaftConf().getLogEntryIndex()
+                > division.getRaftLog().getLastCommittedIndex()) {
+          return false;
+        }
+        UPDATE_COMMIT.invoke(leader);
+      }
+      ON_APPEND_REPLY.invoke(GET_TRANSFER.invoke(division), follower);
+      return true;
+    } catch (InvocationTargetException _) {
+      // The event thread repeats the update, and its failure ends the session.
+      return false;
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot call a method of Ratis", e);
+    }
+  }
 
   /** Makes a follower stand for election now, instead of when its timer next expires. */
   static void startElection(RaftServer.Division division, boolean skipPreVote) {
@@ -117,6 +154,18 @@ final class RatisInternals {
       getField(worker, "writeBuffer").set(worker, ByteBuffer.allocateDirect(1));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of Ratis lacks an expected field", e);
+    }
+  }
+
+  private static Method getMethod(String className, String name, Class<?>... parameterTypes) {
+    try {
+      Method method =
+          Class.forName("org.apache.ratis.server.impl." + className)
+              .getDeclaredMethod(name, parameterTypes);
+      method.setAccessible(true);
+      return method;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis lacks " + className + "." + name, e);
     }
   }
 
