@@ -86,6 +86,14 @@ public final class SliceQueue {
     });
   }
 
+  /** Encodes the recent rows that belong to the published {@code rows} of {@code task}. */
+  public byte[] encodeRecentRows(SliceTask task, List<byte[]> rows) {
+    SyncSlice sync = task.outline().findSync();
+    return sync == null
+        ? new byte[0]
+        : partition.getRecentRows().encodePushedRows(sync, task.position().systemTime(), rows);
+  }
+
   /** Raises the priority of the slices up to {@code index}, for which a request waits. */
   public void expediteThrough(long index) {
     synchronized (this) {

@@ -33,6 +33,7 @@ public final class Partition {
   private final ChartStore charts;
   private final Evaluator evaluator;
   private final MemberUpdates memberUpdates;
+  private final RecentRows recentRows;
   private final ChartWatches chartWatches = new ChartWatches();
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
@@ -40,6 +41,7 @@ public final class Partition {
     this.reader = reader;
     pending = new PendingMembers(reader, cacheBytes);
     store = new MemberStore(reader, new Heads(cacheBytes), pending);
+    recentRows = new RecentRows(cacheBytes / 4);
     scanner = new DueMemberScanner(reader);
     charts = new ChartStore(number, reader, chartCache, this::recordFacts);
     evaluator = new Evaluator(store, charts, pending, scanner);
@@ -66,7 +68,8 @@ public final class Partition {
       long systemTime,
       Slice slice,
       List<List<Row>> imported,
-      KeyValueWriter writer) {
+      KeyValueWriter transaction) {
+    var writer = new RecentRowLoader(reader, transaction, store.getHeads(), recentRows);
     ApplyContext context = createContext(catalog, systemTime, writer);
     charts.applyFacts(catalog, slice, context);
     MessageArchive.addMessages(slice.getArchivedList(), reader, context);
@@ -105,6 +108,7 @@ public final class Partition {
         .getListIndexKeysList()
         .forEach(key -> ListIndex.putKey(key.toByteArray(), context.environment(), writer));
     context.reviews().writeReviews(systemTime, catalog, writer);
+    writer.loadReplacedVersions(context);
     return syncRows;
   }
 
@@ -146,6 +150,10 @@ public final class Partition {
     Environment environment = catalog.getEnvironments().get(systemTime);
     return new ApplyContext(
         systemTime, environment, writer, new ReviewCollector(reader, environment));
+  }
+
+  public RecentRows getRecentRows() {
+    return recentRows;
   }
 
   public PendingMembers getPendingMembers() {

@@ -9,12 +9,12 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.ComparedFacts;
 import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.partition.RecentRows;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.timeline.ChartChanges;
-import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
@@ -27,9 +27,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from history which facts changed under a decision, so nothing is stored for it. */
@@ -67,6 +64,7 @@ final class Explainer {
   private record Difference(List<FactChange> changes, int omittedCount, boolean isUnknown) {}
 
   private final Snapshot snapshot;
+  private final VersionReader versionReader;
   private final long maxReadChartBytes;
   private final Map<Comparison, Difference> differences = new HashMap<>();
   private long readChartBytes;
@@ -78,6 +76,15 @@ final class Explainer {
   }
 
   Explainer(Snapshot snapshot, long maxReadChartBytes) {
+    this(snapshot, new VersionReader(snapshot, RecentRows.Source.NONE), maxReadChartBytes);
+  }
+
+  Explainer(Snapshot snapshot, VersionReader versionReader) {
+    this(snapshot, versionReader, MAX_READ_CHART_BYTES);
+  }
+
+  private Explainer(Snapshot snapshot, VersionReader versionReader, long maxReadChartBytes) {
+    this.versionReader = versionReader;
     this.maxReadChartBytes = maxReadChartBytes;
     this.snapshot = snapshot;
   }
@@ -95,6 +102,19 @@ final class Explainer {
    */
   int getAbbreviatedCount() {
     return abbreviatedCount;
+  }
+
+  /** Whether explaining {@code conflict} reads a partition. */
+  boolean needsReads(ActionView conflict) {
+    Subject subject = getSubject(conflict);
+    return versionReader.needsRead(subject.cited())
+        || switch (subject.baseline()) {
+          case Baseline.Successor(VersionId id) -> versionReader.needsRead(id);
+          case Baseline.WithdrawalChart(long time) ->
+              !versionReader.hasComparedFacts(subject.cited(), time);
+          case Baseline.CitedRecords _ -> true;
+          case Baseline.Unchanged _ -> false;
+        };
   }
 
   /** Returns by sequence the explanations of one device's {@code conflicts}. */
@@ -219,7 +239,7 @@ final class Explainer {
         versionIds.add(id);
       }
     }
-    Iterator<RecommendationVersion> versions = snapshot.streamVersions(versionIds);
+    Iterator<RecommendationVersion> versions = versionReader.streamVersions(versionIds);
     var bySubject = new HashMap<Subject, Explanation>();
     var explanations = new ArrayList<Explanation>();
     for (Subject subject : subjects) {
@@ -271,11 +291,10 @@ final class Explainer {
     List<Fact> after =
         switch (baseline) {
           case Baseline.Successor _ -> EvidenceDiff.listEvidence(successor);
-          case Baseline.WithdrawalChart(long time) -> {
-            MemberState previous = snapshot.rewindTo(time - 1).readState(cited.getMemberId());
-            yield readFacts(
-                cited.getMemberId(), time, cited, previous.getEvaluation().getSystemTime());
-          }
+          case Baseline.WithdrawalChart(long time) ->
+              versionReader
+                  .findComparedFacts(VersionId.of(cited), time)
+                  .orElseGet(() -> readWithdrawalFacts(cited, time));
           case Baseline.CitedRecords(String memberId, long time) ->
               readFacts(memberId, time, cited, time);
           case Baseline.Unchanged _ -> before;
@@ -290,25 +309,19 @@ final class Explainer {
         List.copyOf(changes.subList(0, shownCount)), changes.size() - shownCount, after == null);
   }
 
-  /**
-   * Reads as of {@code asOf} the effective revisions of the records that {@code version} cites, and
-   * the facts of its rule that arrived after {@code arrivedAfter}. Returns null past the read
-   * limit.
-   */
+  private @Nullable List<Fact> readWithdrawalFacts(RecommendationVersion cited, long withdrawnAt) {
+    MemberState previous = snapshot.rewindTo(withdrawnAt - 1).readState(cited.getMemberId());
+    return readFacts(
+        cited.getMemberId(), withdrawnAt, cited, previous.getEvaluation().getSystemTime());
+  }
+
+  /** Reads the {@link ComparedFacts}, or returns null past the read limit. */
   private @Nullable List<Fact> readFacts(
       String memberId, long asOf, RecommendationVersion version, long arrivedAfter) {
     if (readChartBytes >= maxReadChartBytes) {
       return null;
     }
-    List<Fact> cited = EvidenceDiff.listEvidence(version);
     Snapshot then = snapshot.rewindTo(asOf);
-    RuleBundle rules = then.getEnvironment().rules();
-    Set<RecordKey> citedKeys = cited.stream().map(RecordKey::of).collect(Collectors.toSet());
-    Set<String> citedIds = cited.stream().map(Fact::getRecordId).collect(Collectors.toSet());
-    Predicate<Fact> isRead =
-        then.getEnvironment().engineVersion() >= 3
-            ? fact -> rules.isReadBy(version.getRuleId(), fact)
-            : rules::isRelevant;
     return then.readChart(
         then.catalog().getDirectory().resolveMerges(memberId, asOf),
         chart -> {
@@ -316,15 +329,7 @@ final class Explainer {
           if (chart.isStreamed()) {
             readChartBytes += MAX_READ_CHART_BYTES;
           }
-          return ChartChanges.selectRecords(
-                  chart.narrowToRecords(citedIds, arrivedAfter, asOf, rules::isRelevant),
-                  citedIds,
-                  arrivedAfter,
-                  asOf,
-                  then.getEnvironment().engineVersion())
-              .listEffective(fact ->
-                  citedKeys.contains(RecordKey.of(fact))
-                      || (fact.getSystemTime() > arrivedAfter && isRead.test(fact)));
+          return ComparedFacts.listFacts(chart, version, arrivedAfter, asOf, then.getEnvironment());
         });
   }
 }

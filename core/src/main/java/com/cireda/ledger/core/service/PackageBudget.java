@@ -1,12 +1,14 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -40,6 +42,11 @@ final class PackageBudget {
     this.snapshot = snapshot;
     this.versionIds = versionIds;
     this.versions = versions;
+  }
+
+  /** Whether {@code events} may leave no space for recent versions. The reserve reads its own. */
+  static boolean mayUseReserve(Collection<FlatEvent> events) {
+    return events.stream().mapToLong(FlatEvent::countHeadBytes).sum() > MAX_BYTES / 2;
   }
 
   /** Reads the versions of the next package, and returns whether it fits. */

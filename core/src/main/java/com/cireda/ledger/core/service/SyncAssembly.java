@@ -20,6 +20,7 @@ import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,16 +58,17 @@ final class SyncAssembly {
 
   private final NoticeReader noticeReader;
   private final Recalls recalls;
+  private final VersionReader versionReader;
+  private final Explainer explainer;
   private final @Nullable PackageCharts charts;
   private final long acknowledgedThrough;
   private OptionalLong visitsOmittedFrom;
 
-  /** Reads only if {@code pushedRows} lacks a partition of {@code plan}. */
-  SyncAssembly(
-      SyncPlan plan,
-      Snapshot snapshot,
-      Map<Integer, List<byte[]>> pushedRows,
-      RenderedVersions rendered) {
+  /** Reads only if {@code commit} lacks the rows of a partition of {@code plan}. */
+  SyncAssembly(SyncPlan plan, Snapshot snapshot, SyncCommit commit, RenderedVersions rendered) {
+    Map<Integer, List<byte[]>> pushedRows = commit.rowsByPartition();
+    versionReader = new VersionReader(snapshot, commit.recentRows());
+    explainer = new Explainer(snapshot, versionReader);
     this.snapshot = snapshot;
     SyncService.Request request = plan.getRequest();
     deviceId = plan.getDeviceId();
@@ -137,8 +139,9 @@ final class SyncAssembly {
 
   /** Whether {@link #buildReply} reads a partition, or searches for probable matches. */
   boolean needsReads() {
-    return !unreadVersionIds.isEmpty()
-        || !outdatedResults.isEmpty()
+    return Iterables.any(unreadVersionIds, versionReader::needsRead)
+        || (!unreadVersionIds.isEmpty() && PackageBudget.mayUseReserve(events.values()))
+        || Iterables.any(outdatedResults, explainer::needsReads)
         || noticeReader.needsReads()
         || recalls.needsReads()
         || (charts != null && charts.needsReads())
@@ -156,13 +159,13 @@ final class SyncAssembly {
 
   SyncReply buildReply() {
     Iterator<RecommendationVersion> versions =
-        snapshot.streamVersions(
+        versionReader.streamVersions(
             Stream.concat(replacementIds.stream(), unreadVersionIds.stream()).toList());
     var replacements = new HashMap<VersionId, RecommendationVersion>();
     replacementIds.forEach(
         id -> replacements.put(id, Recommendations.removeEvidence(versions.next())));
     List<PackageView> packages = assemblePackages(versions);
-    var explainer = new Explainer(snapshot);
+
     List<ReviewView> notices =
         noticeReader.needsReads() && !isUploadOnly ? noticeReader.readNotices() : List.of();
     if (followsClinician) {

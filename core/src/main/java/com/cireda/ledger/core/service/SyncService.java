@@ -299,9 +299,8 @@ public final class SyncService {
       Executor workers) {
     Position position = commit.commit().position();
     Supplier<SyncAssembly> assembly =
-        Suppliers.memoize(() ->
-            new SyncAssembly(
-                plan, transactions.awaitSnapshot(position), commit.rowsByPartition(), rendered));
+        Suppliers.memoize(
+            () -> new SyncAssembly(plan, transactions.awaitSnapshot(position), commit, rendered));
     try {
       if (commit.rowsByPartition().size() == plan.countPartitions()
           && cluster.getCatalog().getPosition().index() >= position.index()

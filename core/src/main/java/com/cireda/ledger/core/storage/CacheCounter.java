@@ -11,6 +11,8 @@ public enum CacheCounter {
   HEADS,
   /** Rendered recommendation versions. */
   VERSIONS,
+  /** New and replaced versions, and the facts that explain a withdrawal. */
+  RECENT_ROWS,
   /** A hit is a sync's reply that was built without reading a partition. */
   REPLIES;
 

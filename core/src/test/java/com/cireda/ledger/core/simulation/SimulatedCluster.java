@@ -4,6 +4,7 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.partition.RecentRows;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -34,6 +35,7 @@ final class SimulatedCluster {
   private final Coverage coverage;
   private boolean faultsEnabled;
   private boolean failsOnWait;
+  private int readCount;
 
   SimulatedCluster(Random random, Scheduler scheduler, Coverage coverage, long startTime) {
     this(random, scheduler, coverage, startTime, Environment.ENGINE_VERSION);
@@ -54,6 +56,11 @@ final class SimulatedCluster {
   }
 
   /** Connects to a random node. {@code onAdmitted} gets each admitted entry's system time. */
+  /** Counts the gateways' reads of partitions. */
+  int getReadCount() {
+    return readCount;
+  }
+
   Cluster connectGateway(LongConsumer onAdmitted) {
     return connectGateway(onAdmitted, () -> {});
   }
@@ -203,13 +210,20 @@ final class SimulatedCluster {
     private SyncCommit collectRows(Commit commit) {
       long index = commit.position().index();
       var rowsByPartition = new HashMap<Integer, List<byte[]>>();
+      var recentRows = new HashMap<Integer, byte[]>();
       for (int partition : log.getEntry(index).slices().keySet()) {
-        List<byte[]> rows = pickNode().getReplica(partition).awaitSyncRows(index);
+        SimulatedReplica replica = pickNode().getReplica(partition);
+        List<byte[]> rows = replica.awaitSyncRows(index);
         if (rows != null && !drawFault()) {
           rowsByPartition.put(partition, rows);
+          recentRows.put(partition, replica.getPushedRecentRows(index));
         }
       }
-      return new SyncCommit(commit, rowsByPartition);
+      return new SyncCommit(
+          commit,
+          rowsByPartition,
+          (partition, key) ->
+              RecentRows.findPushedRow(recentRows.getOrDefault(partition, new byte[0]), key));
     }
 
     @Override
@@ -249,6 +263,7 @@ final class SimulatedCluster {
     @Override
     public List<List<Row>> readRows(long index, List<? extends Read> reads) {
       beginCall();
+      readCount++;
       return readReplicas(index, reads);
     }
 

@@ -32,6 +32,7 @@ final class SimulatedReplica implements ReplicaHost {
   private final boolean ignoresMemos;
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
   private final Map<Long, List<byte[]>> publishedRows = new HashMap<>();
+  private final Map<Long, byte[]> pushedRecentRows = new HashMap<>();
   private Checkpoint flushed = new Checkpoint(new InMemoryStore(), 0);
   private InMemoryStore store;
   private Partition partition;
@@ -142,6 +143,11 @@ final class SimulatedReplica implements ReplicaHost {
                 ? "sync on the loop"
                 : oldest.equals(task) ? "sync on a worker" : "sync that passes a slice");
     publishedRows.put(task.position().index(), rows);
+    pushedRecentRows.put(task.position().index(), queue.encodeRecentRows(task, rows));
+  }
+
+  byte[] getPushedRecentRows(long index) {
+    return pushedRecentRows.getOrDefault(index, new byte[0]);
   }
 
   /** Returns what it published for the sync at {@code index}, running the worker only if needed. */

@@ -14,6 +14,7 @@ import com.cireda.ledger.server.gateway.admission.WorkingMemory;
 import com.cireda.ledger.server.gateway.http.Cancellation;
 import com.cireda.ledger.server.gateway.http.CommitScope;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.server.sync.SyncSubmitter;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Implements the core's port by delegating to this node's components. */
 public final class NodeCluster implements Cluster {
@@ -57,7 +59,14 @@ public final class NodeCluster implements Cluster {
 
   @Override
   public CompletableFuture<SyncCommit> submitSync(Proposal proposal) {
-    return syncs.submitSync(proposal);
+    return syncs.submitSync(proposal).thenApply(commit -> commit.addRecentRows(this::findLocalRow));
+  }
+
+  private byte @Nullable [] findLocalRow(int partition, byte[] key) {
+    PartitionReplica replica = replicas.findPartition(partition);
+    return replica == null || !replica.isServing()
+        ? null
+        : replica.getPartition().getRecentRows().findRow(key);
   }
 
   @Override

@@ -210,7 +210,14 @@ public final class PartitionReplica extends Replica {
     @Override
     public void publishSyncRows(SliceTask task, List<byte[]> rows) {
       if (task.gatewayId() != null && isServing()) {
-        context.rowSink().addRows(task.gatewayId(), task.position().index(), getStoreId(), rows);
+        context
+            .rowSink()
+            .addRows(
+                task.gatewayId(),
+                task.position().index(),
+                getStoreId(),
+                rows,
+                () -> queue.encodeRecentRows(task, rows));
       }
     }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.sync;
 
+import com.cireda.ledger.core.partition.RecentRows;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
@@ -42,11 +43,14 @@ public final class SyncRowCollector {
     return sync.result;
   }
 
-  void addRows(long index, int partition, List<byte[]> rows) {
+  void addRows(long index, int partition, List<byte[]> rows, ByteString recentRows) {
     PendingSync sync = syncsByIndex.computeIfAbsent(index, _ -> new PendingSync());
     synchronized (sync) {
       if (!sync.isClosed) {
         sync.rowsByPartition.put(partition, rows);
+        if (!recentRows.isEmpty()) {
+          sync.recentRowsByPartition.put(partition, recentRows.toByteArray());
+        }
       }
     }
     if (closeIfReady(sync, false)) {
@@ -66,7 +70,8 @@ public final class SyncRowCollector {
       addRows(
           item.getIndex(),
           item.getPartition(),
-          item.getRowsList().stream().map(ByteString::toByteArray).toList());
+          item.getRowsList().stream().map(ByteString::toByteArray).toList(),
+          item.getRecentRows());
     }
     completeReadySyncs();
   }
@@ -104,6 +109,7 @@ public final class SyncRowCollector {
 
   private static final class PendingSync {
     final Map<Integer, List<byte[]>> rowsByPartition = HashMap.newHashMap(24);
+    final Map<Integer, byte[]> recentRowsByPartition = new HashMap<>();
     final CompletableFuture<SyncCommit> result = new CompletableFuture<>();
     volatile long startNanos = System.nanoTime();
     volatile Cluster.@Nullable Commit commit;
@@ -111,7 +117,13 @@ public final class SyncRowCollector {
     boolean isClosed;
 
     void completeResult() {
-      result.complete(new SyncCommit(Objects.requireNonNull(commit), rowsByPartition));
+      result.complete(
+          new SyncCommit(Objects.requireNonNull(commit), rowsByPartition, this::findRecentRow));
+    }
+
+    private byte @Nullable [] findRecentRow(int partition, byte[] key) {
+      byte[] pushed = recentRowsByPartition.get(partition);
+      return pushed == null ? null : RecentRows.findPushedRow(pushed, key);
     }
   }
 }

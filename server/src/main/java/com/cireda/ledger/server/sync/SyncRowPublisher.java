@@ -5,10 +5,12 @@ import com.cireda.ledger.server.replica.SyncRowSink;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Hands rows to this node's gateway and to the others, a batch at a time. Thread-safe. */
 public final class SyncRowPublisher implements SyncRowSink {
@@ -30,7 +32,8 @@ public final class SyncRowPublisher implements SyncRowSink {
   }
 
   @Override
-  public void addRows(String gatewayId, long index, int partition, List<byte[]> rows) {
+  public void addRows(
+      String gatewayId, long index, int partition, List<byte[]> rows, Supplier<byte[]> recentRows) {
     long byteCount = 0;
     for (byte[] row : rows) {
       byteCount += row.length;
@@ -39,10 +42,14 @@ public final class SyncRowPublisher implements SyncRowSink {
       return;
     }
     if (gatewayId.equals(nodeId)) {
-      collector.addRows(index, partition, rows);
+      collector.addRows(index, partition, rows, ByteString.EMPTY);
       return;
     }
-    var item = SyncRowBatch.Item.newBuilder().setIndex(index).setPartition(partition);
+    var item =
+        SyncRowBatch.Item.newBuilder()
+            .setIndex(index)
+            .setPartition(partition)
+            .setRecentRows(UnsafeByteOperations.unsafeWrap(recentRows.get()));
     rows.forEach(row -> item.addRows(UnsafeByteOperations.unsafeWrap(row)));
     synchronized (this) {
       batchesByGateway.computeIfAbsent(gatewayId, _ -> SyncRowBatch.newBuilder()).addItems(item);
