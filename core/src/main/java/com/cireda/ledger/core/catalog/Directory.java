@@ -9,11 +9,14 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.PatientPair;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.storage.WireWriter;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -23,6 +26,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +58,29 @@ public final class Directory {
 
   public @Nullable Member getMember(String memberId, long asOf) {
     return memberCache.get(Keys.encode(memberId), asOf);
+  }
+
+  /**
+   * As {@link #getMember}, with only the identifiers of {@code sourceIds}. The others are most of
+   * the cost of parsing.
+   */
+  public @Nullable Member getProfile(String memberId, long asOf, Set<String> sourceIds) {
+    return memberCache.get(
+        Keys.encode(memberId), asOf, member -> parseProfile(member.toByteArray(), sourceIds));
+  }
+
+  private static Member parseProfile(byte[] member, Set<String> sourceIds) {
+    var kept = new WireWriter(member.length);
+    for (var fields = new WireReader(ByteSpan.of(member)); fields.nextField(); ) {
+      if (fields.getFieldNumber() != Member.IDENTIFIERS_FIELD_NUMBER
+          || (!sourceIds.isEmpty()
+              && sourceIds.contains(
+                  WireReader.findBytes(fields.getBytes(), Identifier.SOURCE_ID_FIELD_NUMBER)
+                      .decodeText()))) {
+        kept.appendBytes(new ByteSpan(member, fields.getFieldStart(), fields.getOffset()));
+      }
+    }
+    return kept.toSpan().parseMessage(Member.parser());
   }
 
   /** Streams the member's versions up to {@code asOf}, newest first. */

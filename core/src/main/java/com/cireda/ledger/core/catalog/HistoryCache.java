@@ -2,8 +2,10 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.CacheCounter;
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The recently read histories of a {@link VersionedTable}. Thread-safe. */
@@ -21,8 +23,15 @@ final class HistoryCache<V> {
   }
 
   @Nullable V get(byte[] key, long asOf) {
+    return get(key, asOf, stored.decoder());
+  }
+
+  @Nullable V get(byte[] key, long asOf, Function<ByteString, V> decoder) {
     byte[] history = findHistory(key);
-    return history == null ? null : stored.decodeValue(key, history, asOf);
+    return history == null
+        ? null
+        : new VersionedTable<>(stored.reader(), stored.table(), decoder)
+            .decodeValue(key, history, asOf);
   }
 
   void prefetchKeys(Collection<byte[]> keys) {

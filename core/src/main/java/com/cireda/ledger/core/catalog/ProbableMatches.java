@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -49,8 +50,13 @@ public final class ProbableMatches {
 
   /** Returns whether {@link #listMatches} would read the store for this member. */
   public boolean needsReads(String memberId, long asOf) {
-    Member member = isEmpty ? null : directory.getMember(memberId, asOf);
-    return member != null && !unmatchedMembers.contains(member, asOf);
+    Member member = isEmpty ? null : directory.getProfile(memberId, asOf, Set.of());
+    return member != null && mayHaveMatches(member, asOf);
+  }
+
+  /** Ignores the identifiers of {@code member}. */
+  public boolean mayHaveMatches(Member member, long asOf) {
+    return !isEmpty && !unmatchedMembers.contains(member, asOf);
   }
 
   /** Caches the absence of matches ahead of the member's syncs. */
@@ -61,7 +67,7 @@ public final class ProbableMatches {
   }
 
   public List<Match> listMatches(Member member, long asOf) {
-    if (isEmpty || unmatchedMembers.contains(member, asOf)) {
+    if (!mayHaveMatches(member, asOf)) {
       return List.of();
     }
     List<String> strongIds =

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.History;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -9,6 +10,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.WireReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -77,14 +79,25 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
   }
 
   private @Nullable Version<V> decodeVersion(byte[] key, byte[] stored, long asOf) {
-    History history = Messages.parseAliased(History.parser(), stored);
-    for (History.Version version : history.getVersionsList().reversed()) {
-      if (version.getSystemTime() <= asOf) {
-        return new Version<>(
-            version.getSystemTime(), version.hasValue() ? decoder.apply(version.getValue()) : null);
+    ByteSpan latest = null;
+    boolean hasArchive = false;
+    for (var fields = new WireReader(ByteSpan.of(stored)); fields.nextField(); ) {
+      if (fields.getFieldNumber() == History.HAS_ARCHIVE_FIELD_NUMBER) {
+        hasArchive = fields.getVarint() != 0;
+      } else if (WireReader.findVarint(fields.getBytes(), History.Version.SYSTEM_TIME_FIELD_NUMBER)
+          <= asOf) {
+        latest = fields.getBytes();
       }
     }
-    return history.getHasArchive()
+    if (latest != null) {
+      var fields = new WireReader(latest);
+      return new Version<>(
+          WireReader.findVarint(latest, History.Version.SYSTEM_TIME_FIELD_NUMBER),
+          fields.seekField(History.Version.VALUE_FIELD_NUMBER)
+              ? decoder.apply(fields.getBytes().toByteString())
+              : null);
+    }
+    return hasArchive
         ? decodeVersion(key, HistoryArchiver.readArchived(reader, table, key, asOf), asOf)
         : null;
   }

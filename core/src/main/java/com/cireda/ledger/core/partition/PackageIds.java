@@ -1,12 +1,15 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.MemberEvent;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import java.util.HexFormat;
 
 /** A package id is its system time in hex and its number within the sync, so it locates itself. */
 public final class PackageIds {
   private static final int TIME_LENGTH = 14;
+  private static final CharMatcher LOWER_HEX =
+      CharMatcher.inRange('0', '9').or(CharMatcher.inRange('a', 'f'));
 
   private PackageIds() {}
 
@@ -30,15 +33,13 @@ public final class PackageIds {
    * Returns the number in {@code packageId}, or -1 unless {@link #format} could have written it.
    */
   static int parseNumber(String packageId) {
-    Integer number =
-        packageId.length() > TIME_LENGTH
-            ? Ints.tryParse(packageId.substring(TIME_LENGTH + 1))
-            : null;
-    return number != null
-            && number >= 0
-            && format(parseSystemTime(packageId), number).equals(packageId)
-        ? number
-        : -1;
+    if (!packageId.startsWith("-", TIME_LENGTH)
+        || !LOWER_HEX.matchesAllOf(packageId.substring(0, TIME_LENGTH))) {
+      return -1;
+    }
+    String digits = packageId.substring(TIME_LENGTH + 1);
+    Integer number = Ints.tryParse(digits);
+    return number != null && number >= 0 && number.toString().equals(digits) ? number : -1;
   }
 
   /** Returns whether {@code event} records the issue of {@code packageId} to {@code deviceId}. */

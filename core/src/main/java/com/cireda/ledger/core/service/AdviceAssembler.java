@@ -81,9 +81,17 @@ public final class AdviceAssembler {
       FlatEvent event,
       String clinicianId,
       Map<VersionId, RecommendationVersion> versions) {
+    Member profile =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getProfile(memberId, snapshot.asOf(), linkedScopeSourceIds);
     Advice advice =
         assembleAdvice(
-            snapshot.getMember(memberId), Objects.requireNonNull(event.state()), false, versions);
+            Objects.requireNonNull(profile),
+            Objects.requireNonNull(event.state()),
+            false,
+            versions);
     return new PackageView(
         event.parsePackage(),
         event.deviceId().decodeText(),

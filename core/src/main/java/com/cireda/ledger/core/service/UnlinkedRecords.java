@@ -16,12 +16,16 @@ final class UnlinkedRecords {
 
   static List<UnknownRecords.Item> listRecords(Snapshot snapshot, Member member) {
     Demographics person = member.getDemographics();
-    if (!member.getMergedInto().isEmpty()
+    if (!snapshot.catalog().getProbableMatches().mayHaveMatches(member, snapshot.asOf())
+        || !member.getMergedInto().isEmpty()
         || (person.hasDeceasedAt() && person.getDeceasedAt() <= snapshot.asOf())) {
       return List.of();
     }
     List<ProbableMatches.Match> matches =
-        snapshot.catalog().getProbableMatches().listMatches(member, snapshot.asOf());
+        snapshot
+            .catalog()
+            .getProbableMatches()
+            .listMatches(snapshot.getMember(member.getMemberId()), snapshot.asOf());
     return matches.isEmpty() ? List.of() : matches.stream().map(UnlinkedRecords::toRecord).toList();
   }
 

@@ -45,11 +45,13 @@ public final class Keys {
   }
 
   public static byte[] append(byte[] prefix, long number) {
+    return putLastNumber(Arrays.copyOf(prefix, prefix.length + Long.BYTES), number);
+  }
+
+  private static byte[] putLastNumber(byte[] key, long number) {
     // Flipping the sign bit makes negative numbers sort first.
-    return ByteBuffer.allocate(prefix.length + Long.BYTES)
-        .put(prefix)
-        .putLong(number ^ Long.MIN_VALUE)
-        .array();
+    WireWriter.LONGS.set(key, key.length - Long.BYTES, Long.reverseBytes(number ^ Long.MIN_VALUE));
+    return key;
   }
 
   public static byte[] append(byte[] prefix, String id) {
@@ -58,7 +60,11 @@ public final class Keys {
   }
 
   public static byte[] encodeVersion(String memberId, String ruleId, int version) {
-    return append(encode(memberId, ruleId), version);
+    byte[] member = memberId.getBytes(UTF_8);
+    byte[] rule = ruleId.getBytes(UTF_8);
+    byte[] key = Arrays.copyOf(member, member.length + 1 + rule.length + 1 + Long.BYTES);
+    System.arraycopy(rule, 0, key, member.length + 1, rule.length);
+    return putLastNumber(key, version);
   }
 
   /** Decodes a key that {@link #encode(String)} wrote. */

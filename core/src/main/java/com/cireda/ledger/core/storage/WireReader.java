@@ -53,8 +53,13 @@ public final class WireReader {
     }
     fieldStart = offset;
     tag = (int) readVarint();
-    varint = readVarint();
     int wireType = WireFormat.getTagWireType(tag);
+    if (wireType == WireFormat.WIRETYPE_FIXED64 && Long.BYTES <= end - offset) {
+      varint = (long) WireWriter.LONGS.get(data, offset);
+      offset += Long.BYTES;
+      return true;
+    }
+    varint = readVarint();
     if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && varint >= 0 && varint <= end - offset) {
       offset += (int) varint;
     } else if (wireType != WireFormat.WIRETYPE_VARINT || offset > end) {

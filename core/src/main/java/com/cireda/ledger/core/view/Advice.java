@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 /**
  * A member's recommendations and flags at {@code freshness.systemTime()}.
  *
+ * @param member in a package, with only the identifiers of sources of scope linked
  * @param freshness its sources carry the current watermarks
  * @param staleness over the kinds that any rule needs
  * @param reassessAt when an outcome can next change by time alone
