@@ -13,6 +13,7 @@ import {
   startTabletLink,
 } from "./demo";
 import { clickButton, openPage, waitForText } from "./pages";
+import { editState } from "./passphrase";
 
 const MARKUP = '<img src="x" alt="injected"><b>bold</b> &amp;';
 
@@ -123,21 +124,12 @@ test("an offline tablet flags an aged package and hides an altered one", async (
   await tablet.clock.setFixedTime(Date.now() + 30 * 3_600_000);
   await waitForText(card, "Stale");
 
-  await tablet.evaluate(async () => {
-    const awaitResult = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve) =>
-        request.addEventListener("success", () => resolve(request.result)),
-      );
-    const database = await awaitResult(indexedDB.open("cireda-tablet"));
-    const store = database.transaction("state", "readwrite").objectStore("state");
-    const state = await awaitResult(store.get("tablet"));
-    for (const { memberName, signed } of state.session.download.packages) {
-      if (memberName === "Walter Nguyen") {
-        signed.versions[0][10] ^= 1; // A letter of the summary.
+  await editState(tablet, ({ session }) => {
+    for (const { memberName, signed } of session.download?.packages ?? []) {
+      if (memberName === "Walter Nguyen" && "versions" in signed) {
+        signed.versions[0]?.fill(0x7e, 10, 11); // A letter of the summary.
       }
     }
-    store.put(state, "tablet");
-    await awaitResult(database.transaction("state").objectStore("state").count());
   });
   await tablet.reload();
   await waitForText(tablet, "Hidden after a failed signature check: 1 package");

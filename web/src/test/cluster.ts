@@ -9,6 +9,7 @@ import { promisify } from "node:util";
 import { chromium, type Page, request } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { clickButton, TIMEOUT_MS, waitForSync, waitForText } from "./pages";
+import { unlockAutomatically } from "./passphrase";
 
 interface ClusterFile {
   adminToken: string;
@@ -210,6 +211,7 @@ export async function launchForRestores(context: TestContext, cluster: TestClust
   return async (): Promise<Page> => {
     // Each restore has a new certificate authority.
     const page = await browser.newPage({ ignoreHTTPSErrors: true, serviceWorkers: "block" });
+    await unlockAutomatically(page.context());
     page.setDefaultTimeout(TIMEOUT_MS);
     return page;
   };

@@ -43,15 +43,17 @@ function computeKeyDigest(): string {
 }
 
 /** Trusts the node's certificate through the option that the demo prints. */
+export const LAUNCH_OPTIONS = {
+  executablePath: process.env.CIREDA_CHROMIUM,
+  args: [
+    `--ignore-certificate-errors-spki-list=${findSetting(/-spki-list=(\S+)/, computeKeyDigest())}`,
+    "--disable-gpu",
+    "--disable-quic",
+  ],
+};
+
 export function launchBrowser(): Promise<Browser> {
-  return chromium.launch({
-    executablePath: process.env.CIREDA_CHROMIUM,
-    args: [
-      `--ignore-certificate-errors-spki-list=${findSetting(/-spki-list=(\S+)/, computeKeyDigest())}`,
-      "--disable-gpu",
-      "--disable-quic",
-    ],
-  });
+  return chromium.launch(LAUNCH_OPTIONS);
 }
 
 export async function saveScreenshot(page: Page, name: string): Promise<void> {

@@ -6,6 +6,7 @@ import { after, before, type TestContext, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { getVariable, recordDecision, runProgram, submitDecision, TestCluster } from "./cluster";
 import { clickButton, TIMEOUT_MS, waitForText } from "./pages";
+import { unlockAutomatically } from "./passphrase";
 
 const PUBLIC_NAME = "127.0.0.2";
 const cluster = new TestCluster();
@@ -41,6 +42,7 @@ async function launchProfile(context: TestContext, id: string, args: string[] = 
     env: { ...process.env, HOME: cluster.rootDirectory },
   });
   context.after(() => profile.close());
+  await unlockAutomatically(profile);
   profile.setDefaultTimeout(TIMEOUT_MS);
   return profile.newPage();
 }

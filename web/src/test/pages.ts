@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import type { Browser, Locator, Page } from "playwright-core";
+import { readState, unlockAutomatically } from "./passphrase";
 
 export const TIMEOUT_MS = 90_000;
 
@@ -8,6 +9,7 @@ export const TIMEOUT_MS = 90_000;
 export async function openPage(test: TestContext, browser: Browser, url: URL, width = 1360) {
   const context = await browser.newContext({ viewport: { width, height: 900 }, locale: "en-US" });
   const errors: string[] = [];
+  await unlockAutomatically(context);
   context.setDefaultTimeout(TIMEOUT_MS);
   context.on("weberror", (error) => errors.push(error.error().message));
   context.on("console", (message) => {
@@ -41,24 +43,12 @@ export async function syncUntilVisible(target: Locator): Promise<void> {
   }
 }
 
-/** Returns the app's database and local storage as text, with byte arrays decoded as UTF-8. */
-export function dumpStorage(tablet: Page): Promise<string> {
-  return tablet.evaluate(async () => {
-    const awaitResult = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve) =>
-        request.addEventListener("success", () => resolve(request.result)),
-      );
-    const database = await awaitResult(indexedDB.open("cireda-tablet"));
-    const records = await awaitResult(database.transaction("state").objectStore("state").getAll());
-    database.close();
-    return JSON.stringify([records, { ...localStorage }], (_, value) =>
-      value instanceof Uint8Array
-        ? new TextDecoder().decode(value)
-        : value instanceof Map
-          ? [...value]
-          : value,
-    );
-  });
+/** Returns the unlocked database and local storage as text, with byte arrays decoded as UTF-8. */
+export async function dumpStorage(tablet: Page): Promise<string> {
+  return JSON.stringify(
+    [await readState(tablet), await tablet.evaluate(() => ({ ...localStorage }))],
+    (_, value) => (value instanceof Uint8Array ? new TextDecoder().decode(value) : value),
+  );
 }
 
 /** Returns once `trigger` has caused a complete sync that left nothing unsent. */

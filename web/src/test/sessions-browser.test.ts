@@ -1,44 +1,52 @@
 // Started by TabletAppSessionTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
+import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import type { LegacyState } from "../main/tablet/legacy";
 import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
 import { clearSiteData, clickButton, dumpStorage, signOut, waitForText } from "./pages";
+import { readState } from "./passphrase";
 
 const PATIENT_DATA = /Berger|etformin|Called the prescriber/;
 
 const browser = await launchBrowser();
 after(() => browser.close());
 
-/** Runs in the browser, and rewrites the database in the format of release 0.3.0. */
-async function downgradeDatabase(): Promise<void> {
-  const awaitResult = <T>(request: IDBRequest<T>) =>
-    new Promise<T>((resolve) => request.addEventListener("success", () => resolve(request.result)));
-  const current = await awaitResult(indexedDB.open("cireda-tablet"));
-  const { session, outboxes }: ActiveState = await awaitResult(
-    current.transaction("state").objectStore("state").get("tablet"),
-  );
-  current.close();
+/** Rewrites the database in the format of release 0.3.0. */
+async function downgradeDatabase(tablet: Page, isSignedOut = false): Promise<void> {
+  const { session, outboxes } = (await readState(tablet)) as ActiveState;
   const { deviceId, token, clinicianId, worksOffline, download } = session;
   const entries = outboxes.flatMap((outbox) =>
-    outbox.entries.map(({ action, memberName, summary }) => ({ action, memberName, summary })),
+    outbox.entries.map(({ action, memberName, summary }) => ({
+      action,
+      memberName,
+      summary,
+      isHidden: isSignedOut,
+      decidedBy: clinicianId,
+    })),
   );
   const legacy: LegacyState = {
     ...download,
     deviceId,
-    token,
+    token: isSignedOut ? "" : token,
     clinicianId,
     worksOffline,
     lastDownload: download?.clock,
     outbox: { lastSequence: entries.length, entries },
   };
-  await awaitResult(indexedDB.deleteDatabase("cireda-tablet"));
-  const request = indexedDB.open("cireda-tablet", 1);
-  request.onupgradeneeded = () => request.result.createObjectStore("state").put(legacy, "tablet");
-  (await awaitResult(request)).close();
+  const appUrl = tablet.url();
+  await tablet.goto(new URL("/health", appUrl).href);
+  await tablet.evaluate(async (record) => {
+    indexedDB.deleteDatabase("cireda-tablet");
+    const request = indexedDB.open("cireda-tablet", 1);
+    request.onupgradeneeded = () => request.result.createObjectStore("state").put(record, "tablet");
+    await new Promise((resolve) => request.addEventListener("success", resolve));
+    request.result.close();
+  }, legacy as object);
+  await tablet.goto(appUrl);
 }
 
 describe("the tablet's session", { concurrency: 4 }, () => {
@@ -79,10 +87,7 @@ describe("the tablet's session", { concurrency: 4 }, () => {
   for (const isRevoked of [false, true]) {
     test(`release 0.3.0's unsent decision is sent after the upgrade${isRevoked ? " and a handover" : ""}`, async (context) => {
       const { tablet, callApi, signIn, id } = await openDecided(context, browser, true);
-      const appUrl = tablet.url();
-      await tablet.goto(new URL("/health", appUrl).href);
-      await tablet.evaluate(downgradeDatabase);
-      await tablet.goto(appUrl);
+      await downgradeDatabase(tablet);
       await waitForText(tablet, "Accepted, waiting to sync");
       if (isRevoked) {
         await callApi("/v1/credentials/revocations", { kind: "device", id });
@@ -100,6 +105,23 @@ describe("the tablet's session", { concurrency: 4 }, () => {
       );
     });
   }
+
+  test("a note that release 0.3.0 hid is encrypted without a sign-in, and still sent", async (context) => {
+    const { tablet, callApi, signIn, id } = await openDecided(context, browser, true);
+    await Promise.all([
+      tablet.waitForResponse("**/v1/sealing-key"),
+      downgradeDatabase(tablet, true),
+    ]);
+    await tablet.evaluate(() => navigator.locks.request("cireda-tablet", () => {}));
+    assert.doesNotMatch(await dumpStorage(tablet), PATIENT_DATA);
+    await signIn(`${id}-b`);
+    await waitForText(tablet, "Nothing to send");
+    const { actions } = await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`);
+    assert.deepEqual(
+      actions.map(({ clinicianId, note }) => [clinicianId, note]),
+      [[id, "Called the prescriber"]],
+    );
+  });
 
   test("a link that replaces a session ends the token of the earlier link", async (context) => {
     const { tablet, callApi, registerDevice, signIn, id } = await openCaseload(context, browser);

@@ -4,10 +4,10 @@ import { randomBytes } from "node:crypto";
 import { after, describe, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
 import { clickButton, waitForText } from "./pages";
+import { editState } from "./passphrase";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -29,27 +29,19 @@ async function moveClock(tablet: Page, hours: number): Promise<void> {
 
 /** Queues a copy of the last decision for each of `notes`, and makes the cached keys outdated. */
 function editStoredState(tablet: Page, notes: string[]): Promise<void> {
-  return tablet.evaluate(async (notes) => {
-    const awaitResult = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve) => {
-        request.onsuccess = () => resolve(request.result);
-      });
-    const store = (await awaitResult(indexedDB.open("cireda-tablet")))
-      .transaction("state", "readwrite")
-      .objectStore("state");
-    const state: ActiveState = await awaitResult(store.get("tablet"));
+  return editState(tablet, (state) => {
     for (const outbox of state.outboxes) {
       const copies = outbox.entries.slice(-1).flatMap((last) =>
         notes.map((note) => ({
           ...last,
+          sealedAction: undefined,
           action: { ...last.action, note, sequence: ++outbox.lastSequence },
         })),
       );
       outbox.entries.push(...copies);
     }
     Object.assign(state.session.download ?? {}, { keysFetchedAtMs: 0 });
-    await awaitResult(store.put(state, "tablet"));
-  }, notes);
+  });
 }
 
 describe("the tablet app", { concurrency: 4 }, () => {

@@ -13,12 +13,12 @@ import {
   recordResults,
   resolveReuse,
   rewindOutbox,
-  sealEntry,
-  unsealEntry,
 } from "../main/tablet/outbox";
 import { verifyPackage } from "../main/tablet/packages";
 import { SyncScheduler } from "../main/tablet/scheduler";
-import { createState, isActive, openSession } from "../main/tablet/state";
+import { generateKey } from "../main/tablet/sealing";
+import { createState, getOutbox, isActive, type TabletState } from "../main/tablet/state";
+import { closeSession, openSession } from "../main/tablet/transitions";
 
 const HOUR_MS = 3_600_000;
 
@@ -57,70 +57,81 @@ test("a rewind resends retained actions and fills the gap of expired ones", () =
   );
 });
 
+function createKeys(): Schemas["StorageKey"] {
+  return {
+    clinicianId: "author",
+    storageKey: generateKey(),
+    authorKey: generateKey(),
+    sealingKey: generateKey(),
+    relayGrant: "",
+    uploadGrant: "",
+  };
+}
+
+function signIn(
+  state: TabletState,
+  keys: Schemas["StorageKey"],
+  passphraseKey = generateKey(),
+  deviceId = "d-1",
+) {
+  openSession(state, { deviceId, token: "token" }, keys, passphraseKey);
+}
+
+/** Returns a signed-out state with one sealed decision. */
+function createSealedState(keys: Schemas["StorageKey"], passphraseKey?: string): TabletState {
+  const state = createState({ status: "signedOut" });
+  signIn(state, keys, passphraseKey);
+  appendNote(getOutbox(state, "d-1"), "first");
+  closeSession(state, { status: "signedOut" });
+  assert.doesNotMatch(JSON.stringify(state), /"first"|"Member"/);
+  return state;
+}
+
 test("a rewind makes a sealed action pending and unread for the clinician who recorded it", () => {
-  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
-  appendNote(outbox, "first");
+  const keys = createKeys();
+  const state = createSealedState(keys);
+  const outbox = getOutbox(state, "d-1");
   applyAction(outbox, 1, "2027-01-01T00:00:00Z");
-  const storageKey = Buffer.alloc(32).toString("base64");
-  for (const entry of outbox.entries) {
-    entry.isRead = true;
-    sealEntry(entry, storageKey);
-  }
+  Object.assign(outbox.entries[0] ?? {}, { isRead: true });
 
   rewindOutbox(outbox, 0, "other");
-  const [entry] = listPending(outbox);
-  assert(entry);
-  assert.doesNotMatch(JSON.stringify(entry), /"first"|"Member"/);
-  unsealEntry(entry, storageKey);
+  signIn(state, keys);
   assert.deepEqual(
-    [entry.clinicianId, entry.isRead, entry.result, entry.action.note],
-    ["author", false, undefined, "first"],
+    listPending(getOutbox(state, "d-1")).map((entry) => [
+      entry.clinicianId,
+      entry.isRead,
+      entry.action.note,
+    ]),
+    [["author", false, "first"]],
   );
 });
 
-test("a session under another storage key leaves a sealed action intact", () => {
-  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
-  appendNote(outbox, "first");
-  const entry = outbox.entries[0] ?? assert.fail();
-  const storageKey = Buffer.alloc(32, 1).toString("base64");
-  const otherKey = Buffer.alloc(32, 2).toString("base64");
-  sealEntry(entry, storageKey);
+test("an action that a restored cluster cannot decrypt is kept until its passphrase opens it", () => {
+  const passphraseKey = generateKey();
+  const state = createSealedState(createKeys(), passphraseKey);
+  const outbox = getOutbox(state, "d-1");
+  Object.assign(outbox.entries[0] ?? {}, { isUndelivered: true });
+  applyAction(outbox, 1, "2027-01-01T00:00:00Z");
+  applyAction(outbox, 1, "2028-01-01T00:00:00Z");
+  const listNotes = () =>
+    listPending(getOutbox(state, "d-1")).map(({ action }) => [action.sequence, action.note]);
 
-  unsealEntry(entry, otherKey);
-  sealEntry(entry, otherKey);
-  unsealEntry(entry, storageKey);
-  assert.deepEqual([entry.action.note, entry.memberName], ["first", "Member"]);
-});
-
-test("a sealed action that the cluster could not decrypt never expires", () => {
-  const outbox: Outbox = { deviceId: "d-1", lastSequence: 0, entries: [] };
-  appendNote(outbox, "first");
-  sealEntry(outbox.entries[0] ?? assert.fail(), Buffer.alloc(32).toString("base64"));
-  recordResults(outbox, {
-    systemTime: "2028-01-01T00:00:00Z",
-    acknowledgedThrough: 1,
-    results: [
-      { sequence: 1, outcome: "rejected", reason: "invalid", systemTime: "2027-01-01T00:00:00Z" },
-    ],
-  });
-
-  rewindOutbox(outbox, 0, "other");
-  assert(listPending(outbox)[0]?.sealedAction);
+  const restoredKeys = createKeys();
+  signIn(state, restoredKeys);
+  assert.deepEqual(listNotes(), []);
+  signIn(state, restoredKeys, passphraseKey);
+  assert.deepEqual(listNotes(), [[2, "first"]]);
 });
 
 test("a sign-in under another device id requests every unread notice", () => {
   const state = createState({ status: "signedOut" });
-  const key = {
-    clinicianId: "author",
-    storageKey: Buffer.alloc(32).toString("base64"),
-    relayGrant: "",
-  };
+  const keys = createKeys();
   const getData = () => (isActive(state) ? state.session.data : assert.fail());
   const recalls = [{ packageId: "p-1", memberName: "Member" }];
-  openSession(state, { deviceId: "d-1", token: "first" }, key);
+  signIn(state, keys);
   Object.assign(getData(), { noticesAfter: "2027-01-01T00:00:00Z", recalls });
 
-  openSession(state, { deviceId: "d-2", token: "second" }, key);
+  signIn(state, keys, generateKey(), "d-2");
   assert.deepEqual([getData().noticesAfter, getData().recalls], [undefined, recalls]);
 });
 

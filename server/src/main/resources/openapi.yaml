@@ -87,7 +87,7 @@ paths:
       - $ref: "#/components/parameters/deviceId"
     post:
       operationId: issueStorageKey
-      summary: Get the key that seals what the clinician leaves on a tablet
+      summary: Get the keys that seal the clinician's data on a tablet
       security: [token: [device]]
       responses:
         "200":
@@ -108,6 +108,29 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/RelayReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sealed-actions:
+    post:
+      operationId: uploadSealedActions
+      summary: Upload a locked or expired tablet's sealed actions; a revoked device gets 401
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SealedUpload"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sealing-key:
+    get:
+      operationId: getSealingKey
+      summary: The public key to which tablets seal their actions
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SealingKey"}}}
         default: {$ref: "#/components/responses/Problem"}
   /.well-known/jwks.json:
     get:
@@ -1853,11 +1876,19 @@ components:
       required: [notices]
       properties:
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/NoticeKey"}}
-    StorageKey:
-      description: Both values are base64, and outlive tokens, a change of clusterSecret and a restore. After a change of adminToken, a grant only checks for a restore.
+    SealingKey:
       type: object
-      required: [clinicianId, storageKey, relayGrant]
+      required: [sealingKey]
       properties:
+        sealingKey: {type: string, description: "Base64 of an X25519 public key."}
+    StorageKey:
+      description: The keys and relayGrant are base64, and outlive tokens, a change of clusterSecret and a restore. After a change of adminToken, relayGrant only checks for a restore.
+      type: object
+      allOf: [{$ref: "#/components/schemas/SealingKey"}]
+      required: [clinicianId, storageKey, authorKey, relayGrant, uploadGrant]
+      properties:
+        authorKey: {type: string, description: "Proves that this clinician sealed an action."}
+        uploadGrant: {type: string, description: "Uploads this device's sealed actions without a token, until a revocation."}
         clinicianId: {$ref: "#/components/schemas/Id"}
         storageKey: {type: string, description: "The clinician's 256-bit key. Delete it when they leave the tablet."}
         relayGrant: {type: string, description: "Lets a tablet relay this device's sealed actions under any device token."}
@@ -1868,27 +1899,33 @@ components:
         originDeviceId: {$ref: "#/components/schemas/Id"}
         relayGrant: {type: string, description: "That of originDeviceId."}
         lastVerdictTime: {$ref: "#/components/schemas/Time", description: "As in a sync, whose errors also apply."}
-        actions:
-          type: array
-          maxItems: 1000
-          items:
-            type: object
-            required: [sequence, clinicianId]
-            properties:
-              sequence: {type: integer}
-              clinicianId: {$ref: "#/components/schemas/Id"}
-              wasConflict: {type: boolean}
-              sealed:
-                type: string
-                description: >-
-                  Base64 of a 12-byte nonce and the ChaCha20-Poly1305 ciphertext of the action's JSON, without sequence and wasConflict,
-                  under the clinician's storageKey. The associated data is "action:" and originDeviceId. If it is absent or cannot be
-                  decrypted, the action is saved as a rejected placeholder.
+        actions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/SealedAction"}}
+    SealedUpload:
+      type: object
+      required: [uploadGrant, actions]
+      properties:
+        uploadGrant: {type: string}
+        lastVerdictTime: {$ref: "#/components/schemas/Time", description: "As in a sync, whose errors also apply."}
+        actions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/SealedAction"}}
+    SealedAction:
+      type: object
+      required: [sequence]
+      properties:
+        sequence: {type: integer}
+        clinicianId: {$ref: "#/components/schemas/Id", description: "Without it the HPKE mode is base, and only the device's own token may relay the action."}
+        wasConflict: {type: boolean}
+        sealed:
+          type: string
+          description: >-
+            Base64 of the encapsulated key and the ciphertext of the action's JSON, without sequence and wasConflict, by HPKE (RFC 9180)
+            with X25519, HKDF-SHA256 and ChaCha20-Poly1305. The info is "action:" and the device id, the PSK is authorKey, and its id is "author".
+            A relay saves a rejected placeholder if it is absent or cannot be decrypted. A repeat of an earlier action is rejected.
     RelayReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
-      required: [acknowledgedThrough, results]
+      required: [acknowledgedThrough, results, undecryptable]
       properties:
+        undecryptable: {type: array, items: {type: integer}, description: "The sequences whose actions were sealed with other keys. Keep those."}
         acknowledgedThrough: {type: integer}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}, description: "Without facts or summaries. Empty if they were not ready in time; resend the request."}
     ReasonRequest:

@@ -1,12 +1,14 @@
 import type { ComponentChildren } from "preact";
 import { Field, Form, Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
+import { UnlockForm } from "./PassphraseForms";
 import type { Credentials } from "./protocol";
 import type { InactiveSession } from "./state";
 
 function explainSession(session: InactiveSession): string | undefined {
   switch (session.status) {
     case "signedOut":
+    case "locked":
       return undefined;
     case "revoked":
       return session.wasReassigned
@@ -24,6 +26,7 @@ export function SignInPage(props: {
   session: InactiveSession;
   unsentCount: number;
   warnings: ComponentChildren;
+  onUnlock(passphrase: string): Promise<void>;
   onSignIn(credentials: Credentials): Promise<void>;
 }) {
   const { session, unsentCount } = props;
@@ -31,11 +34,16 @@ export function SignInPage(props: {
   return (
     <main class="sign-in stack">
       {props.warnings}
+      {session.status === "locked" && (
+        <UnlockForm clinicianId={session.clinicianId} onSubmit={props.onUnlock} />
+      )}
       <Panel title="Cireda Ledger tablet">
         {explanation && <Notice tone="warning">{explanation}</Notice>}
         {unsentCount > 0 && (
           <Notice tone="info">
-            Kept, and sent after the next sign-in: {formatCount(unsentCount, "unsent decision")}.
+            Kept, and sent{" "}
+            {session.status === "locked" ? "once the tablet is online" : "after the next sign-in"}:{" "}
+            {formatCount(unsentCount, "unsent decision")}.
           </Notice>
         )}
         <Form

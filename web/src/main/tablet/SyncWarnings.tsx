@@ -1,6 +1,6 @@
 import { Notice } from "../shared/components";
 import { formatCount, formatTime } from "../shared/format";
-import { isUndelivered, listPending } from "./outbox";
+import { listPending } from "./outbox";
 import type { SyncStatus } from "./scheduler";
 import type { ActiveState } from "./state";
 
@@ -19,7 +19,9 @@ export function SyncWarnings(props: {
       : outboxes.filter(
           (outbox) => outbox.deviceId !== session.deviceId && listPending(outbox).length > 0,
         );
-  const undeliveredCount = outboxes.flatMap(({ entries }) => entries.filter(isUndelivered)).length;
+  const undeliveredCount = outboxes.flatMap(({ entries }) =>
+    entries.filter((entry) => entry.isUndelivered),
+  ).length;
   return (
     <>
       {failure && !session.worksOffline && (
@@ -38,7 +40,7 @@ export function SyncWarnings(props: {
       {undeliveredCount > 0 && (
         <Notice tone="warning">
           Not sent: {formatCount(undeliveredCount, "earlier decision")} that the restored server
-          cannot decrypt. Tell an administrator.
+          cannot decrypt. Each is kept until its author signs in here with their earlier passphrase.
         </Notice>
       )}
       {props.invalidCount > 0 && (

@@ -12,7 +12,7 @@ import { SyncWarnings } from "./SyncWarnings";
 import type { SyncStatus } from "./scheduler";
 import { signOut } from "./signIn";
 import { type ActiveState, countUnsent, listOwnEntries } from "./state";
-import { updateSession } from "./storage";
+import { lockAllTabs, updateSession } from "./storage";
 import { countUnreadNotices, UnreadNotices } from "./UnreadNotices";
 import { findCurrentVisit, listVisits, VisitList } from "./VisitList";
 
@@ -126,6 +126,9 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
           onClick={requestSync}
         >
           Sync now
+        </button>
+        <button type="button" onClick={lockAllTabs}>
+          Lock
         </button>
       </header>
       <div class="workspace">

@@ -22,7 +22,7 @@ export class BatchLimit {
     const batch: Batch = { entries: [], byteCount: 0 };
     for (const entry of pending.slice(0, MAX_ACTION_COUNT)) {
       const actionBytes = new TextEncoder().encode(
-        entry.sealedAction ?? JSON.stringify(entry.action),
+        entry.sealedAction?.ciphertext ?? JSON.stringify(entry.action),
       ).length;
       if (batch.entries.length > 0 && batch.byteCount + actionBytes > this.#limitBytes) {
         break;

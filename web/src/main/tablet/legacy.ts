@@ -2,16 +2,17 @@
 import type { Schemas } from "../shared/schemas";
 import type { ClockReference } from "./clock";
 import { getVerdictKey } from "./notices";
-import { type Outbox, type OutboxEntry, sealEntry } from "./outbox";
+import type { Outbox, OutboxEntry } from "./outbox";
+import { sealEntry } from "./sealedEntries";
 import {
   type ClinicianData,
-  closeSession,
   createClinicianData,
   createState,
   type Download,
   type StoredNotice,
   type TabletState,
 } from "./state";
+import { closeSession } from "./transitions";
 
 interface LegacyEntry
   extends Pick<OutboxEntry, "action" | "memberName" | "summary" | "result" | "isRead"> {
@@ -40,11 +41,7 @@ function convertOutbox({ deviceId, clinicianId, outbox }: LegacyState): Outbox {
       deviceId,
       clinicianId: (isHidden ? (decidedBy ?? unreadBy) : clinicianId) ?? "",
     };
-    if (isHidden) {
-      entry.isRead = !!entry.result && !unreadBy;
-      sealEntry(entry);
-    }
-    return entry;
+    return isHidden ? sealEntry({ ...entry, isRead: !!entry.result && !unreadBy }) : entry;
   });
   return { deviceId, lastSequence: outbox.lastSequence, entries };
 }
@@ -81,11 +78,8 @@ export function convertLegacyState(current: LegacyState): TabletState {
     } = legacy;
     const outbox = convertOutbox(legacy);
     const data = convertClinicianData(legacy, outbox);
-    const earlier = state.vaults.get(clinicianId);
-    if (typeof earlier === "object") {
-      data.recalls.push(...earlier.recalls);
-      state.vaults.delete(clinicianId);
-    }
+    data.recalls.push(...(state.plainData.get(clinicianId)?.recalls ?? []));
+    state.plainData.delete(clinicianId);
     const download = clock
       ? { packages, keys, keysFetchedAtMs, bundleHeader, visitsOmittedFrom, clock }
       : undefined;

@@ -4,14 +4,16 @@ import { setReaderDevice } from "../shared/format";
 import { retryRequest } from "../shared/http";
 import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { verifyStoredPackages } from "./downloads";
+import { watchIdleTime } from "./idleLock";
 import { prepareOfflineStart } from "./offline";
+import { NewPassphraseForm } from "./PassphraseForms";
 import type { MemberPackage } from "./packages";
 import type { Credentials } from "./protocol";
 import { SignInPage } from "./SignInPage";
 import { SyncScheduler, type SyncStatus } from "./scheduler";
-import { signIn } from "./signIn";
+import { type AcceptedCredentials, choosePassphrase, signIn, unlockSession } from "./signIn";
 import { countUnsent, isActive, type TabletState } from "./state";
-import { watchState } from "./storage";
+import { setPassphraseKey, watchState } from "./storage";
 import { syncTablet } from "./sync";
 import { LinkError } from "./transport";
 import { Workspace } from "./Workspace";
@@ -19,6 +21,8 @@ import "./tablet.css";
 
 /** Undefined while the stored state is unknown. */
 let view: { state: TabletState; packages: MemberPackage[] } | undefined;
+/** A sign-in that awaits its passphrase. */
+let accepted: AcceptedCredentials | undefined;
 let viewUpdate = Promise.resolve();
 let syncStatus: SyncStatus = { isRunning: false, failure: null };
 let isStoragePersistent = true;
@@ -47,6 +51,20 @@ function App() {
   }
   const { state, packages } = view;
   const { session } = state;
+  const unencrypted = session.status === "active" && !session.dataKey ? session : undefined;
+  const owner = accepted?.keys ?? unencrypted;
+  if (owner) {
+    return (
+      <main class="sign-in stack">
+        {notices}
+        <NewPassphraseForm
+          key={accepted?.token}
+          clinicianId={owner.clinicianId}
+          onSubmit={completeSignIn}
+        />
+      </main>
+    );
+  }
   return session.status === "active" ? (
     <Workspace
       key={JSON.stringify([session.deviceId, session.clinicianId])}
@@ -62,6 +80,7 @@ function App() {
       session={session}
       unsentCount={countUnsent(state)}
       warnings={notices}
+      onUnlock={(passphrase) => unlockSession(passphrase).then(() => scheduler.requestSync())}
       onSignIn={signInAndSync}
     />
   );
@@ -99,8 +118,16 @@ async function checkOfflineSafety(): Promise<void> {
   }
 }
 
+async function completeSignIn(passphrase: string): Promise<void> {
+  const completed = accepted;
+  await choosePassphrase(passphrase, completed);
+  accepted = accepted === completed ? undefined : accepted;
+  renderApp();
+  scheduler.requestSync();
+}
+
 async function signInAndSync(credentials: Credentials): Promise<void> {
-  await signIn(credentials);
+  accepted = await signIn(credentials);
   warnings.delete("error");
   setWarning("link", undefined);
   scheduler.requestSync();
@@ -130,6 +157,10 @@ addEventListener("hashchange", signInFromLink);
 addEventListener("online", () => {
   scheduler.requestSync();
   void sendPendingRevocations();
+});
+watchIdleTime(() => {
+  accepted = undefined;
+  void setPassphraseKey();
 });
 watchState({ onChange: showState, onUnavailable: (message) => void showState(undefined, message) });
 void sendPendingRevocations();

@@ -1,8 +1,5 @@
-import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
-import { type Sealed, sealValue, unsealValue } from "./sealing";
-
-const DETAILS_PURPOSE = "details";
+import type { Sealed } from "./sealing";
 
 /** What a clinician saw of a decision, which outlives its package. */
 interface Details {
@@ -19,10 +16,12 @@ export interface OutboxEntry extends Details {
   action: Schemas["Action"];
   /** Whether the clinician has confirmed reading a conflict or a rejection. */
   isRead?: boolean;
-  /** The action's other fields, which the cluster can unseal. Kept for relaying after a restore. */
-  sealedAction?: Sealed<Omit<Schemas["Action"], "sequence">>;
-  /** Present while the entry is sealed. */
-  sealedDetails?: Sealed<Details>;
+  /** The action's other fields under the cluster's public key, for an upload without its author. */
+  sealedAction?: { ciphertext: string; sealingKey: string; provesAuthor: boolean };
+  /** The whole entry under its author's data key. Present while the entry is sealed. */
+  sealedDetails?: Sealed<OutboxEntry>;
+  /** A cluster with another key, as after a restore, has saved a placeholder instead of it. */
+  isUndelivered?: boolean;
 }
 
 /** A device's actions in sequence order: pending ones, and decided ones kept for a restore. */
@@ -30,6 +29,10 @@ export interface Outbox {
   deviceId: string;
   /** Lets any device token upload the sealed actions. */
   relayGrant?: string;
+  /** Uploads them without a token, until the device is revoked. */
+  uploadGrant?: string;
+  /** The ciphertext of the last action that `uploadGrant` has uploaded. */
+  lastUploaded?: string;
   lastSequence: number;
   entries: OutboxEntry[];
 }
@@ -67,58 +70,8 @@ export function removeExplanation(result: Schemas["Result"]): Schemas["Result"] 
   };
 }
 
-/** Hides whom and what `entry` is about. Without a `storageKey`, the action itself stays plain. */
-export function sealEntry(entry: OutboxEntry, storageKey?: string): void {
-  const { memberName, summary, result } = entry;
-  const { sequence, wasConflict, ...content } = entry.action;
-  if (isPlaceholder(entry)) {
-    return;
-  }
-  if (storageKey && !entry.sealedDetails) {
-    entry.sealedAction = sealValue(content, storageKey, `action:${entry.deviceId}`);
-    entry.sealedDetails = sealValue<Details>(
-      { memberName, summary, result },
-      storageKey,
-      DETAILS_PURPOSE,
-    );
-    entry.action = { sequence, wasConflict };
-  }
-  Object.assign(entry, {
-    memberName: "",
-    summary: "",
-    result: result && removeExplanation(result),
-  });
-}
-
-export function unsealEntry(entry: OutboxEntry, storageKey: string): void {
-  const { action, result, sealedAction, sealedDetails } = entry;
-  if (!sealedAction || !sealedDetails) {
-    entry.memberName ||= `member ${action.memberId}`;
-    entry.summary ||= formatLabel(action.recommendationId?.split(":").at(-1) ?? "");
-    return;
-  }
-  const content = unsealValue(sealedAction, storageKey, `action:${entry.deviceId}`);
-  const details = unsealValue(sealedDetails, storageKey, DETAILS_PURPOSE);
-  if (!details) {
-    // Another cluster's key sealed it. It stays sealed, in case that cluster is restored.
-    Object.assign(entry, describeLostAction(action.sequence));
-    return;
-  }
-  Object.assign(entry, details, {
-    action: { ...content, ...action },
-    // A verdict may have arrived, or been lost in a restore, while the entry was sealed.
-    result: details.result?.systemTime === result?.systemTime ? details.result : result,
-    sealedDetails: undefined,
-  });
-}
-
-function describeLostAction(sequence: number): Details {
+export function describeLostAction(sequence: number): Details {
   return { memberName: "Unknown member", summary: `Action ${sequence}` };
-}
-
-/** Whether a cluster with other keys, as after a restore, saved a placeholder instead of `entry`. */
-export function isUndelivered({ sealedDetails, result }: OutboxEntry): boolean {
-  return !!sealedDetails && result?.reason === "invalid";
 }
 
 /** Retention follows system time, so that a wrong device clock cannot discard actions. */
@@ -127,7 +80,7 @@ export function removeExpired(outbox: Outbox, systemTime: string): void {
   outbox.entries = outbox.entries.filter(
     (entry) =>
       !entry.result ||
-      isUndelivered(entry) ||
+      entry.isUndelivered ||
       isUnreadVerdict(entry) ||
       Date.parse(entry.result.systemTime) >= horizon,
   );
@@ -169,7 +122,13 @@ export function rewindOutbox(
     };
     const action =
       entry.result?.outcome === "conflict" ? { ...entry.action, wasConflict: true } : entry.action;
-    outbox.entries.push({ ...entry, action, result: undefined, isRead: false });
+    outbox.entries.push({
+      ...entry,
+      action,
+      result: undefined,
+      isRead: false,
+      isUndelivered: false,
+    });
   }
 }
 
@@ -208,4 +167,20 @@ export function resolveReuse(outbox: Outbox, acknowledgedThrough: number): void 
 
 export function isPlaceholder(entry: OutboxEntry): boolean {
   return !entry.action.kind && !entry.sealedAction;
+}
+
+/** Whether only the cluster can read the action now. */
+export function isSealed(entry: OutboxEntry): boolean {
+  return !entry.action.kind && !!entry.sealedAction;
+}
+
+/** Omits the pending actions that were uploaded without a session, which lack only their verdicts. */
+export function listUnsent(outbox: Outbox): OutboxEntry[] {
+  const pending = listPending(outbox);
+  return pending.slice(
+    1 +
+      pending.findIndex(
+        ({ sealedAction }) => sealedAction && sealedAction.ciphertext === outbox.lastUploaded,
+      ),
+  );
 }

@@ -1,31 +1,43 @@
-// A library is used because it is synchronous: an IndexedDB transaction cannot wait for WebCrypto.
-import { chacha20poly1305 } from "@noble/ciphers/chacha.js";
-import { managedNonce } from "@noble/ciphers/utils.js";
+// Libraries are used because they are synchronous: an IndexedDB transaction cannot wait for WebCrypto.
+import { decode, encode } from "@msgpack/msgpack";
+import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
+import { managedNonce, randomBytes } from "@noble/ciphers/utils.js";
+import { scryptAsync } from "@noble/hashes/scrypt.js";
 import { base64, utf8 } from "@scure/base";
 
-/** Base64 of the encrypted JSON of a `Value`. */
-export type Sealed<Value> = string & { readonly plaintextType?: Value };
+const KEY_BYTES = 32;
+/** Each attempt at a passphrase takes 128 MiB. */
+const SCRYPT_OPTIONS = { N: 2 ** 17, r: 8, p: 1, dkLen: KEY_BYTES };
 
-function createCipher(storageKey: string, purpose: string) {
-  return managedNonce(chacha20poly1305)(base64.decode(storageKey), utf8.decode(purpose));
+/** The encrypted MessagePack of a `Value`, which may have byte arrays, but no Map or bigint. */
+export type Sealed<Value> = Uint8Array & { readonly plaintextType?: Value };
+
+function createCipher(key: string, purpose: string) {
+  return managedNonce(xchacha20poly1305)(base64.decode(key), utf8.decode(purpose));
 }
 
-export function sealValue<Value>(value: Value, storageKey: string, purpose: string): Sealed<Value> {
-  return base64.encode(
-    createCipher(storageKey, purpose).encrypt(utf8.decode(JSON.stringify(value))),
-  );
+export function generateKey(): string {
+  return base64.encode(randomBytes(KEY_BYTES));
 }
 
-/** Returns undefined if another key or `purpose` sealed the value. */
+export async function derivePassphraseKey(passphrase: string, salt: string): Promise<string> {
+  return base64.encode(await scryptAsync(passphrase.normalize("NFKC"), salt, SCRYPT_OPTIONS));
+}
+
+export function sealValue<Value>(value: Value, key: string, purpose: string): Sealed<Value> {
+  return createCipher(key, purpose).encrypt(encode(value, { ignoreUndefined: true }));
+}
+
+/** Returns undefined if an argument is missing, or another key or `purpose` sealed the value. */
 export function unsealValue<Value>(
-  sealed: Sealed<Value>,
-  storageKey: string,
+  sealed: Sealed<Value> | undefined,
+  key: string | undefined,
   purpose: string,
 ): Value | undefined {
   try {
-    return JSON.parse(
-      utf8.encode(createCipher(storageKey, purpose).decrypt(base64.decode(sealed))),
-    );
+    return sealed && key
+      ? (decode(createCipher(key, purpose).decrypt(sealed)) as Value)
+      : undefined;
   } catch {
     return undefined;
   }

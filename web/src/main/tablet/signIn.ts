@@ -1,27 +1,86 @@
 import { ApiError } from "../shared/http";
+import type { Schemas } from "../shared/schemas";
 import { replaceTabletToken } from "../shared/signInLinks";
 import { type Credentials, fetchStorageKey } from "./protocol";
-import { type ActiveSession, closeSession, listOwnEntries, openSession } from "./state";
-import { runExclusively, updateSession, updateState } from "./storage";
+import { derivePassphraseKey } from "./sealing";
+import { type ActiveSession, isActive, listOwnEntries } from "./state";
+import {
+  loadState,
+  lockAllTabs,
+  runExclusively,
+  setPassphraseKey,
+  updateSession,
+  updateState,
+} from "./storage";
+import {
+  closeSession,
+  createVault,
+  isSameSession,
+  openSession,
+  renewSession,
+  unlockState,
+} from "./transitions";
 
-/** Saves `credentials` only once the cluster has accepted them. */
-export function signIn(credentials: Credentials): Promise<void> {
-  return runExclusively(async () => {
-    const refusal = new ApiError(
-      401,
-      { detail: `This is not a valid token of device ${credentials.deviceId}.` },
-      0,
-    );
-    if (!credentials.deviceId || !/^[!-~]+$/.test(credentials.token)) {
-      throw refusal;
-    }
-    const key = await fetchStorageKey(credentials).catch((failure) => {
-      const code = failure instanceof ApiError && failure.problem.code;
-      throw code === "unauthenticated" || code === "forbidden" ? refusal : failure;
-    });
-    await updateState((state) => openSession(state, credentials, key));
-    await replaceTabletToken(credentials.token);
+/** Credentials that the cluster has accepted. They are stored only under a passphrase. */
+export interface AcceptedCredentials extends Credentials {
+  keys: Schemas["StorageKey"];
+}
+
+/** Renews the active session, or else returns the argument of `choosePassphrase`. */
+export async function signIn(credentials: Credentials): Promise<AcceptedCredentials | undefined> {
+  const refusal = new ApiError(
+    401,
+    { detail: `This is not a valid token of device ${credentials.deviceId}.` },
+    0,
+  );
+  if (!credentials.deviceId || !/^[!-~]+$/.test(credentials.token)) {
+    throw refusal;
+  }
+  const keys = await fetchStorageKey(credentials).catch((failure) => {
+    const code = failure instanceof ApiError && failure.problem.code;
+    throw code === "unauthenticated" || code === "forbidden" ? refusal : failure;
   });
+  const state = await loadState();
+  if (!isActive(state) || !isSameSession(state, credentials, keys.clinicianId)) {
+    return { ...credentials, keys };
+  }
+  await runExclusively(() =>
+    updateSession(state.session, (current) => renewSession(current, credentials.token, keys)),
+  );
+  await replaceTabletToken(credentials.token);
+  return undefined;
+}
+
+/** Completes a sign-in. Without `accepted`, encrypts the session that an earlier release opened. */
+export async function choosePassphrase(
+  passphrase: string,
+  accepted?: AcceptedCredentials,
+): Promise<void> {
+  await runExclusively(async () => {
+    const { passphraseSalt } = await loadState();
+    const key = await derivePassphraseKey(passphrase, passphraseSalt);
+    await updateState((state) => {
+      state.passphraseSalt = passphraseSalt;
+      if (accepted) {
+        openSession(state, accepted, accepted.keys, key);
+      } else if (isActive(state) && !state.session.dataKey) {
+        createVault(state, key);
+      }
+    }, key);
+  });
+  if (accepted) {
+    await replaceTabletToken(accepted.token);
+  }
+}
+
+/** Needs no connection. */
+export async function unlockSession(passphrase: string): Promise<void> {
+  const state = await loadState();
+  const key = await derivePassphraseKey(passphrase, state.passphraseSalt);
+  if (!isActive(unlockState(state, key))) {
+    throw new Error("The passphrase is wrong.");
+  }
+  await setPassphraseKey(key);
 }
 
 /** Refuses while the session has unsent decisions, which would wait for the next sign-in. */
@@ -35,5 +94,6 @@ export async function signOut(session: ActiveSession): Promise<void> {
       closeSession(state, { status: "signedOut", deviceId });
     }),
   );
+  await lockAllTabs();
   await replaceTabletToken();
 }

@@ -1,16 +1,15 @@
-// The app's state machine. Only an active session has packages, notices and a storage key, so no
-// other state has patient data to show.
+// The app's state machine. Only an active session has packages, notices and a data key, so no other
+// state has patient data to show. It exists only in memory: the database has it as a locked one.
 //
 //   any state --openSession--> active --closeSession--> signedOut | revoked
+//   active --lockState--> locked --unlockState--> active
 //   any state --the browser deletes the database--> storageLost
 import type { Schemas } from "../shared/schemas";
 import type { BundleEntry, BundleHeader } from "./bundles";
 import type { ClockReference } from "./clock";
-import { listPending, type Outbox, type OutboxEntry, sealEntry, unsealEntry } from "./outbox";
+import { listPending, listUnsent, type Outbox, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
-import { type Sealed, sealValue, unsealValue } from "./sealing";
-
-const VAULT_PURPOSE = "vault";
+import type { Sealed } from "./sealing";
 
 /** A package in signed form, which is verified again whenever it is loaded for display. */
 export interface StoredPackage {
@@ -64,7 +63,9 @@ export interface ActiveSession extends Credentials {
   status: "active";
   clinicianId: string;
   /** A session that an earlier release opened gets it at its next sync. */
-  storageKey?: string;
+  keys?: Schemas["StorageKey"];
+  /** Encrypts the clinician's data here. An earlier release's session gets it with its passphrase. */
+  dataKey?: string;
   worksOffline: boolean;
   download?: Download;
   data: ClinicianData;
@@ -72,6 +73,12 @@ export interface ActiveSession extends Credentials {
 
 export type InactiveSession = { deviceId?: string } & (
   | { status: "signedOut" }
+  | {
+      status: "locked";
+      clinicianId: string;
+      worksOffline: boolean;
+      content: Sealed<Omit<ActiveSession, "data">>;
+    }
   | {
       status: "revoked";
       wasReassigned: boolean;
@@ -81,18 +88,37 @@ export type InactiveSession = { deviceId?: string } & (
   | { status: "storageLost"; unsentCount: number }
 );
 
+/** One clinician's data, and their data key under each key that may open it. */
+export interface Vault {
+  clinicianId: string;
+  byPassphrase: Sealed<string>;
+  /** Under the cluster's key for this clinician, so that a sign-in replaces a forgotten passphrase. */
+  byStorageKey?: Sealed<string>;
+  data: Sealed<ClinicianData>;
+}
+
 export interface TabletState {
   session: ActiveSession | InactiveSession;
   /** One for each device id that has been used here, because each numbers its own actions. */
   outboxes: Outbox[];
-  /** The data of the clinicians who are not signed in. It is plain only if there was no key. */
-  vaults: Map<string, Sealed<ClinicianData> | ClinicianData>;
+  vaults: Vault[];
+  /** The cluster's public key. */
+  sealingKey?: string;
+  passphraseSalt: string;
+  /** By clinician, what an earlier release's session left when it ended without a passphrase. */
+  plainData: Map<string, Pick<ClinicianData, "recalls" | "unsentReads">>;
 }
 
 export type ActiveState = TabletState & { session: ActiveSession };
 
 export function createState(session: InactiveSession): TabletState {
-  return { session, outboxes: [], vaults: new Map() };
+  return {
+    session,
+    outboxes: [],
+    vaults: [],
+    passphraseSalt: crypto.randomUUID(),
+    plainData: new Map(),
+  };
 }
 
 export function createClinicianData(): ClinicianData {
@@ -111,8 +137,8 @@ export function getOutbox({ outboxes }: TabletState, deviceId: string): Outbox {
   return outbox;
 }
 
-export function countUnsent({ outboxes }: TabletState): number {
-  return outboxes.flatMap(listPending).length;
+export function countUnsent({ outboxes, session }: TabletState): number {
+  return outboxes.flatMap(session.status === "active" ? listPending : listUnsent).length;
 }
 
 /** Returns the active clinician's decisions, which are the only ones that a screen may show. */
@@ -120,68 +146,4 @@ export function listOwnEntries({ outboxes, session }: ActiveState): OutboxEntry[
   return outboxes.flatMap(({ entries }) =>
     entries.filter(({ clinicianId }) => clinicianId === session.clinicianId),
   );
-}
-
-/** Deletes the packages, the token and the key, and seals everything else of the clinician. */
-export function closeSession(state: TabletState, next: InactiveSession): void {
-  if (isActive(state)) {
-    const { clinicianId, storageKey, data } = state.session;
-    for (const entry of listOwnEntries(state)) {
-      sealEntry(entry, storageKey);
-    }
-    // The cursor is valid only on its device id, under which the cluster indexes further pages.
-    const retained = { ...data, selection: undefined, noticesAfter: undefined };
-    state.vaults.set(
-      clinicianId,
-      storageKey
-        ? sealValue<ClinicianData>(retained, storageKey, VAULT_PURPOSE)
-        : // The cluster repeats unread notices, but no recall.
-          { ...createClinicianData(), recalls: data.recalls, unsentReads: data.unsentReads },
-    );
-  }
-  state.session = next;
-}
-
-/** Activates `credentials`. A new token for the active clinician and device keeps the packages. */
-export function openSession(
-  state: TabletState,
-  { deviceId, token }: Credentials,
-  { clinicianId, storageKey, relayGrant }: Schemas["StorageKey"],
-): void {
-  const { session: previous } = state;
-  // Release 0.1.0 did not store the clinician, but a token has only one.
-  if (
-    previous.status === "active" &&
-    previous.deviceId === deviceId &&
-    (previous.clinicianId === clinicianId || (previous.token === token && !previous.clinicianId))
-  ) {
-    for (const entry of listOwnEntries({ ...state, session: previous })) {
-      entry.clinicianId = clinicianId;
-    }
-    state.session = { ...previous, token, clinicianId, storageKey, worksOffline: false };
-  } else {
-    closeSession(state, { status: "signedOut" });
-    const vault = state.vaults.get(clinicianId);
-    state.vaults.delete(clinicianId);
-    const data =
-      (typeof vault === "string" ? unsealValue(vault, storageKey, VAULT_PURPOSE) : vault) ??
-      createClinicianData();
-    const session = {
-      status: "active" as const,
-      deviceId,
-      token,
-      clinicianId,
-      storageKey,
-      worksOffline: false,
-      data,
-    };
-    for (const entry of listOwnEntries({ ...state, session })) {
-      unsealEntry(entry, storageKey);
-    }
-    state.session = session;
-  }
-  if (!state.outboxes.some((outbox) => outbox.deviceId === deviceId)) {
-    state.outboxes.push({ deviceId, lastSequence: 0, entries: [] });
-  }
-  getOutbox(state, deviceId).relayGrant = relayGrant;
 }

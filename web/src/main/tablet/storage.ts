@@ -1,4 +1,4 @@
-// Keeps the state as one IndexedDB record, and tells every tab of each change.
+// Keeps the state as one IndexedDB record, always locked, and tells every tab of each change.
 import { type IDBPDatabase, openDB } from "idb";
 import { convertLegacyState, type LegacyState } from "./legacy";
 import {
@@ -9,6 +9,7 @@ import {
   isActive,
   type TabletState,
 } from "./state";
+import { lockState, unlockState } from "./transitions";
 
 const NAME = "cireda-tablet";
 const STORE = "state";
@@ -16,6 +17,7 @@ const KEY = "tablet";
 /** Keeps an earlier release, which may still run in another tab, from writing its own format. */
 const DATABASE_VERSION = 2;
 const MARKER_KEY = "cireda-tablet-marker";
+const LOCK_MESSAGE = "lock";
 const LOSS_CHECK_INTERVAL_MS = 2000;
 
 type Schema = { [STORE]: { key: string; value: TabletState | LegacyState } };
@@ -27,6 +29,8 @@ export interface StorageListener {
 }
 
 const channel = new BroadcastChannel(NAME);
+/** Only in this tab's memory: a browser writes every kind of storage to the disk. */
+let passphraseKey: string | undefined;
 let listener: StorageListener | undefined;
 let connection: Promise<IDBPDatabase<Schema>> | undefined;
 
@@ -76,7 +80,7 @@ function decodeState(stored?: TabletState | LegacyState): TabletState {
   if (!stored) {
     return createState(marker ? { status: "storageLost", ...marker } : { status: "signedOut" });
   }
-  return "session" in stored ? stored : convertLegacyState(stored);
+  return "session" in stored ? unlockState(stored, passphraseKey) : convertLegacyState(stored);
 }
 
 export async function loadState(): Promise<TabletState> {
@@ -114,20 +118,43 @@ export function watchState(newListener: StorageListener): void {
       );
     }
   }
-  channel.onmessage = () => refreshState(true);
+  channel.onmessage = ({ data }) => {
+    passphraseKey = data === LOCK_MESSAGE ? undefined : passphraseKey;
+    void refreshState(true);
+  };
   // Not every way of deleting a site's data raises an event.
   setInterval(() => refreshState(false), LOSS_CHECK_INTERVAL_MS);
   void refreshState(true);
 }
 
-/** One transaction, which excludes other tabs. It resolves once it is on the disk and on screen. */
-export async function updateState(mutate: (state: TabletState) => void): Promise<void> {
+/** Unlocks this tab with `key`, or locks it without one. */
+export async function setPassphraseKey(key?: string): Promise<void> {
+  passphraseKey = key;
+  await publishState(await loadState());
+}
+
+export function lockAllTabs(): Promise<void> {
+  channel.postMessage(LOCK_MESSAGE);
+  return setPassphraseKey();
+}
+
+/**
+ * One transaction, which excludes other tabs. It resolves once it is on the disk and on screen.
+ * `newKey` is the passphrase key of a vault that `mutate` creates.
+ */
+export async function updateState(
+  mutate: (state: TabletState) => void,
+  newKey?: string,
+): Promise<void> {
   const { store, done } = await beginTransaction("readwrite").catch(reportFailure);
   const state = decodeState(await store.get(KEY).catch(reportFailure));
   mutate(state);
-  await Promise.all([store.put(state, KEY), done]).catch(reportFailure);
-  channel.postMessage(null);
-  await publishState(state);
+  const locked = lockState(state);
+  await Promise.all([store.put(locked, KEY), done]).catch(reportFailure);
+  passphraseKey = newKey ?? passphraseKey;
+  channel.postMessage(newKey ? LOCK_MESSAGE : null);
+  // The tab may have been locked during the write.
+  await publishState(passphraseKey ? state : locked);
 }
 
 /** As `updateState`, but refuses unless the clinician and device of `owner` are still active. */

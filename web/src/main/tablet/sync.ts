@@ -1,18 +1,13 @@
 import { ApiError } from "../shared/http";
 import { verifyDownload } from "./downloads";
+import { syncWithoutToken } from "./lockedSync";
 import { recordNotices } from "./notices";
-import { findLastVerdict, listPending, recordResults, removeExpired } from "./outbox";
+import { findLastVerdict, isSealed, listPending, recordResults, removeExpired } from "./outbox";
 import { fetchStorageKey, postJson, sendSync } from "./protocol";
 import { applyRecalls, isDeletedBy, listCited, listHeld } from "./recalls";
-import {
-  type ActiveSession,
-  type ActiveState,
-  closeSession,
-  getOutbox,
-  isActive,
-  openSession,
-} from "./state";
+import { type ActiveSession, type ActiveState, getOutbox, isActive } from "./state";
 import { loadState, runExclusively, updateSession, updateState } from "./storage";
+import { closeSession, renewSession } from "./transitions";
 import { isTokenRefused, LinkError } from "./transport";
 import { drainOutbox, findCredentials, rewindIfBehind, type Upload } from "./upload";
 
@@ -27,14 +22,12 @@ export function syncTablet(): Promise<void> {
     const state = await loadState();
     const deviceId = findCredentials(state)?.deviceId;
     if (deviceId === undefined) {
-      return;
+      return syncWithoutToken(state);
     }
     try {
       // A new admin token ends the grant that relaying this device's sealed actions needs.
-      const hasSealedActions = listPending(getOutbox(state, deviceId)).some(
-        (entry) => entry.sealedDetails,
-      );
-      if (isActive(state) && (!state.session.storageKey || hasSealedActions)) {
+      const hasSealedActions = listPending(getOutbox(state, deviceId)).some(isSealed);
+      if (isActive(state) && (!state.session.keys || hasSealedActions)) {
         await refreshStorageKey(state.session);
       }
       // Earlier decisions go first, but their failure must not keep this clinician from syncing.
@@ -53,11 +46,12 @@ export function syncTablet(): Promise<void> {
       }
       await updateState((current) => {
         const { session } = current;
-        if (session.status === "active" || session.status === "revoked") {
+        if (session.status !== "signedOut" && session.status !== "storageLost") {
           const wasReassigned = session.status === "revoked" && session.wasReassigned;
           closeSession(current, { status: "revoked", deviceId, wasReassigned });
         }
       });
+      await syncWithoutToken(await loadState());
     }
   });
 }
@@ -68,7 +62,7 @@ async function refreshStorageKey(session: ActiveSession): Promise<void> {
     isTokenRefused(failure) ? null : Promise.reject(failure),
   );
   if (key && [key.clinicianId, ""].includes(session.clinicianId)) {
-    await updateSession(session, (state) => openSession(state, session, key));
+    await updateSession(session, (state) => renewSession(state, session.token, key));
   }
 }
 

@@ -4,6 +4,7 @@ import { BatchLimit } from "./batches";
 import {
   findLastVerdict,
   isPlaceholder,
+  isSealed,
   listPending,
   type Outbox,
   type OutboxEntry,
@@ -55,10 +56,12 @@ export async function drainOutbox(
     const outbox = getOutbox(state, deviceId);
     const pending = listPending(outbox);
     const isEarlierDevice = deviceId !== credentials.deviceId;
-    const isRelayed = isEarlierDevice || !!pending[0]?.sealedDetails;
-    // What an earlier release left unsealed can be sent only under its own device id.
+    const isRelayed = isEarlierDevice || pending.slice(0, 1).some(isSealed);
+    // What an earlier release left proves no author, and can be sent only under its own device id.
     const endIndex = pending.findIndex((entry) =>
-      isRelayed ? !entry.sealedAction && !isPlaceholder(entry) : entry.sealedDetails,
+      isEarlierDevice
+        ? !entry.sealedAction?.provesAuthor && !isPlaceholder(entry)
+        : isSealed(entry) !== isRelayed,
     );
     const sendable = endIndex < 0 ? pending : pending.slice(0, endIndex);
     const batch = limit.selectBatch(sendsSingly ? sendable.slice(0, 1) : sendable);
@@ -129,6 +132,19 @@ export async function rewindIfBehind(
   return isBehind;
 }
 
+export function toSealedAction({
+  action: { sequence, wasConflict },
+  clinicianId,
+  sealedAction,
+}: OutboxEntry): Schemas["SealedAction"] {
+  return {
+    sequence,
+    wasConflict,
+    clinicianId: sealedAction?.provesAuthor ? clinicianId : undefined,
+    sealed: sealedAction?.ciphertext,
+  };
+}
+
 /** Returns whether the outbox has nothing more to send. */
 async function relayEntries(upload: Upload): Promise<boolean> {
   const { credentials, outbox, entries } = upload;
@@ -136,12 +152,7 @@ async function relayEntries(upload: Upload): Promise<boolean> {
     originDeviceId: outbox.deviceId,
     relayGrant: outbox.relayGrant,
     lastVerdictTime: findLastVerdict(outbox)?.systemTime,
-    actions: entries.map(({ action: { sequence, wasConflict }, clinicianId, sealedAction }) => ({
-      sequence,
-      wasConflict,
-      clinicianId: clinicianId || "unknown",
-      sealed: sealedAction,
-    })),
+    actions: entries.map(toSealedAction),
   });
   if (await rewindIfBehind(upload, reply.acknowledgedThrough)) {
     return false;
@@ -150,7 +161,13 @@ async function relayEntries(upload: Upload): Promise<boolean> {
     throw new Error(RESULTS_NOT_READY);
   }
   if (entries.length > 0) {
-    await updateState((state) => recordResults(getOutbox(state, outbox.deviceId), reply));
+    await updateState((state) => {
+      const current = getOutbox(state, outbox.deviceId);
+      for (const entry of listPending(current)) {
+        entry.isUndelivered = reply.undecryptable.includes(entry.action.sequence);
+      }
+      recordResults(current, reply);
+    });
   }
   return upload.isLast;
 }

@@ -16,20 +16,18 @@ import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.tablet.TabletStorage;
-import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,7 +173,6 @@ class TabletHandoverTest {
   }
 
   @Test
-  @KnownIssue("TT7")
   void aSealedActionIsAppliedOnlyOnce() throws Exception {
     JsonNode key = connectDevice(id).post("/v1/devices/" + id + "/storage-key", Map.of());
     byte[] sealed = sealPendingAction(key);
@@ -191,15 +188,23 @@ class TabletHandoverTest {
         cluster.getTransport(), cluster.getAdmin().registerDevice(id, clinicianId));
   }
 
-  private byte[] sealPendingAction(JsonNode key) throws IOException, GeneralSecurityException {
+  private byte[] sealPendingAction(JsonNode key) throws IOException, InvalidCipherTextException {
     ObjectNode action = Json.MAPPER.valueToTree(tablet.getPendingActions().getFirst());
     action.remove(List.of("sequence", "wasConflict"));
-    Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
-    cipher.init(
-        Cipher.ENCRYPT_MODE,
-        new SecretKeySpec(key.required("storageKey").binaryValue(), "ChaCha20"));
-    cipher.updateAAD(("action:" + id).getBytes(UTF_8));
-    return Bytes.concat(cipher.getIV(), cipher.doFinal(Json.MAPPER.writeValueAsBytes(action)));
+    var suite =
+        new HPKE(
+            HPKE.mode_psk,
+            HPKE.kem_X25519_SHA256,
+            HPKE.kdf_HKDF_SHA256,
+            HPKE.aead_CHACHA20_POLY1305);
+    var sender =
+        suite.SetupPSKS(
+            suite.deserializePublicKey(key.required("sealingKey").binaryValue()),
+            ("action:" + id).getBytes(UTF_8),
+            key.required("authorKey").binaryValue(),
+            "author".getBytes(UTF_8));
+    return Bytes.concat(
+        sender.getEncapsulation(), sender.seal(new byte[0], Json.MAPPER.writeValueAsBytes(action)));
   }
 
   /** Returns the outcome. */

@@ -34,15 +34,20 @@ public record Assignments(List<Assignment> history) {
     if (generation == RELAY_GENERATION) {
       return OptionalLong.of(Long.MAX_VALUE);
     }
-    List<Assignment> since =
-        history.stream().filter(item -> item.credential().getGeneration() >= generation).toList();
-    return since.isEmpty()
-            || since.getFirst().credential().getGeneration() != generation
-            || since.stream().anyMatch(item -> item.credential().getRevoked())
-        ? OptionalLong.empty()
-        : since.stream()
+    return isUnrevoked(generation)
+        ? history.stream()
             .filter(item -> item.credential().getGeneration() > generation)
             .mapToLong(Assignment::systemTime)
-            .findFirst();
+            .findFirst()
+        : OptionalLong.empty();
+  }
+
+  /** Whether the token of {@code generation} was issued, and no revocation has followed. */
+  public boolean isUnrevoked(int generation) {
+    List<Assignment> since =
+        history.stream().filter(item -> item.credential().getGeneration() >= generation).toList();
+    return !since.isEmpty()
+        && since.getFirst().credential().getGeneration() == generation
+        && since.stream().noneMatch(item -> item.credential().getRevoked());
   }
 }

@@ -11,16 +11,19 @@ import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ActionView;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A device's saved actions, found through the sync records in its home partition. */
 record SavedActions(Snapshot snapshot, String deviceId) {
   private static final int SCAN_ROW_COUNT = 16;
+  private static final int LONG_SCAN_ROW_COUNT = 512;
 
   /** Of a saved action whose resend has other unknown fields. The verdict names only these. */
   private static final int MAX_NAMED_FIELD_COUNT = 16;
@@ -63,14 +66,30 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     return found.getFirst();
   }
 
-  /** Returns the verdicts of the leading {@code actions} that are saved, with the same content. */
-  List<ActionView> matchResent(List<Action> actions) {
+  /** Returns the cursor, unless sequence {@code first} would leave a gap after it. */
+  long checkNoGap(long first) {
     long cursor = readCursor();
-    long first = actions.getFirst().getSequence();
     if (first - 1 > cursor) {
       throw new LedgerException(
           Code.SEQUENCE_GAP, "expected sequence " + (cursor + 1) + ", got " + first, cursor);
     }
+    return cursor;
+  }
+
+  /** Streams the syncs from {@code systemTime} on, latest first. */
+  Stream<DeviceSync> streamSyncsSince(long systemTime) {
+    return Streams.stream(scanSyncs(LONG_SCAN_ROW_COUNT))
+        .takeWhile(sync -> sync.getSystemTime() >= systemTime);
+  }
+
+  void visitActionsSince(long systemTime, Consumer<ActionView> visitor) {
+    streamSyncsSince(systemTime).forEach(sync -> visitActions(sync, visitor));
+  }
+
+  /** Returns the verdicts of the leading {@code actions} that are saved, with the same content. */
+  List<ActionView> matchResent(List<Action> actions) {
+    long first = actions.getFirst().getSequence();
+    long cursor = checkNoGap(first);
     var saved = new ActionView[(int) Math.min(cursor - first + 1, actions.size())];
     long unreadThrough = first - 1 + saved.length;
     for (Iterator<DeviceSync> syncs = scanSyncs(SCAN_ROW_COUNT); unreadThrough >= first; ) {

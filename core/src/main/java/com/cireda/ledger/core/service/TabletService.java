@@ -115,7 +115,16 @@ public final class TabletService {
         .toList();
   }
 
-  /** An action whose encryption proves that {@code clinicianId} recorded it. */
+  /** Passes unless a revocation ended the token of {@code device}, which may have expired. */
+  public void confirmNotRevoked(Principal device) {
+    if (!readLatest().getAssignments(device.id()).isUnrevoked(device.generation())) {
+      throw new LedgerException(Code.UNAUTHENTICATED, "uploadGrant is revoked or unknown");
+    }
+  }
+
+  /**
+   * An action whose encryption proves that {@code clinicianId} recorded it, unless that is empty.
+   */
   public record AuthoredAction(String clinicianId, Action action) {}
 
   /**
@@ -136,7 +145,10 @@ public final class TabletService {
     }
     for (AuthoredAction authored : actions) {
       long issuedAt = PackageIds.parseSystemTime(authored.action().getPackageId());
+      // The device's own token could also send an action without an author in a sync.
+      boolean isOwnUpload = authored.clinicianId().isEmpty() && carrier.id().equals(deviceId);
       if (issuedAt != 0
+          && !isOwnUpload
           && !isLost(latest, issuedAt)
           && !assignments.getClinicianId(issuedAt).equals(authored.clinicianId())) {
         throw new LedgerException(
@@ -149,7 +161,11 @@ public final class TabletService {
     return sync.syncDevice(
         new Principal(Credential.Kind.DEVICE, deviceId, Assignments.RELAY_GENERATION),
         new SyncService.Request(
-                actions.stream().map(AuthoredAction::action).toList(), List.of(), false)
+                RepeatedActions.markRepeats(
+                    new SavedActions(latest, deviceId),
+                    actions.stream().map(AuthoredAction::action).toList()),
+                List.of(),
+                false)
             .withLastVerdictTime(lastVerdictTime));
   }
 

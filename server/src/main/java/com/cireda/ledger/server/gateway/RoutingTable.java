@@ -17,6 +17,7 @@ import com.cireda.ledger.server.gateway.api.OperationsRoutes;
 import com.cireda.ledger.server.gateway.api.PatientRoutes;
 import com.cireda.ledger.server.gateway.api.ReviewRoutes;
 import com.cireda.ledger.server.gateway.api.RuleRoutes;
+import com.cireda.ledger.server.gateway.api.SealedActionRoutes;
 import com.cireda.ledger.server.gateway.api.SessionRoutes;
 import com.cireda.ledger.server.gateway.api.SetupRoutes;
 import com.cireda.ledger.server.gateway.api.SourceRoutes;
@@ -54,7 +55,8 @@ final class RoutingTable {
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
-            new TabletRoutes(ledger, config.adminToken()).getRoutes(),
+            new TabletRoutes(ledger).getRoutes(),
+            new SealedActionRoutes(ledger.getTablets(), tokens, config.adminToken()).getRoutes(),
             new DependencyRoutes(ledger).getRoutes(),
             new ListenerSessionRoutes(ledger).getRoutes(),
             new MemberRoutes(ledger, versionCache).getRoutes(),

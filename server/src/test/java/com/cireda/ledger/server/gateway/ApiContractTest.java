@@ -440,6 +440,14 @@ class ApiContractTest {
         "{'originDeviceId': 'covering', 'relayGrant': '"
             + grant
             + "', 'actions': [{'sequence': 1, 'clinicianId': 'covering'}]}");
+    node.get("/v1/sealing-key", null);
+    node.post(
+        "/v1/sealed-actions",
+        null,
+        "{'uploadGrant': '%s', 'actions': []}"
+            .formatted(
+                node.post("/v1/devices/covering/storage-key", otherToken, "")
+                    .getText("/uploadGrant")));
     String linked = node.putUser("linked-user", "auditor");
     String code =
         node.post("/v1/sign-in-codes", ADMIN, "{'kind': 'user', 'id': 'linked-user'}")

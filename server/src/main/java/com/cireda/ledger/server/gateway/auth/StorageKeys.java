@@ -4,30 +4,39 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.google.common.primitives.Bytes;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Optional;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
 
 /**
- * The keys with which tablets seal what a clinician leaves behind. They derive from a value in the
- * catalog, so that they survive any restore. Uploading also needs {@code adminToken}, so a backup
- * grants no access.
+ * The keys with which tablets seal their data. They derive from a value in the catalog, so that
+ * they survive any restore. Uploading also needs {@code adminToken}, so a backup grants no access.
  */
 public final class StorageKeys {
-  private static final int NONCE_BYTES = 12;
-  private static final int TAG_BYTES = 16;
+  private static final int PUBLIC_KEY_BYTES = 32;
+  private static final byte[] PSK_ID = "author".getBytes(UTF_8);
 
   private final ClusterSecret secret;
   private final ClusterSecret adminSecret;
+  private final AsymmetricCipherKeyPair keyPair;
 
   public StorageKeys(String storageSecret, String adminToken) {
     adminSecret = new ClusterSecret(adminToken);
     secret = new ClusterSecret(storageSecret);
+    keyPair = createSuite(HPKE.mode_base).deriveKeyPair(secret.deriveBytes("sealingKey", ""));
+  }
+
+  /** Returns the X25519 public key to which tablets seal their actions. */
+  public byte[] getSealingKey() {
+    return createSuite(HPKE.mode_base).serializePublicKey(keyPair.getPublic());
+  }
+
+  /** Returns the pre-shared key that proves who sealed an action. It decrypts nothing. */
+  public byte[] deriveAuthorKey(String clinicianId) {
+    return secret.deriveBytes("authorKey", clinicianId);
   }
 
   public byte[] deriveStorageKey(String clinicianId) {
@@ -52,23 +61,31 @@ public final class StorageKeys {
     }
   }
 
-  /** Returns the plaintext, unless another key or another {@code deviceId} sealed it. */
+  /**
+   * Returns the plaintext, unless it was sealed to another key, or by another device or clinician.
+   * An empty {@code clinicianId} selects the mode without an author.
+   */
   public Optional<byte[]> unsealAction(String deviceId, String clinicianId, byte[] sealed) {
-    if (sealed.length < NONCE_BYTES + TAG_BYTES) {
-      return Optional.empty();
-    }
+    boolean hasAuthor = !clinicianId.isEmpty();
     try {
-      Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
-      cipher.init(
-          Cipher.DECRYPT_MODE,
-          new SecretKeySpec(deriveStorageKey(clinicianId), "ChaCha20"),
-          new IvParameterSpec(sealed, 0, NONCE_BYTES));
-      cipher.updateAAD(("action:" + deviceId).getBytes(UTF_8));
-      return Optional.of(cipher.doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES));
-    } catch (AEADBadTagException _) {
+      return Optional.of(
+          createSuite(hasAuthor ? HPKE.mode_psk : HPKE.mode_base)
+              .open(
+                  Arrays.copyOf(sealed, PUBLIC_KEY_BYTES),
+                  keyPair,
+                  ("action:" + deviceId).getBytes(UTF_8),
+                  new byte[0],
+                  Arrays.copyOfRange(sealed, PUBLIC_KEY_BYTES, sealed.length),
+                  hasAuthor ? deriveAuthorKey(clinicianId) : null,
+                  hasAuthor ? PSK_ID : null,
+                  null));
+    } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException _) {
       return Optional.empty();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
     }
+  }
+
+  private static HPKE createSuite(byte mode) {
+    return new HPKE(
+        mode, HPKE.kem_X25519_SHA256, HPKE.kdf_HKDF_SHA256, HPKE.aead_CHACHA20_POLY1305);
   }
 }

@@ -20,6 +20,7 @@ public final class Tokens {
   private static final String SCHEME = "Bearer ";
   private static final String TOKEN_PURPOSE = "token";
   private static final String CODE_PURPOSE = "signInCode";
+  private static final String UPLOAD_PURPOSE = "uploadGrant";
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private final ClusterSecret secret;
@@ -32,6 +33,17 @@ public final class Tokens {
 
   public String issueToken(Principal principal) {
     return appendMac(TOKEN_PURPOSE, formatPrincipal(principal));
+  }
+
+  /** Returns the right to upload the sealed actions of {@code device}. It is no bearer token. */
+  public String issueUploadGrant(Principal device) {
+    return appendMac(UPLOAD_PURPOSE, formatPrincipal(device).replaceFirst("device", "upload"));
+  }
+
+  /** Throws a 401 problem unless {@link #issueUploadGrant} returned {@code text}. */
+  public Principal verifyUploadGrant(String text) {
+    List<String> claims = verifyClaims(UPLOAD_PURPOSE, text, "uploadGrant");
+    return parsePrincipal(List.of("device", claims.get(1), claims.get(2)));
   }
 
   /** Returns {@code KIND.ID.GENERATION.TIME.MAC}, which reveals nothing about the token's MAC. */

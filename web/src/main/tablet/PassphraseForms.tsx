@@ -1,0 +1,52 @@
+import { Field, Form, type FormValues, Panel } from "../shared/components";
+
+const MIN_PASSPHRASE_LENGTH = 12;
+
+interface Props {
+  clinicianId: string;
+  onSubmit(passphrase: string): Promise<void>;
+}
+
+export function NewPassphraseForm({ clinicianId, onSubmit }: Props) {
+  function submitPassphrase({ getText }: FormValues): Promise<void> {
+    const passphrase = getText("passphrase");
+    if ([...passphrase].length < MIN_PASSPHRASE_LENGTH) {
+      throw new Error(`The passphrase needs at least ${MIN_PASSPHRASE_LENGTH} characters.`);
+    }
+    if (passphrase !== getText("repeatedPassphrase")) {
+      throw new Error("The two passphrases differ.");
+    }
+    return onSubmit(passphrase);
+  }
+
+  return (
+    <Panel title="Choose a passphrase">
+      <Form layout="stack" onSubmit={submitPassphrase}>
+        <p>
+          It encrypts the patients of {clinicianId || "this device"} on this tablet, and unlocks
+          them offline. Use four or more unrelated words. If you had a passphrase here, enter it
+          again.
+        </p>
+        <Field label="New passphrase" name="passphrase" type="password" required />
+        <Field label="Repeat it" name="repeatedPassphrase" type="password" required />
+        <button type="submit" class="primary">
+          Continue
+        </button>
+      </Form>
+    </Panel>
+  );
+}
+
+export function UnlockForm({ clinicianId, onSubmit }: Props) {
+  return (
+    <Panel title="This tablet is locked">
+      <Form layout="stack" onSubmit={({ getText }) => onSubmit(getText("passphrase"))}>
+        <Field label={`Passphrase of ${clinicianId}`} name="passphrase" type="password" required />
+        <button type="submit" class="primary">
+          Unlock
+        </button>
+        <small>Forgot it? Sign in again and choose a new one. Your decisions are kept.</small>
+      </Form>
+    </Panel>
+  );
+}

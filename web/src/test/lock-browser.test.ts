@@ -1,0 +1,130 @@
+// Started by TabletAppLockTest in the cli module.
+import assert from "node:assert/strict";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, describe, test } from "node:test";
+import { chromium, type Page } from "playwright-core";
+import type { Schemas } from "../main/shared/schemas";
+import { createCaseload, openCaseload } from "./caseload";
+import { recordDecision } from "./cluster";
+import {
+  issueSignInFragment,
+  LAUNCH_OPTIONS,
+  launchBrowser,
+  saveScreenshot,
+  TABLET_URL,
+} from "./demo";
+import { clickButton, dumpStorage, signOut, TIMEOUT_MS, waitForText } from "./pages";
+import { PASSPHRASE, stopUnlocking } from "./passphrase";
+
+const NOTE = "Called the prescriber";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+async function lockTablet(tablet: Page): Promise<void> {
+  await stopUnlocking(tablet);
+  await clickButton(tablet, "Lock");
+  await waitForText(tablet, "This tablet is locked");
+}
+
+async function unlockTablet(tablet: Page, passphrase: string): Promise<void> {
+  await tablet.getByLabel("Passphrase of").fill(passphrase);
+  await clickButton(tablet, "Unlock");
+}
+
+async function choosePassphrase(tablet: Page, passphrase: string): Promise<void> {
+  await tablet.getByLabel("New passphrase").fill(passphrase);
+  await tablet.getByLabel("Repeat it").fill(passphrase);
+  await clickButton(tablet, "Continue");
+}
+
+/** Returns those of `texts` that a file under `directory` has, in either encoding of a browser. */
+function findInFiles(directory: string, texts: string[]): string[] {
+  const contents = readdirSync(directory, { recursive: true, withFileTypes: true })
+    .filter((entry) => entry.isFile())
+    .map((entry) => readFileSync(join(entry.parentPath, entry.name)));
+  return texts.filter((text) =>
+    contents.some(
+      (content) => content.includes(text) || content.includes(Buffer.from(text, "utf16le")),
+    ),
+  );
+}
+
+describe("the tablet's lock", { concurrency: 4 }, () => {
+  for (const leaveTablet of [lockTablet, signOut]) {
+    test(`no file of the profile has a name, note or token after ${leaveTablet.name}`, async (context) => {
+      const { api, registerDevice, id } = await createCaseload(context, browser);
+      const { token } = await registerDevice(id);
+      const directory = mkdtempSync(join(tmpdir(), "cireda-profile-"));
+      const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
+      context.after(() => profile.close().then(() => rmSync(directory, { recursive: true })));
+      profile.setDefaultTimeout(TIMEOUT_MS);
+      const tablet = await profile.newPage();
+      await tablet.goto(new URL(await issueSignInFragment(api, "device", id), TABLET_URL).href);
+      await choosePassphrase(tablet, "short");
+      await waitForText(tablet, "at least 12 characters");
+      await choosePassphrase(tablet, PASSPHRASE);
+      await recordDecision(tablet, NOTE);
+      await waitForText(tablet, "Last accepted");
+      await leaveTablet(tablet);
+      await profile.close();
+
+      // The field name shows that the search can read the database's files.
+      const texts = ["passphraseSalt", "Berger", "etformin", NOTE, token, PASSPHRASE];
+      assert.deepEqual(findInFiles(directory, texts), ["passphraseSalt"]);
+    });
+  }
+
+  test("an idle tablet locks, and only its passphrase unlocks it offline", async (context) => {
+    const { tablet, card, link } = await openCaseload(context, browser);
+    await stopUnlocking(tablet);
+    link.setConnected(false);
+    await tablet.clock.setFixedTime(Date.now() + 11 * 60_000);
+    await waitForText(tablet, "This tablet is locked");
+    assert.doesNotMatch(await tablet.content(), /Berger/);
+    await tablet.reload();
+    await unlockTablet(tablet, "another passphrase");
+    await waitForText(tablet, "The passphrase is wrong");
+    await saveScreenshot(tablet, "tablet-locked");
+    await unlockTablet(tablet, PASSPHRASE);
+    await card.waitFor();
+  });
+
+  test("a locked tablet uploads under the author, who can replace a forgotten passphrase", async (context) => {
+    const { tablet, api, link, callApi, id } = await openCaseload(context, browser);
+    const listActions = async () =>
+      (await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`)).actions.map(
+        ({ clinicianId, outcome, note }) => [clinicianId, outcome, note],
+      );
+    link.setConnected(false);
+    await recordDecision(tablet, NOTE);
+    await lockTablet(tablet);
+    await waitForText(tablet, "1 unsent decision");
+    link.setConnected(true);
+    await tablet.getByText("1 unsent decision").waitFor({ state: "detached" });
+    assert.deepEqual(await listActions(), [[id, "applied", NOTE]]);
+
+    await tablet.goto(tablet.url() + (await issueSignInFragment(api, "device", id)));
+    await choosePassphrase(tablet, "a replacement passphrase");
+    await waitForText(tablet, "Last accepted");
+    await lockTablet(tablet);
+    await unlockTablet(tablet, PASSPHRASE);
+    await waitForText(tablet, "The passphrase is wrong");
+    await unlockTablet(tablet, "a replacement passphrase");
+    await clickButton(tablet, "Recent decisions");
+    await waitForText(tablet, `Note: ${NOTE}`);
+    assert.deepEqual(await listActions(), [[id, "applied", NOTE]]);
+  });
+
+  test("a revocation erases a locked tablet", async (context) => {
+    const { tablet, callApi, id } = await openCaseload(context, browser);
+    await lockTablet(tablet);
+    assert.match(await dumpStorage(tablet), /Berger/);
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    await tablet.reload();
+    await waitForText(tablet, "This tablet needs a new token");
+    assert.doesNotMatch(await dumpStorage(tablet), /Berger/);
+  });
+});
