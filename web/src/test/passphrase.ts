@@ -1,5 +1,5 @@
 import type { BrowserContext, Page } from "playwright-core";
-import { derivePassphraseKey } from "../main/tablet/sealing";
+import { derivePassphraseKey } from "../main/shared/sealing";
 import type { ActiveState, TabletState } from "../main/tablet/state";
 import { lockState, unlockState } from "../main/tablet/transitions";
 

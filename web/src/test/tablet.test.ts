@@ -5,6 +5,7 @@ import { setImmediate } from "node:timers/promises";
 import { formatDemographics } from "../main/shared/format";
 import { ApiError } from "../main/shared/http";
 import type { Schemas } from "../main/shared/schemas";
+import { generateKey } from "../main/shared/sealing";
 import { explainAging, readClock } from "../main/tablet/clock";
 import {
   appendEntry,
@@ -16,7 +17,6 @@ import {
 } from "../main/tablet/outbox";
 import { verifyPackage } from "../main/tablet/packages";
 import { SyncScheduler } from "../main/tablet/scheduler";
-import { generateKey } from "../main/tablet/sealing";
 import { createState, getOutbox, isActive, type TabletState } from "../main/tablet/state";
 import { closeSession, openSession } from "../main/tablet/transitions";
 

@@ -712,10 +712,26 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/visits:
+    get:
+      operationId: listVisits
+      summary: A clinician's uncancelled visits, by start
+      security: [token: [admin, auditor, steward, scheduler]]
+      parameters:
+        - {name: clinicianId, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: since, in: query, description: "The earliest start.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: until, in: query, description: "The latest start.", schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/VisitPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: putVisits
       summary: Schedule, move or cancel visits
-      security: [token: [admin]]
+      security: [token: [admin, scheduler]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
@@ -730,6 +746,7 @@ paths:
       summary: Devices in id order, with their assignments
       security: [token: [admin, auditor, steward]]
       parameters:
+        - {name: clinicianId, in: query, description: "A current or earlier clinician.", schema: {$ref: "#/components/schemas/Id"}}
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -753,7 +770,71 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/devices/{deviceId}:
+    parameters:
+      - $ref: "#/components/parameters/deviceId"
+    get:
+      operationId: readDevice
+      summary: A device, its last sync and the members that it may hold
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeviceContents"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/oidc:
+    get:
+      operationId: describeProvider
+      summary: Where single sign-on starts
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Provider"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/oidc/sessions:
+    post:
+      operationId: signInWithProvider
+      summary: Exchange the identity provider's code or ID token for a token
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProviderSignIn"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProviderSession"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/oidc/refreshes:
+    post:
+      operationId: refreshSession
+      summary: Replace a user's session token before it expires
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SessionRefresh"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProviderSession"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/users:
+    get:
+      operationId: listUsers
+      summary: Users in id order
+      security: [token: [admin, auditor]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/prefix"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/UserPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: putUser
       summary: Register a user; a change of role ends the previous token
@@ -815,7 +896,7 @@ paths:
     get:
       operationId: getSession
       summary: The caller's name in the audit trail, and its role
-      security: [token: [admin, auditor, steward]]
+      security: [token: [admin, auditor, steward, scheduler]]
       responses:
         "200":
           description: OK
@@ -825,7 +906,7 @@ paths:
     post:
       operationId: revokeOwnToken
       summary: End the caller's token
-      security: [token: [admin, auditor, steward, device]]
+      security: [token: [admin, auditor, steward, scheduler, device]]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object}}}
@@ -1570,7 +1651,7 @@ components:
       required: [actor, role]
       properties:
         actor: {type: string}
-        role: {enum: [admin, auditor, steward]}
+        role: {enum: [admin, auditor, steward, scheduler]}
     Registration:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
@@ -1784,6 +1865,7 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         clinicianId: {$ref: "#/components/schemas/Id"}
+        expiresAt: {$ref: "#/components/schemas/Time", description: "From this system time on, the token gets 401."}
     Assignment:
       type: object
       required: [clinicianId, revoked, systemTime]
@@ -1791,6 +1873,7 @@ components:
         clinicianId: {$ref: "#/components/schemas/Id"}
         revoked: {type: boolean}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+        expiresAt: {$ref: "#/components/schemas/Time", description: "From this system time on, the token gets 401."}
     Device:
       type: object
       allOf: [{$ref: "#/components/schemas/Assignment"}]
@@ -1809,7 +1892,63 @@ components:
       required: [userId, role]
       properties:
         userId: {$ref: "#/components/schemas/Id"}
-        role: {enum: [auditor, steward, admin]}
+        role: {enum: [auditor, steward, admin, scheduler]}
+        expiresAt: {$ref: "#/components/schemas/Time", description: "From this system time on, the token gets 401."}
+    UserPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [users]
+      properties:
+        users:
+          type: array
+          items:
+            type: object
+            allOf: [{$ref: "#/components/schemas/UserRequest"}]
+            required: [revoked]
+            properties:
+              revoked: {type: boolean}
+    VisitPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}, {$ref: "#/components/schemas/VisitBatch"}]
+    DeviceContents:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Device"}]
+      required: [asOf, lastSyncAt, heldMemberIds, decidedMemberIds]
+      properties:
+        asOf: {$ref: "#/components/schemas/SystemTime"}
+        lastSyncAt: {type: [string, "null"], description: "A system time."}
+        heldMemberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members whose packages its last sync received, or listed as held."}
+        decidedMemberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members of its actions in the 30 days before that sync, which tablets retain."}
+    Provider:
+      type: object
+      properties:
+        authorizationUrl: {type: string, description: "Absent without single sign-on. Append redirect_uri, state, nonce and an S256 code_challenge."}
+    ProviderSignIn:
+      description: Has either idToken, or code, redirectUri, codeVerifier and nonce.
+      type: object
+      required: [kind]
+      properties:
+        kind: {enum: [user, device], description: "A device needs an auth_time within the last 5 minutes."}
+        deviceId: {$ref: "#/components/schemas/Id", description: "The tablet's earlier id. It gets a new one if this is revoked or another clinician's."}
+        idToken: {type: string}
+        code: {type: string}
+        redirectUri: {type: string}
+        codeVerifier: {type: string}
+        nonce: {type: string}
+    SessionRefresh:
+      type: object
+      required: [token, refreshToken]
+      properties:
+        token: {type: string}
+        refreshToken: {type: string}
+    ProviderSession:
+      type: object
+      required: [id, token]
+      properties:
+        id: {$ref: "#/components/schemas/Id", description: "Of the user or device."}
+        token: {type: string}
+        expiresInSeconds: {type: integer, description: "Only for a user."}
+        refreshToken: {type: string}
     RevocationRequest:
       type: object
       required: [kind, id]

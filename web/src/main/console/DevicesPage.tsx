@@ -1,33 +1,49 @@
-import { Badge, Time } from "../shared/components";
+import { Field, Form, type FormValues, Panel } from "../shared/components";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { IdFilter } from "./IdFilter";
+import { AssignmentText, ExpiryField, readExpiry } from "./credentials";
 import { PagedQuery } from "./queries";
+import { formatRoute, navigateTo } from "./routes";
+import { hasPermission, sendWrite } from "./session";
 import { Table } from "./tables";
 
-function AssignmentText({ clinicianId, revoked, systemTime }: Schemas["Assignment"]) {
-  return (
-    <p>
-      {clinicianId} {revoked && <Badge tone="critical">Revoked</Badge>} from{" "}
-      <Time value={systemTime} />
-    </p>
-  );
+async function enrollDevice(values: FormValues): Promise<void> {
+  const deviceId = values.getText("deviceId");
+  await sendWrite("/v1/devices", {
+    deviceId,
+    clinicianId: values.getText("clinicianId"),
+    expiresAt: readExpiry(values),
+  });
+  navigateTo("device", deviceId);
 }
 
-export function DevicesPage({ prefix }: { prefix: string }) {
+export function DevicesPage({ prefix, clinicianId }: { prefix: string; clinicianId: string }) {
   return (
     <>
       <h1>Devices</h1>
       <div class="panel">
-        <IdFilter page="devices" label="Device id starts with" id={prefix} />
+        <Form
+          onSubmit={({ getText }) =>
+            navigateTo("devices", getText("id"), { clinicianId: getText("clinicianId") })
+          }
+        >
+          <Field label="Device id starts with" name="id" defaultValue={prefix} placeholder="All" />
+          <Field
+            label="Used by clinician"
+            name="clinicianId"
+            defaultValue={clinicianId}
+            placeholder="Any"
+          />
+          <button type="submit">Filter</button>
+        </Form>
         <PagedQuery<Schemas["DevicePage"]>
-          path={appendQuery("/v1/devices", { prefix, limit: "25" })}
+          path={appendQuery("/v1/devices", { prefix, clinicianId, limit: "25" })}
         >
           {(pages) => (
             <Table
               rows={pages.flatMap((page) => page.devices)}
               columns={{
-                Device: (device) => device.deviceId,
+                Device: ({ deviceId }) => <a href={formatRoute("device", deviceId)}>{deviceId}</a>,
                 Clinician: (device) => <AssignmentText {...device} />,
                 Earlier: ({ assignments }) =>
                   assignments
@@ -38,6 +54,18 @@ export function DevicesPage({ prefix }: { prefix: string }) {
           )}
         </PagedQuery>
       </div>
+      {hasPermission("manageAccess") && (
+        <Panel title="Enrol or reassign a device">
+          <Form onSubmit={enrollDevice}>
+            <Field label="Device" name="deviceId" required />
+            <Field label="For clinician" name="clinicianId" required />
+            <ExpiryField />
+            <button type="submit" class="primary">
+              Enrol
+            </button>
+          </Form>
+        </Panel>
+      )}
     </>
   );
 }

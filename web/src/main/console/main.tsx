@@ -3,7 +3,9 @@ import { Badge, Field, Form, type FormValues, Notice, Panel } from "../shared/co
 import { formatLabel, setInstantFormat } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { endLinkedToken, sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
+import { SingleSignOnButton, takeProviderRedirect } from "../shared/singleSignOn";
 import { AuditPage } from "./AuditPage";
+import { DevicePage } from "./DevicePage";
 import { DevicesPage } from "./DevicesPage";
 import { deleteDrafts } from "./drafts";
 import { IdentityPage, TracePage } from "./IdentityPage";
@@ -18,13 +20,16 @@ import { RulesPage } from "./RulesPage";
 import { formatRoute, parseRoute, type Route } from "./routes";
 import { SplitPage } from "./SplitPage";
 import {
-  endSession,
+  endAllSessions,
   getSession,
   hasPermission,
+  refreshSession,
   SESSION_ENDED_EVENT,
   startSession,
 } from "./session";
 import { formatZonedTime } from "./times";
+import { UsersPage } from "./UsersPage";
+import { VisitsPage } from "./VisitsPage";
 import "./console.css";
 
 const MENU_PAGES = [
@@ -35,9 +40,13 @@ const MENU_PAGES = [
   "reviews",
   "quarantine",
   "rules",
+  "visits",
   "devices",
+  "users",
   "audit",
 ];
+
+const REFRESH_CHECK_INTERVAL_MS = 5000;
 
 let linkFailure = "";
 
@@ -63,25 +72,32 @@ function RoutedPage(route: Route) {
     case "package":
       return <PackagePage memberId={id} packageId={getParameter("packageId")} />;
     case "devices":
-      return <DevicesPage prefix={id} />;
+      return <DevicesPage prefix={id} clinicianId={getParameter("clinicianId")} />;
+    case "device":
+      return <DevicePage deviceId={id} />;
+    case "users":
+      return <UsersPage prefix={id} />;
+    case "visits":
+      return <VisitsPage clinicianId={id} />;
     case "audit":
       return <AuditPage {...route} />;
     case "rules":
       return <RulesPage />;
     default:
-      return <OverviewPage />;
+      return hasPermission("readCharts") ? <OverviewPage /> : <VisitsPage clinicianId="" />;
   }
 }
 
 function canOpenPage(page: string): boolean {
   return (
-    (page !== "audit" || hasPermission("readAudit")) &&
+    (["", "visits"].includes(page) || hasPermission("readCharts")) &&
+    (!["audit", "users"].includes(page) || hasPermission("readAudit")) &&
     (page !== "split" || hasPermission("correctData"))
   );
 }
 
 async function signIn({ getText }: FormValues): Promise<void> {
-  await startSession(getText("token"));
+  await startSession({ token: getText("token") });
   linkFailure = "";
   renderApp();
 }
@@ -89,7 +105,7 @@ async function signIn({ getText }: FormValues): Promise<void> {
 async function signOut(): Promise<void> {
   await endLinkedToken(getSession()?.token ?? "");
   deleteDrafts();
-  endSession();
+  endAllSessions();
 }
 
 function SignInForm() {
@@ -97,6 +113,7 @@ function SignInForm() {
     <main class="sign-in">
       <Panel title="Cireda Ledger console">
         {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
+        <SingleSignOnButton kind="user" />
         <Form layout="stack" onSubmit={signIn}>
           <Field label="Admin, auditor or steward token" name="token" type="password" required />
           <button type="submit" class="primary">
@@ -158,9 +175,9 @@ function renderApp(): void {
 async function openLocation(): Promise<void> {
   linkFailure = "";
   try {
-    const credentials = await takeSignInLink();
+    const credentials = (await takeProviderRedirect()) ?? (await takeSignInLink());
     if (credentials) {
-      await startSession(credentials.token);
+      await startSession(credentials);
     }
   } catch (failure) {
     linkFailure = (failure as Error).message;
@@ -168,9 +185,18 @@ async function openLocation(): Promise<void> {
   renderApp();
 }
 
+async function watchSession(): Promise<void> {
+  await refreshSession();
+  // Another tab may have signed out.
+  if (!getSession()) {
+    renderApp();
+  }
+  setTimeout(watchSession, REFRESH_CHECK_INTERVAL_MS);
+}
+
 setInstantFormat(formatZonedTime);
 addEventListener("hashchange", openLocation);
 addEventListener("online", sendPendingRevocations);
 addEventListener(SESSION_ENDED_EVENT, renderApp);
 void sendPendingRevocations();
-void openLocation();
+void openLocation().then(watchSession);

@@ -1,9 +1,21 @@
+import { base64 } from "@scure/base";
 import { ApiError, isFinalRefusal, retryRequest, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { generateKey, sealValue, unsealValue } from "../shared/sealing";
 import { endLinkedToken } from "../shared/signInLinks";
 
 /** Session storage confines the token to one tab and drops it when the tab closes. */
-const SESSION_KEY = "cireda-console-session";
+const SESSION_KEY = "cireda-console-sealed-session";
+
+/** The browser's files keep deleted session storage, so a cookie that ends with it has its key. */
+const KEY_COOKIE = "cireda-console-key";
+const KEY_COOKIE_ATTRIBUTES = "Path=/console; Secure; SameSite=Strict";
+
+type StoredSession = Schemas["Session"] & {
+  token: string;
+  /** Present after single sign-on. */
+  provider?: { refreshToken?: string; refreshAtMs: number };
+};
 
 /** The event that asks for the sign-in form. */
 export const SESSION_ENDED_EVENT = "sessionended";
@@ -11,21 +23,85 @@ export const SESSION_ENDED_EVENT = "sessionended";
 const ROLES_BY_PERMISSION = {
   readAudit: ["admin", "auditor"],
   correctData: ["admin", "steward"],
+  readCharts: ["admin", "auditor", "steward"],
+  manageAccess: ["admin"],
+  scheduleVisits: ["admin", "scheduler"],
   changeRules: ["admin"],
 };
 
-export function getSession(): (Schemas["Session"] & { token: string }) | null {
-  return JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? "null");
+type IssuedToken = Omit<Schemas["ProviderSession"], "id">;
+
+function findKey(): string | undefined {
+  return new RegExp(`${KEY_COOKIE}=([^;]+)`).exec(document.cookie)?.[1];
 }
 
-/** Rejects unless `token` is a user's. Ends the link of the session that it replaces. */
-export async function startSession(token: string): Promise<void> {
+export function getSession(): StoredSession | undefined {
+  return unsealValue<StoredSession>(
+    base64.decode(sessionStorage.getItem(SESSION_KEY) ?? ""),
+    findKey(),
+    SESSION_KEY,
+  );
+}
+
+function saveSession(
+  { actor, role }: Schemas["Session"],
+  { token, refreshToken, expiresInSeconds }: IssuedToken,
+): void {
+  const key = findKey() ?? generateKey();
+  setKeyCookie(key);
+  const provider =
+    expiresInSeconds === undefined
+      ? undefined
+      : { refreshToken, refreshAtMs: Date.now() + (expiresInSeconds * 1000) / 2 };
+  sessionStorage.setItem(
+    SESSION_KEY,
+    base64.encode(sealValue<StoredSession>({ actor, role, token, provider }, key, SESSION_KEY)),
+  );
+}
+
+function setKeyCookie(value: string): void {
+  // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous.
+  document.cookie = `${KEY_COOKIE}=${value}; ${KEY_COOKIE_ATTRIBUTES}`;
+}
+
+/** Replaces a token of single sign-on after half of its lifetime. The provider may refuse that. */
+export async function refreshSession(): Promise<void> {
+  const session = getSession();
+  const { refreshToken, refreshAtMs = 0 } = session?.provider ?? {};
+  if (!session || !refreshToken || Date.now() < refreshAtMs) {
+    return;
+  }
+  const isCurrent = () => getSession()?.token === session.token;
+  try {
+    const issued = await sendRequest<IssuedToken>("/v1/oidc/refreshes", null, {
+      token: session.token,
+      refreshToken,
+    });
+    if (isCurrent()) {
+      saveSession(session, { refreshToken, ...issued });
+    }
+  } catch (error) {
+    if (isFinalRefusal(error) && isCurrent()) {
+      endSession();
+    }
+  }
+}
+
+/** Ends the sessions of all tabs, by deleting their key. */
+export function endAllSessions(): void {
+  setKeyCookie("; Max-Age=0");
+  endSession();
+}
+
+/** Rejects unless the token is a user's. Ends the link of the session that it replaces. */
+export async function startSession(issued: IssuedToken): Promise<void> {
+  const { token } = issued;
   const session = await retryRequest(() => sendRequest<Schemas["Session"]>("/v1/session", token));
   const previous = getSession();
   if (previous && previous.token !== token) {
     await endLinkedToken(previous.token);
   }
-  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ ...session, token }));
+  saveSession(session, issued);
 }
 
 export function endSession(): void {

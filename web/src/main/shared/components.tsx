@@ -61,7 +61,7 @@ export function ActionNotes({ action }: { action: Schemas["Action"] }) {
 interface FieldProps {
   label: string;
   name: string;
-  type?: "text" | "password" | "date";
+  type?: "text" | "password" | "date" | "datetime-local";
   defaultValue?: string;
   placeholder?: string;
   required?: boolean;

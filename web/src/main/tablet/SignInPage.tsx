@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { Field, Form, Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
+import { SingleSignOnButton } from "../shared/singleSignOn";
 import { UnlockForm } from "./PassphraseForms";
 import type { Credentials } from "./protocol";
 import type { InactiveSession } from "./state";
@@ -46,6 +47,7 @@ export function SignInPage(props: {
             {formatCount(unsentCount, "unsent decision")}.
           </Notice>
         )}
+        <SingleSignOnButton kind="device" deviceId={session.deviceId} />
         <Form
           layout="stack"
           onSubmit={({ getText }) =>

@@ -3,6 +3,7 @@ import { Notice } from "../shared/components";
 import { setReaderDevice } from "../shared/format";
 import { retryRequest } from "../shared/http";
 import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
+import { takeProviderRedirect } from "../shared/singleSignOn";
 import { verifyStoredPackages } from "./downloads";
 import { watchIdleTime } from "./idleLock";
 import { prepareOfflineStart } from "./offline";
@@ -150,6 +151,13 @@ async function signInFromLink(): Promise<void> {
   }
 }
 
+async function signInFromProvider(): Promise<void> {
+  const issued = await takeProviderRedirect();
+  if (issued) {
+    await retryRequest(() => signInAndSync({ deviceId: issued.id, token: issued.token }));
+  }
+}
+
 addEventListener("unhandledrejection", ({ reason }) =>
   setWarning("error", reason?.message ?? String(reason)),
 );
@@ -164,4 +172,5 @@ watchIdleTime(() => {
 });
 watchState({ onChange: showState, onUnavailable: (message) => void showState(undefined, message) });
 void sendPendingRevocations();
+signInFromProvider().catch((failure) => setWarning("link", failure.message));
 void signInFromLink().finally(() => scheduler.requestSync());

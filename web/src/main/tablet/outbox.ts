@@ -1,5 +1,5 @@
 import type { Schemas } from "../shared/schemas";
-import type { Sealed } from "./sealing";
+import type { Sealed } from "../shared/sealing";
 
 /** What a clinician saw of a decision, which outlives its package. */
 interface Details {

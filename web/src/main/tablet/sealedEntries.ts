@@ -1,4 +1,5 @@
 import { formatLabel } from "../shared/format";
+import { sealValue, unsealValue } from "../shared/sealing";
 import { sealToCluster } from "./hpke";
 import {
   describeLostAction,
@@ -7,7 +8,6 @@ import {
   type OutboxEntry,
   removeExplanation,
 } from "./outbox";
-import { sealValue, unsealValue } from "./sealing";
 
 const DETAILS_PURPOSE = "details";
 

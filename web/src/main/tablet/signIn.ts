@@ -1,8 +1,8 @@
 import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { derivePassphraseKey } from "../shared/sealing";
 import { replaceTabletToken } from "../shared/signInLinks";
 import { type Credentials, fetchStorageKey } from "./protocol";
-import { derivePassphraseKey } from "./sealing";
 import { type ActiveSession, isActive, listOwnEntries } from "./state";
 import {
   loadState,

@@ -5,11 +5,11 @@
 //   active --lockState--> locked --unlockState--> active
 //   any state --the browser deletes the database--> storageLost
 import type { Schemas } from "../shared/schemas";
+import type { Sealed } from "../shared/sealing";
 import type { BundleEntry, BundleHeader } from "./bundles";
 import type { ClockReference } from "./clock";
 import { listPending, listUnsent, type Outbox, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
-import type { Sealed } from "./sealing";
 
 /** A package in signed form, which is verified again whenever it is loaded for display. */
 export interface StoredPackage {

@@ -1,9 +1,9 @@
 // The transitions of the state machine in state.ts.
 import type { Schemas } from "../shared/schemas";
+import { generateKey, sealValue, unsealValue } from "../shared/sealing";
 import { appendEntry, isSealed, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
 import { addSealedAction, sealEntry, unsealEntry } from "./sealedEntries";
-import { generateKey, sealValue, unsealValue } from "./sealing";
 import {
   type ActiveState,
   createClinicianData,

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The generations of tokens and signing keys. Tokens and signing keys are never logged. */
@@ -40,16 +41,21 @@ public final class Credentials {
     return cache.get(encodeKey(kind, id), asOf);
   }
 
-  /** Lists the devices whose id starts with {@code prefix}, in id order after {@code afterId}. */
   public List<Credential> listDevices(String prefix, String afterId, long asOf, int limit) {
+    return listCredentials(
+        prefix, credential -> credential.getKind() == Credential.Kind.DEVICE, afterId, asOf, limit);
+  }
+
+  /** Lists those whose id starts with {@code prefix}, in id order after {@code afterId}. */
+  public List<Credential> listCredentials(
+      String prefix, Predicate<Credential> filter, String afterId, long asOf, int limit) {
     // A key continues with the kind, so the scan starts at the credentials of afterId itself.
     return credentials.listByPrefix(
         prefix,
         afterId,
         asOf,
         limit,
-        credential ->
-            credential.getKind() == Credential.Kind.DEVICE && !credential.getId().equals(afterId));
+        credential -> filter.test(credential) && !credential.getId().equals(afterId));
   }
 
   /** Leaves out the registrations that changed nothing. */

@@ -134,6 +134,19 @@ public final class Schedule {
     return caseload.build();
   }
 
+  /**
+   * Lists by start and id the visits that follow the position of {@code after}, through {@code
+   * until}.
+   */
+  public List<Visit> listClinicianVisits(Visit after, long until, long asOf, int limit) {
+    String clinicianId = after.getClinicianId();
+    return visitsByClinician.listValues(
+        Keys.getSuccessor(encodeKey(clinicianId, after)),
+        Keys.getPrefixEnd(Keys.encode(clinicianId, until)),
+        asOf,
+        limit);
+  }
+
   /** Lists the member's current and future visits, with those of members merged into it. */
   public List<Visit> listMemberVisits(Member member, long asOf) {
     var visits = new ArrayList<Visit>();

@@ -36,7 +36,14 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       throw new LedgerException(
           LedgerException.Code.UNAUTHENTICATED, "the token is revoked or unknown");
     }
+    if (hasExpired(credential, asOf)) {
+      throw new LedgerException(LedgerException.Code.UNAUTHENTICATED, "the token has expired");
+    }
     return credential;
+  }
+
+  public static boolean hasExpired(Credential credential, long asOf) {
+    return credential.getExpiresAt() != 0 && credential.getExpiresAt() <= asOf;
   }
 
   /** Whether this token is the valid one of {@code credential}, which has its kind and id. */

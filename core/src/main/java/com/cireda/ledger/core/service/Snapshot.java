@@ -117,7 +117,12 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     if (principal.kind() != Credential.Kind.DEVICE) {
       return OptionalLong.empty();
     }
-    return getAssignments(principal.id()).findReassignmentTime(principal.generation());
+    OptionalLong time = getAssignments(principal.id()).findReassignmentTime(principal.generation());
+    Credential replaced =
+        time.orElse(Long.MAX_VALUE) == Long.MAX_VALUE
+            ? null
+            : catalog.getCredentials().get(principal.kind(), principal.id(), time.getAsLong() - 1);
+    return replaced != null && Principal.hasExpired(replaced, asOf) ? OptionalLong.empty() : time;
   }
 
   /** As {@link #authenticatePrincipal}, but also accepts a token that a reassignment replaced. */

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param flushIntervalMiB log growth between flushes of a replica, which bounds replay at restart
  * @param logRetentionMiB log size up to which entries are kept for replicas that are behind
  * @param copyMiBPerSecond highest rate at which this node copies checkpoints
+ * @param oidcFile the settings of single sign-on, which is off without them
  * @param backupDir where this node writes the backups requested from it
  */
 public record NodeConfig(
@@ -61,6 +62,7 @@ public record NodeConfig(
     int flushIntervalMiB,
     int logRetentionMiB,
     int copyMiBPerSecond,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path oidcFile,
     Path backupDir) {
   private static final int MIN_SECRET_LENGTH = 32;
   private static final int MAX_PARTITION_COUNT = 1024;
@@ -131,6 +133,9 @@ public record NodeConfig(
       NodeConfig parsed = MAPPER.treeToValue(fields, NodeConfig.class);
       if (parsed.logDir != null) {
         parsed = parsed.withSetting("logDir", directory.resolve(parsed.logDir));
+      }
+      if (parsed.oidcFile != null) {
+        parsed = parsed.withSetting("oidcFile", directory.resolve(parsed.oidcFile));
       }
       return parsed
           .withSetting("dataDir", directory.resolve(parsed.dataDir))

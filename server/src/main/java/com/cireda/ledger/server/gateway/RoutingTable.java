@@ -13,6 +13,7 @@ import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.ListenerSessionRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
 import com.cireda.ledger.server.gateway.api.NodeRoutes;
+import com.cireda.ledger.server.gateway.api.OidcRoutes;
 import com.cireda.ledger.server.gateway.api.OperationsRoutes;
 import com.cireda.ledger.server.gateway.api.PatientRoutes;
 import com.cireda.ledger.server.gateway.api.ReviewRoutes;
@@ -33,6 +34,7 @@ import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,7 +49,8 @@ final class RoutingTable {
       VersionCache versionCache,
       Tokens tokens,
       PrometheusMeterRegistry meters,
-      Admission admission) {
+      Admission admission)
+      throws IOException {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
     var confirmation = new CallerConfirmation(ledger.getAccess(), runtime);
     var sessions = new SessionRoutes(ledger, tokens);
@@ -66,6 +69,7 @@ final class RoutingTable {
             new AccessLimitRoutes(ledger).getRoutes(),
             new AuditRoutes(ledger).getRoutes(),
             sessions.getRoutes(),
+            new OidcRoutes(ledger, tokens, config.oidcFile()).getRoutes(),
             confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),
             new IdentityRoutes(ledger).getRoutes(),
             new PatientRoutes(ledger, tokens).getRoutes(),

@@ -22,7 +22,7 @@ class AccessControlTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"auditor", "steward", "device", "source"})
+  @ValueSource(strings = {"auditor", "steward", "scheduler", "device", "source"})
   void tokenReachesOnlyOperationsOfItsRole(String role) {
     String id = "cds-" + role;
     String token = registerPrincipal(role, id);

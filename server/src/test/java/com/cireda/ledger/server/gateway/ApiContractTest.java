@@ -34,7 +34,7 @@ class ApiContractTest {
   }
 
   @Test
-  void openApiListsEveryRouteWithItsRoles() {
+  void openApiListsEveryRouteWithItsRoles() throws Exception {
     // Building the table only stores the node's services; it calls none of them.
     NodeRuntime runtime =
         (NodeRuntime)
@@ -73,10 +73,12 @@ class ApiContractTest {
     checkAdministration();
 
     // CdsHooksTest covers the hooks, and the cluster tests cover membership changes, backups and
-    // drug tables.
+    // drug tables, and single sign-on.
     assertThat(node.openApi.operations)
         .filteredOn(operation ->
-            !operation.path().matches("/cds.*|/v1/terminology|/v1/admin/(nodes|backups|vouch).*"))
+            !operation
+                .path()
+                .matches("/cds.*|/v1/oidc/.*|/v1/terminology|/v1/admin/(nodes|backups|vouch).*"))
         .isSubsetOf(node.openApi.succeededOperations);
   }
 
@@ -440,6 +442,10 @@ class ApiContractTest {
         "{'originDeviceId': 'covering', 'relayGrant': '"
             + grant
             + "', 'actions': [{'sequence': 1, 'clinicianId': 'covering'}]}");
+    node.get("/v1/oidc", null);
+    node.get("/v1/users", ADMIN);
+    node.get("/v1/devices/covering", ADMIN);
+    node.get("/v1/visits?clinicianId=contract", ADMIN);
     node.get("/v1/sealing-key", null);
     node.post(
         "/v1/sealed-actions",

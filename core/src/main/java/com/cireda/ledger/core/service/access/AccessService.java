@@ -19,9 +19,11 @@ import com.cireda.ledger.core.view.Page;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Sources, devices, users and signing keys. */
 public final class AccessService {
@@ -121,28 +123,78 @@ public final class AccessService {
 
   /** After a change of clinician, the previous token can only upload its unsent actions. */
   public Registration putDevice(Principal admin, String deviceId, String clinicianId) {
-    var credential = Credential.newBuilder().setKind(Credential.Kind.DEVICE).setId(deviceId);
+    return putDevice(admin, deviceId, clinicianId, 0);
+  }
+
+  /** An {@code expiresAt} of zero keeps the expiry of a valid token, and gives a new one none. */
+  public Registration putDevice(
+      Principal admin, String deviceId, String clinicianId, long expiresAt) {
+    var credential =
+        Credential.newBuilder()
+            .setExpiresAt(expiresAt)
+            .setKind(Credential.Kind.DEVICE)
+            .setId(deviceId);
     return registerCredential(
         admin, credential.setClinicianId(clinicianId), snapshot -> new Proposal());
   }
 
-  /** Lists in id order the devices whose id starts with {@code prefix}. */
-  public Page<Assignments> listDevices(Principal user, String prefix, PageRequest page) {
+  /** Lists in id order the devices that {@code clinicianId}, unless it is empty, has ever had. */
+  public Page<Assignments> listDevices(
+      Principal user, String prefix, String clinicianId, PageRequest page) {
     Snapshot snapshot = transactions.beginRead(user, page.asOf());
-    List<Credential> credentials =
+    Page<Credential> devices =
+        listCredentials(
+            snapshot,
+            prefix,
+            page,
+            device ->
+                device.getKind() == Credential.Kind.DEVICE
+                    && (clinicianId.isEmpty()
+                        || snapshot.getAssignments(device.getId()).history().stream()
+                            .anyMatch(
+                                item -> item.credential().getClinicianId().equals(clinicianId))));
+    return new Page<>(
+        snapshot.asOf(),
+        devices.items().stream().map(device -> snapshot.getAssignments(device.getId())).toList(),
+        devices.nextCursor());
+  }
+
+  public Page<Credential> listUsers(Principal user, String prefix, PageRequest page) {
+    return listCredentials(
+        transactions.beginRead(user, page.asOf()),
+        prefix,
+        page,
+        credential -> credential.getKind() == Credential.Kind.USER);
+  }
+
+  private static Page<Credential> listCredentials(
+      Snapshot snapshot, String prefix, PageRequest page, Predicate<Credential> filter) {
+    return Page.ofIds(
+        snapshot.asOf(),
         snapshot
             .catalog()
             .getCredentials()
-            .listDevices(prefix, page.cursor(), snapshot.asOf(), page.limit());
-    return new Page<>(
-        snapshot.asOf(),
-        credentials.stream().map(device -> snapshot.getAssignments(device.getId())).toList(),
-        Page.ofIds(snapshot.asOf(), credentials, page.limit(), Credential::getId).nextCursor());
+            .listCredentials(prefix, filter, page.cursor(), snapshot.asOf(), page.limit()),
+        page.limit(),
+        Credential::getId);
+  }
+
+  /** Returns the credential after every acknowledged change. */
+  public Optional<Credential> findCredential(Credential.Kind kind, String id) {
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    return Optional.ofNullable(snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf()));
   }
 
   /** Changing a user's role ends the previous token. */
   public Registration putUser(Principal admin, String userId, Credential.Role role) {
-    var credential = Credential.newBuilder().setKind(Credential.Kind.USER).setId(userId);
+    return putUser(admin, userId, role, 0);
+  }
+
+  /** {@code expiresAt} is as for a device. */
+  public Registration putUser(
+      Principal admin, String userId, Credential.Role role, long expiresAt) {
+    var credential =
+        Credential.newBuilder().setExpiresAt(expiresAt).setKind(Credential.Kind.USER).setId(userId);
     return registerCredential(admin, credential.setRole(role), snapshot -> new Proposal());
   }
 
@@ -195,6 +247,7 @@ public final class AccessService {
 
   private Registration registerCredential(
       Principal admin, Credential.Builder credential, Function<Snapshot, Proposal> planner) {
+    long requestedExpiry = credential.getExpiresAt();
     Position position =
         transactions.commitExclusive(
             admin,
@@ -207,10 +260,21 @@ public final class AccessService {
                       .getCredentials()
                       .get(credential.getKind(), credential.getId(), snapshot.asOf());
               int minGeneration = computeMinGeneration(snapshot);
-              credential.setGeneration(minGeneration);
+              credential.setGeneration(minGeneration).setExpiresAt(requestedExpiry);
+              if (Principal.hasExpired(credential.build(), snapshot.asOf())) {
+                throw new LedgerException(
+                    Code.INVALID_REQUEST,
+                    "expiresAt must be after the system time "
+                        + Transactions.formatTime(snapshot.asOf()));
+              }
               if (existing != null) {
+                boolean hasEnded =
+                    existing.getRevoked() || Principal.hasExpired(existing, snapshot.asOf());
+                if (!hasEnded && credential.getExpiresAt() == 0) {
+                  credential.setExpiresAt(existing.getExpiresAt());
+                }
                 boolean renews =
-                    existing.getRevoked()
+                    hasEnded
                         || existing.getRole() != credential.getRole()
                         || !existing.getClinicianId().equals(credential.getClinicianId());
                 credential.setGeneration(

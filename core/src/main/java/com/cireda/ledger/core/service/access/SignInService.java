@@ -47,6 +47,17 @@ public final class SignInService {
         .systemTime();
   }
 
+  /** Audits that the identity provider has authenticated {@code subject} as {@code principal}. */
+  public long recordProviderSignIn(Principal principal, String subject) {
+    return new Transactions(cluster, null)
+        .commitPlan(
+            principal,
+            snapshot ->
+                Transactions.addAudit(
+                    new Proposal(), snapshot, principal, "signInWithProvider", "", subject))
+        .systemTime();
+  }
+
   /** The entry stores the refusal that every later redemption gets. */
   private static Proposal planRedemption(Snapshot snapshot, SignInCode code) {
     Refusals.checkNotRefused(snapshot.catalog(), code.formatId());
@@ -65,10 +76,13 @@ public final class SignInService {
 
   private static Principal getPrincipal(Snapshot snapshot, Credential.Kind kind, String id) {
     Credential credential = snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf());
-    if (credential == null || credential.getRevoked()) {
+    if (credential == null
+        || credential.getRevoked()
+        || Principal.hasExpired(credential, snapshot.asOf())) {
       throw new LedgerException(
           Code.NOT_FOUND,
-          new Principal(kind, id, 1).formatActor() + " is not registered, or its token is revoked");
+          new Principal(kind, id, 1).formatActor()
+              + " is not registered, or its token is revoked or has expired");
     }
     return Principal.of(credential);
   }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.api;
 
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.CaseloadService;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
@@ -148,6 +149,10 @@ public final class Ledger {
 
   public SyncService getSync() {
     return sync;
+  }
+
+  public CaseloadService getCaseloads() {
+    return new CaseloadService(new Transactions(cluster, null));
   }
 
   public TabletService getTablets() {

@@ -14,7 +14,9 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.EnumNames;
+import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.server.gateway.json.Times;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -23,7 +25,7 @@ import java.util.List;
 /** Credentials and signing-key rotation. */
 public final class AccessRoutes {
   private static final EnumNames<Credential.Role> ROLES =
-      new EnumNames<>(EnumSet.range(Credential.Role.AUDITOR, Credential.Role.ADMIN));
+      new EnumNames<>(EnumSet.range(Credential.Role.AUDITOR, Credential.Role.SCHEDULER));
   private static final EnumNames<Credential.Kind> KINDS =
       new EnumNames<>(EnumSet.range(Credential.Kind.USER, Credential.Kind.SOURCE));
 
@@ -40,6 +42,8 @@ public final class AccessRoutes {
         Route.of(HttpMethod.PUT, "/v1/sources/{sourceId}", Access.ADMIN, this::putSource),
         Route.post("/v1/devices", Access.ADMIN, this::putDevice),
         Route.get("/v1/devices", Access.ANY_USER, this::listDevices),
+        Route.get("/v1/devices/{deviceId}", Access.ANY_USER, this::readDevice),
+        Route.get("/v1/users", Access.ADMIN_OR_AUDITOR, this::listUsers),
         Route.post("/v1/users", Access.ADMIN, this::putUser),
         Route.post("/v1/credentials/revocations", Access.ADMIN, this::revokeCredential)
             .withPriority(Priority.IDENTITY),
@@ -54,12 +58,16 @@ public final class AccessRoutes {
   }
 
   private Reply putDevice(Request request) {
-    record Body(String deviceId, String clinicianId) {}
+    record Body(String deviceId, String clinicianId, long expiresAt) {}
     Body body =
         request.decodeBody(fields ->
-            new Body(fields.getIdentifier("deviceId"), fields.getIdentifier("clinicianId")));
+            new Body(
+                fields.getIdentifier("deviceId"),
+                fields.getIdentifier("clinicianId"),
+                readExpiry(fields)));
     return replyWithToken(
-        getAccess(request).putDevice(request.getCaller(), body.deviceId(), body.clinicianId()));
+        getAccess(request)
+            .putDevice(request.getCaller(), body.deviceId(), body.clinicianId(), body.expiresAt()));
   }
 
   private Reply listDevices(Request request) {
@@ -71,28 +79,79 @@ public final class AccessRoutes {
             .listDevices(
                 request.getCaller(),
                 Queries.getFilter(request, "prefix"),
+                Queries.getFilter(request, "clinicianId"),
                 Queries.getPage(request)),
-        (json, device) -> {
-          json.put("deviceId", device.getCurrent().getId());
-          writeAssignment(json, device.history().getLast());
-          json.putObjects("assignments", device.history(), AccessRoutes::writeAssignment);
+        AccessRoutes::writeDevice);
+  }
+
+  private Reply readDevice(Request request) {
+    return Replies.ofRead(
+        ledger
+            .getCaseloads()
+            .readDevice(
+                request.getCaller(),
+                request.getPathIdentifier("deviceId"),
+                Queries.findAsOf(request)),
+        (json, contents) -> {
+          writeDevice(json, contents.assignments());
+          json.putSystemTimeOrNull("lastSyncAt", contents.lastSyncAt());
+          json.putStrings("heldMemberIds", contents.heldMemberIds());
+          json.putStrings("decidedMemberIds", contents.decidedMemberIds());
         });
+  }
+
+  private Reply listUsers(Request request) {
+    return Replies.ofPage(
+        request,
+        "users",
+        ledger
+            .getAccess()
+            .listUsers(
+                request.getCaller(),
+                Queries.getFilter(request, "prefix"),
+                Queries.getPage(request)),
+        (json, user) -> {
+          json.put("userId", user.getId());
+          json.put("role", user.getRole());
+          writeValidity(json, user);
+        });
+  }
+
+  private static long readExpiry(JsonFields fields) {
+    return fields.find("expiresAt", Times::parseTime).map(time -> Math.max(time, 1)).orElse(0L);
+  }
+
+  private static void writeValidity(JsonWriter json, Credential credential) throws IOException {
+    json.put("revoked", credential.getRevoked());
+    if (credential.getExpiresAt() != 0) {
+      json.putTime("expiresAt", credential.getExpiresAt());
+    }
+  }
+
+  private static void writeDevice(JsonWriter json, Assignments device) throws IOException {
+    json.put("deviceId", device.getCurrent().getId());
+    writeAssignment(json, device.history().getLast());
+    json.putObjects("assignments", device.history(), AccessRoutes::writeAssignment);
   }
 
   private static void writeAssignment(JsonWriter json, Assignments.Assignment assignment)
       throws IOException {
     json.put("clinicianId", assignment.credential().getClinicianId());
-    json.put("revoked", assignment.credential().getRevoked());
+    writeValidity(json, assignment.credential());
     json.putSystemTime("systemTime", assignment.systemTime());
   }
 
   private Reply putUser(Request request) {
-    record Body(String userId, Credential.Role role) {}
+    record Body(String userId, Credential.Role role, long expiresAt) {}
     Body body =
-        request.decodeBody(
-            fields -> new Body(fields.getIdentifier("userId"), fields.get("role", ROLES::parse)));
+        request.decodeBody(fields ->
+            new Body(
+                fields.getIdentifier("userId"),
+                fields.get("role", ROLES::parse),
+                readExpiry(fields)));
     return replyWithToken(
-        getAccess(request).putUser(request.getCaller(), body.userId(), body.role()));
+        getAccess(request)
+            .putUser(request.getCaller(), body.userId(), body.role(), body.expiresAt()));
   }
 
   private Reply revokeCredential(Request request) {

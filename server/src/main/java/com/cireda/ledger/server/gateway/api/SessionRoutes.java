@@ -45,7 +45,7 @@ public final class SessionRoutes {
             .withMaxBodyBytes(MAX_REDEMPTION_BYTES),
         Route.post(
             "/v1/session/revocation",
-            Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.DEVICE),
+            Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SCHEDULER, Role.DEVICE),
             this::revokeOwnToken));
   }
 
@@ -62,7 +62,7 @@ public final class SessionRoutes {
           });
         };
     return List.of(
-        Route.get("/v1/session", Access.ANY_USER, handler).withPriority(Priority.STATUS));
+        Route.get("/v1/session", Access.ANY_SESSION, handler).withPriority(Priority.STATUS));
   }
 
   private Reply issueCode(Request request) {

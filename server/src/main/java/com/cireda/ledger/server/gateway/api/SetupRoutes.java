@@ -5,6 +5,7 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.format.ObservationJson;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -27,9 +28,11 @@ public final class SetupRoutes {
   }
 
   public List<Route> getRoutes() {
+    Access schedulers = Access.of(Role.ADMIN, Role.SCHEDULER);
     return List.of(
         Route.postBatch("/v1/members", Access.ADMIN_OR_STEWARD, this::enrollMembers),
-        Route.postBatch("/v1/visits", Access.ADMIN, this::putVisits),
+        Route.postBatch("/v1/visits", schedulers, this::putVisits),
+        Route.get("/v1/visits", Access.ANY_SESSION, this::listVisits),
         Route.post("/v1/admin/clock", Access.ADMIN, this::advanceClock));
   }
 
@@ -45,6 +48,29 @@ public final class SetupRoutes {
         request.decodeBody(body ->
             body.getObjects("visits", ObservationJson.MAX_ROW_COUNT, MemberJson::readVisit));
     return Replies.ofCommit(getSetup(request).putVisits(request.getCaller(), visits));
+  }
+
+  private Reply listVisits(Request request) {
+    String clinicianId = Queries.getFilter(request, "clinicianId");
+    if (clinicianId.isEmpty()) {
+      throw Problem.INVALID_REQUEST
+          .toException("clinicianId is required")
+          .withProperty("field", "clinicianId");
+    }
+    return Replies.ofPage(
+        request,
+        "visits",
+        ledger
+            .getCaseloads()
+            .listVisits(
+                request.getCaller(),
+                clinicianId,
+                Queries.getTimeRange(request),
+                Queries.getPage(request)),
+        (json, visit) -> {
+          MemberJson.writeVisit(json, visit);
+          json.put("memberId", visit.getMemberId());
+        });
   }
 
   private Reply advanceClock(Request request) {

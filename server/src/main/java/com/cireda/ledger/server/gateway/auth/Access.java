@@ -17,6 +17,10 @@ public record Access(Set<Role> roles) {
   public static final Access ADMIN_OR_AUDITOR = of(Role.ADMIN, Role.AUDITOR);
   public static final Access ANY_USER = of(Role.ADMIN, Role.AUDITOR, Role.STEWARD);
 
+  /** Unlike {@link #ANY_USER}, includes the users who may read no clinical data. */
+  public static final Access ANY_SESSION =
+      of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SCHEDULER);
+
   public static Access of(Role first, Role... others) {
     return new Access(EnumSet.of(first, others));
   }

@@ -5,6 +5,7 @@ public enum Role {
   ADMIN,
   AUDITOR,
   STEWARD,
+  SCHEDULER,
   DEVICE,
   SOURCE
 }

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.access.SignInCode;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +34,11 @@ public final class Tokens {
 
   public String issueToken(Principal principal) {
     return appendMac(TOKEN_PURPOSE, formatPrincipal(principal));
+  }
+
+  /** Returns a token that also ends at {@code expiresAt}, by the clock of the verifying node. */
+  public String issueSessionToken(Principal user, Instant expiresAt) {
+    return appendMac(TOKEN_PURPOSE, formatPrincipal(user) + "." + expiresAt.getEpochSecond());
   }
 
   /** Returns the right to upload the sealed actions of {@code device}. It is no bearer token. */
@@ -67,9 +73,14 @@ public final class Tokens {
       throw Problem.UNAUTHENTICATED.toException("The Authorization header must be 'Bearer TOKEN'");
     }
     String token = authorization.substring(SCHEME.length()).strip();
-    return MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)
-        ? Principal.ROOT
-        : parsePrincipal(verifyClaims(TOKEN_PURPOSE, token, "bearer token"));
+    if (MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)) {
+      return Principal.ROOT;
+    }
+    List<String> claims = verifyClaims(TOKEN_PURPOSE, token, "bearer token");
+    if (claims.size() > 3 && Long.parseLong(claims.get(3)) <= Instant.now().getEpochSecond()) {
+      throw Problem.UNAUTHENTICATED.toException("The session has expired");
+    }
+    return parsePrincipal(claims);
   }
 
   private static String formatPrincipal(Principal principal) {

@@ -45,12 +45,12 @@ public final class Request {
   private static final Map<String, List<String>> LISTS_BY_QUERY_NAME =
       Map.of(
           "actor", List.of("audit"),
-          "clinicianId", List.of("packages"),
+          "clinicianId", List.of("devices", "visits", "packages"),
           "history", List.of("facts"),
           "holdsWatermark", List.of("quarantine"),
           "order", List.of("audit", "packages"),
-          "since", List.of("audit", "packages"),
-          "until", List.of("audit", "packages"),
+          "since", List.of("visits", "audit", "packages"),
+          "until", List.of("visits", "audit", "packages"),
           "validAt", List.of("facts"));
 
   private final HttpMethod method;

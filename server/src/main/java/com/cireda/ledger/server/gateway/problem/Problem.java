@@ -17,6 +17,7 @@ public enum Problem {
   QUEUE_FULL(429, "queueFull"),
   INTERNAL_ERROR(500, "internalError"),
   OVERLOADED(503, "overloaded"),
+  PROVIDER_UNAVAILABLE(503, "providerUnavailable"),
   NOT_READY(503, "notReady");
 
   private final int status;

@@ -1,0 +1,123 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Page;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Which members a clinician visits, and which a device holds. */
+public record CaseloadService(Transactions transactions) {
+  private static final long ACTION_RETENTION_MICROS = TimeUnit.DAYS.toMicros(30);
+
+  /** A sync reads its caseload before it commits, by no more than this. */
+  private static final long MAX_PLAN_AGE_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  /**
+   * What a breach assessment needs.
+   *
+   * @param heldMemberIds those whose packages the last sync issued, or listed as held
+   * @param decidedMemberIds those of the uploaded actions, which a tablet retains for 30 days
+   */
+  public record DeviceContents(
+      Assignments assignments,
+      OptionalLong lastSyncAt,
+      Set<String> heldMemberIds,
+      Set<String> decidedMemberIds) {}
+
+  public AsOf<DeviceContents> readDevice(Principal user, String deviceId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "readDevice", "", deviceId);
+    Assignments assignments = snapshot.getAssignments(deviceId);
+    if (assignments.history().isEmpty()) {
+      throw new LedgerException(
+          LedgerException.Code.NOT_FOUND, "device '" + deviceId + "' is not registered");
+    }
+    var saved = new SavedActions(snapshot, deviceId);
+    DeviceSync last = saved.streamSyncsSince(0).findFirst().orElse(null);
+    var heldIds = new TreeSet<String>();
+    var decidedIds = new TreeSet<String>();
+    if (last != null) {
+      Stream.concat(
+              Stream.of(last.getSystemTime()),
+              last.getHeldPackageIdsList().stream().map(PackageIds::parseSystemTime))
+          .filter(time -> time > 0 && time <= last.getSystemTime())
+          .distinct()
+          .forEach(time -> heldIds.addAll(listIssued(snapshot.rewindTo(time), deviceId)));
+      saved
+          .streamSyncsSince(last.getSystemTime() - ACTION_RETENTION_MICROS)
+          .forEach(sync -> decidedIds.addAll(sync.getActionMemberIdsList()));
+      decidedIds.removeIf(id -> snapshot.findMember(id) == null);
+    }
+    transactions.auditMembers(
+        user, "readDevice", Stream.concat(heldIds.stream(), decidedIds.stream()));
+    OptionalLong lastSyncAt =
+        last == null ? OptionalLong.empty() : OptionalLong.of(last.getSystemTime());
+    return new AsOf<>(
+        snapshot.asOf(), new DeviceContents(assignments, lastSyncAt, heldIds, decidedIds));
+  }
+
+  /** Lists the members whose packages the device received at the time of {@code synced}. */
+  private static List<String> listIssued(Snapshot synced, String deviceId) {
+    long time = synced.asOf();
+    String clinicianId = synced.getAssignments(deviceId).getClinicianId(time);
+    List<String> candidateIds =
+        Stream.of(time - MAX_PLAN_AGE_MICROS, time)
+            .flatMap(asOf ->
+                synced.catalog().getSchedule().listCaseload(clinicianId, asOf).keySet().stream())
+            .distinct()
+            .toList();
+    Iterator<List<Row>> answers =
+        synced.streamRows(candidateIds.stream().map(id -> synced.planEventRead(id, time)).toList());
+    var issuedIds = new ArrayList<String>();
+    for (String memberId : candidateIds) {
+      MemberEvent event = FlatEvent.parseFirst(answers.next());
+      if (event != null && event.hasIssuedPackage() && event.getDeviceId().equals(deviceId)) {
+        issuedIds.add(memberId);
+      }
+    }
+    return issuedIds;
+  }
+
+  /**
+   * Lists by start the uncancelled visits of {@code clinicianId} that start within {@code range}.
+   */
+  public Page<Visit> listVisits(
+      Principal user, String clinicianId, TimeRange range, PageRequest page) {
+    var after = Visit.newBuilder().setClinicianId(clinicianId).setStart(range.since());
+    if (!page.cursor().isEmpty()) {
+      String[] parts = page.cursor().split(" ", 2);
+      Long start = Longs.tryParse(parts[0]);
+      if (start == null || parts.length < 2) {
+        throw PageRequest.createCursorError();
+      }
+      after.setStart(start).setVisitId(parts[1]);
+    }
+    Snapshot snapshot =
+        transactions.beginAuditedRead(user, page.asOf(), "listVisits", "", clinicianId);
+    List<Visit> visits =
+        snapshot
+            .catalog()
+            .getSchedule()
+            .listClinicianVisits(after.build(), range.until(), snapshot.asOf(), page.limit());
+    transactions.auditMembers(user, "listVisits", visits.stream().map(Visit::getMemberId));
+    return new Page<>(
+        snapshot.asOf(),
+        visits,
+        visits.size() < page.limit()
+            ? null
+            : visits.getLast().getStart() + " " + visits.getLast().getVisitId());
+  }
+}

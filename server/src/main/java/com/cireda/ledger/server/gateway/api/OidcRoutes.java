@@ -1,0 +1,200 @@
+package com.cireda.ledger.server.gateway.api;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.server.gateway.admission.Priority;
+import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.auth.Tokens;
+import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.http.Request;
+import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.json.InvalidValueException;
+import com.cireda.ledger.server.gateway.json.JsonFields;
+import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.oidc.IdentityProvider;
+import com.cireda.ledger.server.gateway.oidc.IdentityProvider.Identity;
+import com.cireda.ledger.server.gateway.problem.Problem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges a sign-in at the identity provider for a token of this cluster
+ * (journal/single-sign-on.md).
+ */
+public final class OidcRoutes {
+  /** Keeps the provider's users apart from those that an administrator registers. */
+  private static final String ID_PREFIX = "sso:";
+
+  private static final String CLINICIAN_ROLE = "clinician";
+  private static final int MAX_BODY_BYTES = 32 << 10;
+
+  /** Bounds how long a disabled user keeps a console session. */
+  private static final Duration MAX_SESSION_LIFETIME = Duration.ofMinutes(15);
+
+  /** The provider's cookie on a lost tablet must not be enough to replace its passphrase. */
+  private static final Duration MAX_TABLET_AUTHENTICATION_AGE = Duration.ofMinutes(5);
+
+  private final Ledger ledger;
+  private final Tokens tokens;
+  private final @Nullable IdentityProvider provider;
+
+  public OidcRoutes(Ledger ledger, Tokens tokens, @Nullable Path settingsFile) throws IOException {
+    this.ledger = ledger;
+    this.tokens = tokens;
+    provider = settingsFile == null ? null : new IdentityProvider(settingsFile);
+  }
+
+  public List<Route> getRoutes() {
+    return Stream.of(
+            Route.get("/v1/oidc", Access.PUBLIC, _ -> describeProvider()),
+            Route.post("/v1/oidc/sessions", Access.PUBLIC, this::signIn),
+            Route.post("/v1/oidc/refreshes", Access.PUBLIC, this::refreshSession))
+        .map(route -> route.withPriority(Priority.INTERACTIVE).withMaxBodyBytes(MAX_BODY_BYTES))
+        .toList();
+  }
+
+  private IdentityProvider getProvider() {
+    if (provider == null) {
+      throw Problem.NOT_FOUND.toException("This node has no oidcFile");
+    }
+    return provider;
+  }
+
+  private Reply describeProvider() {
+    String url = provider == null ? "" : provider.getAuthorizationUrl();
+    return Reply.ofJson(json -> json.putIfNotEmpty("authorizationUrl", url));
+  }
+
+  private Reply signIn(Request request) {
+    record Body(String kind, String deviceId, Supplier<Identity> authenticator) {}
+    Body body =
+        request.decodeBody(fields ->
+            new Body(
+                fields.get("kind", text -> Texts.checkChoice(text, "user", "device")),
+                fields.find("deviceId", Texts::checkIdentifier).orElse(""),
+                decodeProof(fields)));
+    Identity identity = body.authenticator().get();
+    Principal principal =
+        body.kind().equals("device")
+            ? registerDevice(identity, body.deviceId())
+            : registerUser(identity);
+    var _ = ledger.getSignIn().recordProviderSignIn(principal, identity.subject());
+    return createReply(principal, identity);
+  }
+
+  private Supplier<Identity> decodeProof(JsonFields fields) {
+    if (fields.hasField("idToken")) {
+      String idToken = fields.get("idToken", Texts::checkReason);
+      return () -> getProvider().verifyIdToken(idToken);
+    }
+    String code = fields.get("code", Texts::checkReason);
+    String redirectUri = fields.get("redirectUri", Texts::checkLabel);
+    String codeVerifier = fields.get("codeVerifier", Texts::checkLabel);
+    String nonce = fields.get("nonce", Texts::checkLabel);
+    return () -> getProvider().redeemCode(code, redirectUri, codeVerifier, nonce);
+  }
+
+  /** Needs the session's token too, so that a sign-out or revocation ends its refresh token. */
+  private Reply refreshSession(Request request) {
+    record Body(String token, String refreshToken) {}
+    Body body =
+        request.decodeBody(fields ->
+            new Body(
+                fields.get("token", Texts::checkLabel),
+                fields.get("refreshToken", Texts::checkReason)));
+    Principal user = tokens.verifyToken("Bearer " + body.token());
+    ledger.getAccess().confirmPrincipal(user);
+    Identity identity = getProvider().redeemRefreshToken(body.refreshToken());
+    if (!user.id().equals(ID_PREFIX + identity.username())
+        || ledger.getAccess().authenticatePrincipal(user).getRole() != getConsoleRole(identity)) {
+      throw Problem.UNAUTHENTICATED.toException(
+          "The session's user or role has changed; sign in again");
+    }
+    return createReply(user, identity);
+  }
+
+  private static Credential.Role getConsoleRole(Identity identity) {
+    return identity.roles().stream()
+        .filter(role -> !role.equals(CLINICIAN_ROLE))
+        .map(role -> Credential.Role.valueOf(role.toUpperCase(Locale.ROOT)))
+        .findFirst()
+        .orElseThrow(() ->
+            Problem.FORBIDDEN.toException(
+                identity.username() + " is in no group that may use the console"));
+  }
+
+  private Principal registerUser(Identity identity) {
+    String userId = checkId(ID_PREFIX + identity.username());
+    Credential.Role role = getConsoleRole(identity);
+    // Each registration adds a version to the user's history.
+    return ledger
+        .getAccess()
+        .findCredential(Credential.Kind.USER, userId)
+        .filter(user -> !user.getRevoked() && user.getExpiresAt() == 0 && user.getRole() == role)
+        .map(Principal::of)
+        .orElseGet(() -> ledger.getAccess().putUser(Principal.ROOT, userId, role).principal());
+  }
+
+  /**
+   * Keeps {@code previousId} if it is the clinician's, or a generated id that a restore has lost.
+   */
+  private Principal registerDevice(Identity identity, String previousId) {
+    if (!identity.roles().contains(CLINICIAN_ROLE)) {
+      throw Problem.FORBIDDEN.toException(identity.username() + " is in no group of clinicians");
+    }
+    if (identity.authenticatedAt().plus(MAX_TABLET_AUTHENTICATION_AGE).isBefore(Instant.now())) {
+      throw Problem.UNAUTHENTICATED.toException(
+          "The ID token's auth_time is missing, or over 5 minutes ago");
+    }
+    String clinicianId = checkId(identity.username());
+    boolean keepsId =
+        ledger
+            .getAccess()
+            .findCredential(Credential.Kind.DEVICE, previousId)
+            .map(device -> !device.getRevoked() && device.getClinicianId().equals(clinicianId))
+            .orElse(previousId.startsWith(ID_PREFIX));
+    String deviceId =
+        keepsId
+            ? previousId
+            : ID_PREFIX + Long.toHexString(UUID.randomUUID().getMostSignificantBits());
+    return ledger.getAccess().putDevice(Principal.ROOT, deviceId, clinicianId).principal();
+  }
+
+  private static String checkId(String id) {
+    try {
+      return Texts.checkIdentifier(id);
+    } catch (InvalidValueException e) {
+      throw Problem.FORBIDDEN.toException("The user name " + e.getMessage());
+    }
+  }
+
+  private Reply createReply(Principal principal, Identity identity) {
+    Instant now = Instant.now();
+    Instant expiresAt =
+        Collections.min(List.of(identity.expiresAt(), now.plus(MAX_SESSION_LIFETIME)));
+    if (!expiresAt.isAfter(now)) {
+      throw Problem.UNAUTHENTICATED.toException("The ID token has expired");
+    }
+    return Reply.ofJson(json -> {
+      json.put("id", principal.id());
+      if (principal.kind() == Credential.Kind.DEVICE) {
+        json.put("token", tokens.issueToken(principal));
+      } else {
+        json.put("token", tokens.issueSessionToken(principal, expiresAt));
+        json.put("expiresInSeconds", Duration.between(now, expiresAt).toSeconds());
+        json.putIfNotEmpty("refreshToken", Objects.requireNonNullElse(identity.refreshToken(), ""));
+      }
+    });
+  }
+}

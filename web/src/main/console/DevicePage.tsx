@@ -1,0 +1,36 @@
+import { Panel, Time } from "../shared/components";
+import { encodePath } from "../shared/http";
+import type { Schemas } from "../shared/schemas";
+import { AssignmentText, TokenControls } from "./credentials";
+import { Query } from "./queries";
+import { formatRoute } from "./routes";
+import { Table } from "./tables";
+
+export function DevicePage({ deviceId }: { deviceId: string }) {
+  return (
+    <Query<Schemas["DeviceContents"]> path={encodePath`/v1/devices/${deviceId}`}>
+      {({ assignments, revoked, lastSyncAt, heldMemberIds, decidedMemberIds }, reload) => (
+        <>
+          <h1>Device {deviceId}</h1>
+          <Panel title="Access">
+            {assignments.map((item) => (
+              <AssignmentText key={item.systemTime} {...item} />
+            ))}
+            <p>Last sync: {lastSyncAt ? <Time value={lastSyncAt} /> : "never"}</p>
+            {!revoked && <TokenControls kind="device" id={deviceId} onRevoked={reload} />}
+          </Panel>
+          <Panel title="Members that it may hold">
+            <Table
+              rows={[...new Set([...heldMemberIds, ...decidedMemberIds])]}
+              columns={{
+                Member: (id) => <a href={formatRoute("members", id)}>{id}</a>,
+                Package: (id) => (heldMemberIds.includes(id) ? "Yes" : "No"),
+                "Recent decisions": (id) => (decidedMemberIds.includes(id) ? "Yes" : "No"),
+              }}
+            />
+          </Panel>
+        </>
+      )}
+    </Query>
+  );
+}
