@@ -48,7 +48,11 @@ public record Recommendation(
       @Nullable String reason,
       @Nullable Integer daysSupply,
       @Nullable List<String> qualifiers,
-      boolean contradicted) {}
+      boolean contradicted,
+      @Nullable String system,
+      @Nullable String directions,
+      @Nullable String prescriber,
+      @Nullable String author) {}
 
   /** {@code reason} is sourceBehind or pendingRecompute. */
   public record StaleReason(String reason, @Nullable String sourceId, @Nullable String kind) {}

@@ -1,6 +1,7 @@
 package com.cireda.ledger.client.compact;
 
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.protocol.Wire;
 import com.google.protobuf.ByteString;
@@ -23,7 +24,11 @@ public final class CompactCodec {
           "dismiss",
           Wire.Action.Kind.DISMISS,
           "defer",
-          Wire.Action.Kind.DEFER);
+          Wire.Action.Kind.DEFER,
+          "observe",
+          Wire.Action.Kind.OBSERVE,
+          "retract",
+          Wire.Action.Kind.RETRACT);
 
   private record Citation(
       String memberId, String packageId, String recommendationId, int version) {}
@@ -129,6 +134,9 @@ public final class CompactCodec {
             .setWasConflict(Boolean.TRUE.equals(action.wasConflict()));
     if (action.overrideReason() != null) {
       wire.setOverrideReason(action.overrideReason());
+    }
+    if (action.observation() != null) {
+      wire.setObservationBytes(ByteString.copyFrom(Json.encode(action.observation())));
     }
     if (action.note() != null) {
       wire.setNote(action.note());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.AccessReply;
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
@@ -195,12 +196,7 @@ public final class Tablet {
    */
   public synchronized Action recordDecision(
       MemberPackage shown, Recommendation recommendation, Decision decision) {
-    if (!shown.systemTime().isAfter(accessEndTime)) {
-      throw new IllegalStateException(
-          "the access of this package's clinician to device "
-              + client.getDeviceId()
-              + " has ended");
-    }
+
     checkText("overrideReason", decision.overrideReason());
     checkText("note", decision.note());
     var action =
@@ -215,6 +211,41 @@ public final class Tablet {
             decision.overrideReason(),
             decision.note(),
             decision.deferUntil());
+    return queueAction(shown, action);
+  }
+
+  /** As {@link #recordDecision}, for a finding about the member of {@code shown}. */
+  public synchronized Action recordFinding(MemberPackage shown, Finding finding) {
+    Instant now = clock.instant().truncatedTo(ChronoUnit.MILLIS);
+    return queueAction(
+        shown,
+        Action.ofFinding(
+            outbox.getLastSequence() + 1,
+            shown,
+            "observe",
+            now,
+            finding.withDefaultTime(now.plusMillis(clockLagMillis))));
+  }
+
+  /** Queues the withdrawal of the clinician's own mistaken {@code finding}. */
+  public synchronized Action retractFinding(MemberPackage shown, Finding finding) {
+    return queueAction(
+        shown,
+        Action.ofFinding(
+            outbox.getLastSequence() + 1,
+            shown,
+            "retract",
+            clock.instant().truncatedTo(ChronoUnit.MILLIS),
+            finding));
+  }
+
+  private synchronized Action queueAction(MemberPackage shown, Action action) {
+    if (!shown.systemTime().isAfter(accessEndTime)) {
+      throw new IllegalStateException(
+          "the access of this package's clinician to device "
+              + client.getDeviceId()
+              + " has ended");
+    }
     if (hasFailedSave) {
       saveState(outbox, packages);
     }

@@ -4,9 +4,13 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.summary.ChartSummarizer;
+import com.cireda.ledger.core.view.ChartSummary;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class StandingVersions {
   private final Transactions transactions;
   private String lastDeviceId = "";
+  private List<String> memberIds = List.of();
 
   public StandingVersions(Cluster cluster) {
     transactions = new Transactions(cluster, null);
@@ -32,7 +37,7 @@ public final class StandingVersions {
       return null;
     }
     lastDeviceId = devices.getFirst().getId();
-    List<String> memberIds =
+    memberIds =
         List.copyOf(
             snapshot
                 .catalog()
@@ -47,5 +52,26 @@ public final class StandingVersions {
     }
     ids.removeIf(needsContent.negate());
     return snapshot.streamVersions(ids);
+  }
+
+  /**
+   * Summarizes those charts of the last device that are on this node, and that {@code rendered}
+   * lacks.
+   */
+  public void summarizeCharts(RenderedCharts rendered, BiConsumer<String, ChartSummary> consumer) {
+    for (String memberId : memberIds) {
+      OptionalLong changedAt = transactions.getLocalSnapshot().cluster().watchChart(memberId);
+      Snapshot snapshot = transactions.getLocalSnapshot();
+      if (changedAt.isPresent()
+          && !rendered.tryHoldChart(memberId, changedAt.getAsLong(), snapshot)) {
+        consumer.accept(
+            memberId,
+            snapshot.readChart(
+                memberId,
+                chart ->
+                    ChartSummarizer.summarizeChart(
+                        chart, snapshot.getEnvironment(), snapshot.asOf())));
+      }
+    }
   }
 }

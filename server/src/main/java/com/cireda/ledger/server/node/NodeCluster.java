@@ -18,6 +18,7 @@ import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.server.sync.SyncSubmitter;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -148,5 +149,17 @@ public final class NodeCluster implements Cluster {
     answers = List.of();
     reservation.reserveBytes(byteCount);
     return reader.get();
+  }
+
+  @Override
+  public OptionalLong watchChart(String memberId) {
+    PartitionReplica replica = replicas.findPartition(getCatalog().getPartition(memberId));
+    return replica == null || !replica.isCaughtUp()
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            replica
+                .getPartition()
+                .getChartWatches()
+                .watchChart(memberId, replica.getProgress().systemTime()));
   }
 }

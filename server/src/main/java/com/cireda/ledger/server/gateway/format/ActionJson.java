@@ -58,6 +58,10 @@ public final class ActionJson {
     }
     reader.requireField(action.getSequence() != 0, "sequence");
     if (observation != null && Findings.isFinding(action)) {
+      // As in the compact form, a finding may cite the empty recommendation.
+      if (action.getInvalidCause().equals("recommendationId cannot be \"\"")) {
+        action.clearInvalidCause();
+      }
       action.removeExtraFields(
           Iterables.indexOf(
               action.getExtraFieldsList(), extra -> extra.getName().equals(FindingJson.FIELD)));

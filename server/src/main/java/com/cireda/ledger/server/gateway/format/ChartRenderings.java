@@ -33,6 +33,7 @@ public final class ChartRenderings {
 
   private final ByteCache contentsByDigest;
   private final Function<ChartSummary, byte[]> renderer;
+  private volatile boolean isUsed;
 
   public ChartRenderings(
       ByteCache headers, ByteCache contentsByDigest, Function<ChartSummary, byte[]> renderer) {
@@ -41,7 +42,13 @@ public final class ChartRenderings {
     this.renderer = renderer;
   }
 
+  /** Whether a request has needed a chart in this representation. */
+  public boolean isUsed() {
+    return isUsed;
+  }
+
   public Rendering addSummary(String memberId, ChartSummary summary) {
+    isUsed = true;
     byte[] content = renderer.apply(summary);
     byte[] digest = CompactFormat.createDigest().digest(content);
     if (contentsByDigest.get(digest, true) == null) {

@@ -121,6 +121,15 @@ public final class VersionCache {
         var _ = generation.json().addVersion(version);
       }
     }
+    for (ChartRenderings charts :
+        List.of(generation.compactCharts(), generation.jsonCharts().getRenderings())) {
+      if (charts.isUsed()) {
+        source.summarizeCharts(
+            (memberId, changedAt, snapshot) ->
+                charts.findDigest(memberId, changedAt, snapshot) != null,
+            charts::addSummary);
+      }
+    }
     return true;
   }
 

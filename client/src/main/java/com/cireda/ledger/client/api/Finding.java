@@ -1,0 +1,82 @@
+package com.cireda.ledger.client.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a clinician measured or learned at a visit.
+ *
+ * @param type vital, allergy or medicationStatement
+ * @param validFrom null for the time at which it is recorded
+ */
+public record Finding(
+    String type,
+    String system,
+    String code,
+    @Nullable String display,
+    @Nullable Double value,
+    @Nullable String unit,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean negated,
+    @Nullable Instant validFrom,
+    @Nullable Instant validTo) {
+  public static Finding ofVital(Coding sign, double value, String unit) {
+    return new Finding(
+        "vital", sign.system(), sign.code(), sign.display(), value, unit, false, null, null);
+  }
+
+  public static Finding ofAllergy(Coding allergen) {
+    return new Finding(
+        "allergy",
+        allergen.system(),
+        allergen.code(),
+        allergen.display(),
+        null,
+        null,
+        false,
+        null,
+        null);
+  }
+
+  /** The rules count the drug as taken until {@code validTo}, even after its order ends. */
+  public static Finding ofTaking(Coding drug, Instant validTo) {
+    return new Finding(
+        "medicationStatement",
+        drug.system(),
+        drug.code(),
+        drug.display(),
+        null,
+        null,
+        false,
+        null,
+        validTo);
+  }
+
+  public static Finding ofStopped(Coding drug) {
+    return new Finding(
+        "medicationStatement",
+        drug.system(),
+        drug.code(),
+        drug.display(),
+        null,
+        null,
+        true,
+        null,
+        null);
+  }
+
+  /** Returns this finding with {@code time} as its start, unless it has one. */
+  public Finding withDefaultTime(Instant time) {
+    return new Finding(
+        type,
+        system,
+        code,
+        display,
+        value,
+        unit,
+        negated,
+        Objects.requireNonNullElse(validFrom, time),
+        validTo);
+  }
+}
