@@ -56,17 +56,17 @@ final class SimulatedCluster {
   }
 
   /** Connects to a random node. {@code onAdmitted} gets each admitted entry's system time. */
-  /** Counts the gateways' reads of partitions. */
-  int getReadCount() {
-    return readCount;
-  }
-
   Cluster connectGateway(LongConsumer onAdmitted) {
     return connectGateway(onAdmitted, () -> {});
   }
 
   Cluster connectGateway(LongConsumer onAdmitted, Runnable beforeSubmit) {
     return new Connection(pickNode(), onAdmitted, beforeSubmit);
+  }
+
+  /** Counts the gateways' reads of partitions. */
+  int getReadCount() {
+    return readCount;
   }
 
   /** Returns false, and abandons {@code request}, if it waits for an entry that the log lacks. */
