@@ -42,7 +42,9 @@ export async function computeHeldDigests(held: Uint8Array[]): Promise<bigint[]> 
  */
 export function expandBundle(wire: Wire.PackageBundle, held: Uint8Array[]): Bundle {
   const expandContent = ({ form }: Wire.Content) =>
-    (form.case === "heldIndex" ? held[form.value] : form.value?.slice()) ?? new Uint8Array();
+    form.case === "plain"
+      ? form.value.slice()
+      : (form.case === "heldIndex" && held[form.value]) || new Uint8Array();
   return {
     header: {
       manifest: wire.manifest.slice(),
