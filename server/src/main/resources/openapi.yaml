@@ -3114,7 +3114,7 @@ components:
     Status:
       description: Counts and sizes cover this node's replicas.
       type: object
-      required: [nodeId, ready, waitingFor, warnings, clockSkewMillis, settled, leaderId, voterCount, appliedIndex, systemTime, pendingRecomputeCount, storedBytes, factBytes, nodes]
+      required: [nodeId, ready, waitingFor, warnings, clockSkewMillis, settled, leaderId, voterCount, appliedIndex, systemTime, pendingRecomputeCount, storedBytes, factBytes, nodes, zones]
       properties:
         nodeId: {type: string}
         ready: {type: boolean}
@@ -3133,15 +3133,27 @@ components:
         storedBytes: {type: integer}
         factBytes: {type: integer}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        zones: {type: array, items: {$ref: "#/components/schemas/ZoneStatus"}}
+    ZoneStatus:
+      type: object
+      required: [zone, nodeCount, reachableNodeCount, canBeLost, neededFor]
+      properties:
+        zone: {type: string}
+        nodeCount: {type: integer}
+        reachableNodeCount: {type: integer}
+        canBeLost: {type: boolean, description: The cluster would go on serving if this zone were lost now.}
+        neededFor: {type: array, items: {type: string}, description: What the other zones lack.}
     NodeStatus:
       type: object
-      required: [id, zone, url, state, voter, reachable, ready, health, appliedIndex, replicaCount, servingReplicaCount]
+      required: [id, zone, url, state, voter, voting, reachable, ready, health, roundTripMillis, appliedIndex, replicaCount, servingReplicaCount]
       properties:
         id: {type: string}
         zone: {type: string}
         url: {type: string}
         state: {enum: [active, draining, removing]}
         voter: {type: boolean}
+        voting: {type: boolean, description: "It is a voter, and its log has recovered since its last start."}
+        roundTripMillis: {type: integer, description: The shortest recent round trip from the node that answers.}
         reachable: {type: boolean}
         health: {enum: [healthy, slowResponses, slowDisk, unresponsive]}
         ready: {type: boolean}

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * application needs no polls of its own. No method blocks.
  */
 public interface NodeMonitor {
+  /** Distances within one such step are equally near. */
+  long DISTANCE_STEP_NANOS = 10_000_000;
+
   /** Sets the nodes that are polled besides the voters. */
   void setMembers(List<Peer> members);
 
@@ -23,6 +26,20 @@ public interface NodeMonitor {
   @Nullable Attachment findAttachment(String nodeId);
 
   Health getHealth(String nodeId);
+
+  /** Whether the node's copy of the log has recovered, so that it may vote. */
+  boolean hasRecoveredLog(String nodeId);
+
+  /** Returns the shortest recent round trip to the node; 0 if it has never replied. */
+  long getDistanceNanos(String nodeId);
+
+  /** Returns the round trips of a commit: to the leader, and from there to a majority. */
+  long getCommitDistanceNanos();
+
+  /** Returns the distance in whole steps, which is 0 within a site. */
+  default long getDistanceRank(String nodeId) {
+    return getDistanceNanos(nodeId) / DISTANCE_STEP_NANOS;
+  }
 
   /** A node's attachment, whose {@code version} changes with each publication. */
   record Attachment(long version, ByteBuffer content) {}

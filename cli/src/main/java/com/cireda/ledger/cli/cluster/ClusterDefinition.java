@@ -46,7 +46,12 @@ record ClusterDefinition(
   private static final Set<String> GENERATED_FIELDS =
       Set.of("dataDir", "clusterSecret", "adminToken");
   private static final Set<String> CLUSTER_FIELDS =
-      Set.of("clusterId", HISTORY_ID_FIELD, PARTITION_COUNT_FIELD, SIMULATED_CLOCK_FIELD);
+      Set.of(
+          "clusterId",
+          HISTORY_ID_FIELD,
+          PARTITION_COUNT_FIELD,
+          SIMULATED_CLOCK_FIELD,
+          "preferredLeaderZone");
   private static final Pattern NODE_PREFIX = Pattern.compile("^n\\d+\\.");
   private static final int SECRET_BYTE_COUNT = 32;
 

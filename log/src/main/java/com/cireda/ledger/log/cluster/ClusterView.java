@@ -14,6 +14,7 @@ import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.PeerAddress;
 import com.cireda.ledger.log.format.proto.StatusRequest;
+import com.cireda.ledger.log.format.proto.VoterSet;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -71,6 +72,7 @@ public final class ClusterView implements NodeMonitor {
   /** What this node knows of one node. */
   private static final class Contact {
     final PeakDelay roundTrip = new PeakDelay();
+    final BaseDelay distance = new BaseDelay();
     volatile boolean isPolling;
 
     /** The last reply, however old. */
@@ -178,6 +180,25 @@ public final class ClusterView implements NodeMonitor {
     return detector.getHealth(nodeId);
   }
 
+  @Override
+  public boolean hasRecoveredLog(String nodeId) {
+    StatusReport report = getContact(nodeId).findCurrentReport();
+    return report != null && report.status().getRecovered();
+  }
+
+  @Override
+  public long getDistanceNanos(String nodeId) {
+    return getContact(nodeId).distance.getBaseNanos();
+  }
+
+  @Override
+  public long getCommitDistanceNanos() {
+    StatusReport current = leader;
+    return current == null
+        ? 0
+        : getDistanceNanos(current.peer().nodeId()) + current.status().getMajorityDistanceNanos();
+  }
+
   /** Whether the node has long been far slower than the others, or has not answered at all. */
   public boolean isPersistentlySlow(String nodeId) {
     return detector.isPersistentlySlow(nodeId);
@@ -254,12 +275,28 @@ public final class ClusterView implements NodeMonitor {
 
   private NodeStatus.Builder addMeasurements(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
-    NodeStatus.Builder status = ownStatus.toBuilder().setIncarnation(incarnation);
+    NodeStatus.Builder status =
+        ownStatus.toBuilder()
+            .setIncarnation(incarnation)
+            .setInPreferredZone(layout.isInPreferredZone())
+            .setMajorityDistanceNanos(computeMajorityDistanceNanos(ownStatus.getVoters()));
     for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {
       status.putRoundTripNanos(
           voter.getNodeId(), getContact(voter.getNodeId()).roundTrip.getPeakNanos(nowNanos));
     }
     return status;
+  }
+
+  /** Returns 0 if no majority is reachable. */
+  private long computeMajorityDistanceNanos(VoterSet voters) {
+    return voters.getCurrentList().stream()
+        .map(PeerAddress::getNodeId)
+        .filter(this::hasRecoveredLog)
+        .mapToLong(this::getDistanceNanos)
+        .sorted()
+        .skip(voters.getCurrentCount() / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   private void updateHealth(long nowNanos) {
@@ -312,6 +349,7 @@ public final class ClusterView implements NodeMonitor {
               } else {
                 long nowNanos = System.nanoTime();
                 contact.roundTrip.recordEnd(nowNanos);
+                contact.distance.recordSample(nowNanos - requestedNanos);
                 if (status.getIncarnation() != last.getIncarnation()) {
                   contact.roundTrip.reset(); // The wait was for a process that was down.
                 }

@@ -1,21 +1,28 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.log.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Keeps one barrier in flight. Callers that arrive meanwhile share the next one. Lock-free. */
+/**
+ * Limits the barriers in flight. Callers that arrive at the limit share the next one. Lock-free.
+ */
 final class BarrierCoalescer {
   private final Supplier<CompletableFuture<Receipt>> submitEmptyEntry;
-  private final AtomicBoolean inFlight = new AtomicBoolean();
+  private final LongSupplier commitDistanceNanos;
+  private final AtomicInteger inFlightCount = new AtomicInteger();
   private final Queue<CompletableFuture<Receipt>> callers = new ConcurrentLinkedQueue<>();
 
-  BarrierCoalescer(Supplier<CompletableFuture<Receipt>> submitEmptyEntry) {
+  BarrierCoalescer(
+      Supplier<CompletableFuture<Receipt>> submitEmptyEntry, LongSupplier commitDistanceNanos) {
+    this.commitDistanceNanos = commitDistanceNanos;
     this.submitEmptyEntry = submitEmptyEntry;
   }
 
@@ -27,7 +34,10 @@ final class BarrierCoalescer {
   }
 
   private void submitNextIfIdle() {
-    if (callers.isEmpty() || !inFlight.compareAndSet(false, true)) {
+    // Between sites, waiting for the barrier in flight would add half a commit to each read.
+    long limit = 1 + commitDistanceNanos.getAsLong() / NodeMonitor.DISTANCE_STEP_NANOS;
+    if (callers.isEmpty()
+        || inFlightCount.getAndUpdate(count -> count < limit ? count + 1 : count) >= limit) {
       return;
     }
     List<CompletableFuture<Receipt>> served = new ArrayList<>();
@@ -45,7 +55,7 @@ final class BarrierCoalescer {
                   caller.completeExceptionally(failure);
                 }
               }
-              inFlight.set(false);
+              inFlightCount.decrementAndGet();
               submitNextIfIdle();
             });
   }

@@ -69,7 +69,7 @@ public final class RatisLog implements ReplicatedLog {
     view = new ClusterView(config, knownVoters, transport);
     voter = new Voter(config, directory, transport, view, System::nanoTime);
     submitter = new Submitter(config, view, voter, transport);
-    barriers = new BarrierCoalescer(() -> submit(LogEntry.EMPTY));
+    barriers = new BarrierCoalescer(() -> submit(LogEntry.EMPTY), view::getCommitDistanceNanos);
     administration = new Administration(config, view, voter, transport);
     ownStatus = voter.getStatus();
   }

@@ -134,8 +134,8 @@ final class RemoteReader implements AutoCloseable {
   }
 
   /**
-   * Prefers a healthy voter that has not just failed, then a follower. The nodes start at different
-   * followers.
+   * Prefers a healthy voter that has not just failed, then a near one, then a follower. The nodes
+   * start at different followers.
    */
   private @Nullable Peer chooseSource(long firstIndex) throws LogTruncatedException {
     List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, firstIndex));
@@ -149,7 +149,8 @@ final class RemoteReader implements AutoCloseable {
         .min(
             Comparator.comparing((StatusReport report) ->
                     !isHealthy(report.peer()) || isReplaying(report.status()))
-                .thenComparing(report -> report.peer().equals(avoided)))
+                .thenComparing(report -> report.peer().equals(avoided))
+                .thenComparingLong(report -> view.getDistanceRank(report.peer().nodeId())))
         .map(StatusReport::peer)
         .orElse(null);
   }

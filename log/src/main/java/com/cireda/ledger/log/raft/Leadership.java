@@ -6,6 +6,7 @@ import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,14 +26,19 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a leader does besides appending: watching its quorum, and changing voters. */
 public final class Leadership {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
   private final RaftServer.Division division;
   private final ClusterView view;
   private final AdditionAnnouncer announcer;
   private final Lock voterChangeLock = new ReentrantLock();
+  private final LeaderPlacement placement = new LeaderPlacement();
   private final Duration electionTimeout;
   private final Duration quorumTimeout;
   private volatile boolean quorumReachable = true;
@@ -181,6 +187,41 @@ public final class Leadership {
         !leading || countReachableVoters() > division.getRaftConf().getCurrentPeers().size() / 2;
   }
 
+  /** Starts a handover if a better placed voter has long been ready. One thread calls this. */
+  void moveLeadershipIfDue() {
+    List<NodeStatus> candidates =
+        isAccepting()
+            ? view.listReports().stream()
+                .map(StatusReport::status)
+                .filter(this::isReadyToLead)
+                .toList()
+            : List.of();
+    Optional<NodeStatus> own =
+        candidates.stream()
+            .filter(status -> status.getNodeId().equals(division.getId().toString()))
+            .findAny();
+    placement
+        .chooseSuccessor(
+            own.orElse(NodeStatus.getDefaultInstance()),
+            own.isPresent() ? candidates : List.of(),
+            System.nanoTime())
+        .ifPresent(successorId -> {
+          LOG.info("Handing leadership over to {}, which is better placed", successorId);
+          var _ = transferTo(successorId);
+        });
+  }
+
+  /** A handover would abort the addition of a voter. */
+  private boolean isReadyToLead(NodeStatus status) {
+    return status.getRecovered()
+        && !status.getStopping()
+        && Protos.isMember(status.getVoters(), status.getNodeId())
+        && status.getVoters().getAnnouncement().getAddedCount() == 0
+        && status.getLastEntry().getIndex() - status.getAppliedIndex()
+            <= RaftSession.MAX_UNAPPLIED_ENTRIES
+        && !view.isPersistentlySlow(status.getNodeId());
+  }
+
   private long countReachableVoters() {
     return 1
         + division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
@@ -188,7 +229,7 @@ public final class Leadership {
             .count();
   }
 
-  /** Prefers a healthy voter, then the one that has applied most. */
+  /** Prefers a healthy voter, then a well placed one, then the one that has applied most. */
   private Optional<String> chooseSuccessor(Predicate<String> eligible) {
     return view.listReports().stream()
         .map(StatusReport::status)
@@ -199,6 +240,7 @@ public final class Leadership {
         .max(
             Comparator.comparing(
                     (NodeStatus status) -> view.getHealth(status.getNodeId()) == Health.HEALTHY)
+                .thenComparing(LeaderPlacement.BEST_FIRST.reversed())
                 .thenComparingLong(NodeStatus::getAppliedIndex)
                 .thenComparing(NodeStatus::getNodeId, Comparator.reverseOrder()))
         .map(NodeStatus::getNodeId);

@@ -165,6 +165,7 @@ public final class RaftSession implements AutoCloseable {
             failure.compareAndSet(
                 null, new IOException("thread " + thread.getName() + " has failed")));
     leadership.checkQuorum();
+    leadership.moveLeadershipIfDue();
     sequencer.tickIfIdle(tickIntervalNanos);
     sampleSyncDelay();
     if (stateMachine.countUnappliedEntries() <= MAX_UNAPPLIED_ENTRIES) {

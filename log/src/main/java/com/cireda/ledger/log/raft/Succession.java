@@ -102,6 +102,7 @@ final class Succession {
             Comparator.comparing(
                     (NodeStatus status) -> isSilent ? status.getLastEntry() : Protos.EMPTY_LOG,
                     Protos.POSITION_ORDER.reversed())
+                .thenComparing(LeaderPlacement.BEST_FIRST)
                 .thenComparing(NodeStatus::getNodeId))
         .map(NodeStatus::getNodeId)
         .filter(id -> !id.equals(leaderId) && view.getHealth(id) == Health.HEALTHY)

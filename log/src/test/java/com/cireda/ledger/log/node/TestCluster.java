@@ -95,7 +95,8 @@ final class TestCluster implements AutoCloseable {
             peers.stream()
                 .limit(configuredNodeCount)
                 .map(peer -> new ClusterLayout.Node(peer, "zone"))
-                .toList()),
+                .toList(),
+            /* isInPreferredZone= */ false),
         getDirectory(node),
         tls,
         initialState,

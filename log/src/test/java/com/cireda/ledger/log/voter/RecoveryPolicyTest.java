@@ -106,7 +106,7 @@ class RecoveryPolicyTest {
 
     assertThat(
             RecoveryPolicy.listAwaitedNodeIds(
-                new ClusterLayout(nodes), createVoters(voterCount).build(), repliedIds))
+                new ClusterLayout(nodes, false), createVoters(voterCount).build(), repliedIds))
         .hasSize(expectedCount);
   }
 

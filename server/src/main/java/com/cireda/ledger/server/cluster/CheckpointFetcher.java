@@ -19,12 +19,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +40,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointFetcher implements CheckpointSource {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetcher.class);
+
+  private static final int MAX_CHUNKS_IN_FLIGHT = 12;
 
   private final NodeConfig config;
   private final ReplicatedLog log;
@@ -110,7 +117,10 @@ public final class CheckpointFetcher implements CheckpointSource {
     Collections.shuffle(shuffled);
     // Every write waits for the leader, while a read can avoid any other node.
     String leaderId = log.getStatus().leaderId();
-    shuffled.sort(Comparator.comparing(source -> source.id().equals(leaderId)));
+    shuffled.sort(
+        Comparator.comparing((NodeAddress source) -> !source.zone().equals(config.node().zone()))
+            .thenComparingLong(source -> log.getMonitor().getDistanceRank(source.id()))
+            .thenComparing(source -> source.id().equals(leaderId)));
     return shuffled;
   }
 
@@ -141,14 +151,16 @@ public final class CheckpointFetcher implements CheckpointSource {
             CheckpointListing::parseFrom);
     PartialCopy partial = target.getPartialCopy(storeId);
     Path directory = partial.prepareDirectory(source.id(), listing.getFileSizesMap());
-    long byteCount = 0;
+    var chunks = new ChunkPipeline(source, listing.getCheckpointId());
+    var sizesByPath = new LinkedHashMap<Path, Long>();
     for (Map.Entry<String, Long> file : listing.getFileSizesMap().entrySet()) {
-      var request =
-          ChunkRequest.newBuilder()
-              .setCheckpointId(listing.getCheckpointId())
-              .setFileName(file.getKey());
       Path path = directory.resolve(Path.of(file.getKey()).getFileName());
-      byteCount += downloadFile(source, request, file.getValue(), path);
+      sizesByPath.put(path, file.getValue());
+      chunks.addRange(file.getKey(), Files.exists(path) ? Files.size(path) : 0, file.getValue());
+    }
+    long byteCount = 0;
+    for (Map.Entry<Path, Long> file : sizesByPath.entrySet()) {
+      byteCount += downloadFile(source, chunks, file.getValue(), file.getKey());
     }
     transport.callBulk(
         source,
@@ -163,7 +175,7 @@ public final class CheckpointFetcher implements CheckpointSource {
   }
 
   /** Returns the number of bytes that {@code path} lacked. */
-  private long downloadFile(NodeAddress source, ChunkRequest.Builder request, long size, Path path)
+  private long downloadFile(NodeAddress source, ChunkPipeline chunks, long size, Path path)
       throws IOException, InterruptedException {
     // Syncing each chunk avoids a burst of dirty pages, which would delay the log's fsync.
     try (var output =
@@ -172,13 +184,10 @@ public final class CheckpointFetcher implements CheckpointSource {
       long keptBytes = Files.size(path);
       for (long offset = keptBytes; offset < size; ) {
         long startNanos = System.nanoTime();
-        byte[] chunk =
-            transport.callBulk(
-                source,
-                PeerRequest.newBuilder().setReadChunk(request.setOffset(offset)),
-                reply -> reply);
-        if (chunk.length == 0) {
-          throw new IOException(request.getFileName() + " ends at " + offset + " of " + size);
+        byte[] chunk = chunks.receiveChunk();
+        if (chunk.length != Math.min(CheckpointServer.CHUNK_BYTES, size - offset)) {
+          throw new IOException(
+              "%s ends at %d of %d".formatted(path.getFileName(), offset + chunk.length, size));
         }
         output.write(chunk);
         offset += chunk.length;
@@ -191,6 +200,48 @@ public final class CheckpointFetcher implements CheckpointSource {
         TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
       }
       return size - keptBytes;
+    }
+  }
+
+  /** Requests a checkpoint's chunks in order, as far ahead as the round trip requires. */
+  private final class ChunkPipeline {
+    private final NodeAddress source;
+    private final ChunkRequest.Builder request;
+    private final Queue<ChunkRequest> unsent = new ArrayDeque<>();
+    private final Queue<CompletableFuture<byte[]>> inFlight = new ArrayDeque<>();
+
+    ChunkPipeline(NodeAddress source, String checkpointId) {
+      this.source = source;
+      request = ChunkRequest.newBuilder().setCheckpointId(checkpointId);
+    }
+
+    void addRange(String fileName, long startOffset, long endOffset) {
+      for (long offset = startOffset; offset < endOffset; offset += CheckpointServer.CHUNK_BYTES) {
+        unsent.add(request.setFileName(fileName).setOffset(offset).build());
+      }
+    }
+
+    byte[] receiveChunk() throws IOException, InterruptedException {
+      // Twice the bandwidth-delay product, at the rate that the load allows now.
+      long chunkNanos =
+          budget.scaleDuration(
+              TimeUnit.SECONDS.toNanos(CheckpointServer.CHUNK_BYTES)
+                  / ((long) config.copyMiBPerSecond() << 20),
+              reports.getLast(source.id()));
+      long limit =
+          Math.min(
+              MAX_CHUNKS_IN_FLIGHT,
+              2 + 2 * log.getMonitor().getDistanceNanos(source.id()) / Math.max(1, chunkNanos));
+      while (inFlight.size() < limit && !unsent.isEmpty()) {
+        inFlight.add(
+            transport.sendBulkRequest(
+                source, PeerRequest.newBuilder().setReadChunk(unsent.remove()), reply -> reply));
+      }
+      try {
+        return inFlight.remove().get();
+      } catch (ExecutionException e) {
+        throw new IOException(String.valueOf(e.getCause()), e);
+      }
     }
   }
 }

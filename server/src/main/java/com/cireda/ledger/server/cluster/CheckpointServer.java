@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Creates checkpoints of this node's replicas and serves their files to other nodes. */
 public final class CheckpointServer {
-  private static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = 1 << 20;
 
   /** An abandoned checkpoint keeps files on disk that compaction has replaced. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);

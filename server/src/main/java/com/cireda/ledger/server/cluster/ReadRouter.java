@@ -116,7 +116,7 @@ public final class ReadRouter {
 
   /**
    * Prefers a serving node that is healthy and keeps up, then this node, then one in its zone, then
-   * one that is asked anyway.
+   * the nearest, then one that is asked anyway.
    */
   private @Nullable String chooseNode(
       Topology topology,
@@ -134,8 +134,10 @@ public final class ReadRouter {
               + (isStraggler(candidateId) || wasLate(candidateId) ? 0 : 8)
               + (candidateId.equals(nodeId) ? 4 : 0)
               + (zoneNodeIds.contains(candidateId) ? 2 : 0)
-              + (chosenIds.contains(candidateId) ? 1 : 0)
-              + ThreadLocalRandom.current().nextDouble();
+              + 1.0 / (1 + monitor.getDistanceRank(candidateId))
+              + ((chosenIds.contains(candidateId) ? 1 : 0)
+                      + ThreadLocalRandom.current().nextDouble())
+                  / 4096;
       if (score > bestScore && !excludedIds.contains(candidateId)) {
         bestId = candidateId;
         bestScore = score;
@@ -193,6 +195,9 @@ public final class ReadRouter {
     private final List<Answer> failures = new ArrayList<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
 
+    /** The distance of the farthest node that has been asked. */
+    private long distanceNanos;
+
     RoutedRead(long index, List<? extends Read> reads, long startNanos, boolean isLarge) {
       this.isLarge = isLarge;
       this.index = index;
@@ -227,7 +232,7 @@ public final class ReadRouter {
                   + index);
         }
         startAttempts(List.copyOf(unanswered.values()));
-        collectAnswers(System.nanoTime() + delayNanos);
+        collectAnswers(System.nanoTime() + distanceNanos + delayNanos);
         for (Answer failure : failures) {
           failure.groups().forEach(group -> group.askedNodeIds().remove(failure.nodeId()));
         }
@@ -298,6 +303,7 @@ public final class ReadRouter {
     }
 
     private void startAttempt(Topology topology, String chosenId, List<Group> groups) {
+      distanceNanos = Math.max(distanceNanos, monitor.getDistanceNanos(chosenId));
       var batch = new ArrayList<Read>();
       groups.forEach(group -> group.readIndexes().forEach(i -> batch.add(reads.get(i))));
 

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param copyMiBPerSecond highest rate at which this node copies checkpoints
  * @param oidcFile the settings of single sign-on, which is off without them
  * @param backupDir where this node writes the backups requested from it
+ * @param preferredLeaderZone the zone whose voters lead when they can, identical on all nodes
  */
 public record NodeConfig(
     NodeAddress node,
@@ -63,7 +64,9 @@ public record NodeConfig(
     int logRetentionMiB,
     int copyMiBPerSecond,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path oidcFile,
-    Path backupDir) {
+    Path backupDir,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String preferredLeaderZone) {
+
   private static final int MIN_SECRET_LENGTH = 32;
   private static final int MAX_PARTITION_COUNT = 1024;
   private static final int MIN_MEMORY_BUDGET_MIB = 64;

@@ -67,6 +67,7 @@ public final class Gateway implements AutoCloseable {
                 new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
                 ledger.getAccess()::isKnownRevoked,
                 runtime::isReady,
+                runtime::getRefusalDetail,
                 () -> runtime.hasSlowLink() && (!runtime.isReady() || admission.isBehindPeers()),
                 admission,
                 priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,

@@ -10,9 +10,11 @@ import com.cireda.ledger.server.cluster.ClusterConditions;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.cluster.SecretAgreement;
+import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.server.runtime.ZoneStatus;
 import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
@@ -27,9 +29,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +47,10 @@ final class NodeHealth {
   /** Three idle ticks. */
   private static final Duration CUT_OFF_SILENCE = Duration.ofMillis(300);
 
+  private static final String STATUS_HINT = "This node is not ready; GET /v1/status says why";
+
   private final String nodeId;
+  private final @Nullable String preferredLeaderZone;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final Reports reports;
@@ -53,15 +60,17 @@ final class NodeHealth {
   private volatile boolean started;
   private volatile boolean ready;
   private volatile boolean checksTokens;
+  private volatile String refusalDetail = STATUS_HINT;
 
   NodeHealth(
-      String nodeId,
+      NodeConfig config,
       ReplicatedLog log,
       LocalReplicas replicas,
       Reports reports,
       long secretFingerprint) {
     this.secretFingerprint = secretFingerprint;
-    this.nodeId = nodeId;
+    nodeId = config.node().id();
+    preferredLeaderZone = config.preferredLeaderZone();
     this.log = log;
     this.replicas = replicas;
     this.reports = reports;
@@ -69,6 +78,10 @@ final class NodeHealth {
 
   boolean isReady() {
     return ready;
+  }
+
+  String getRefusalDetail() {
+    return refusalDetail;
   }
 
   boolean canCheckTokens() {
@@ -106,6 +119,13 @@ final class NodeHealth {
             && !isCutOff()
             && SecretAgreement.isInForce(secretFingerprint, replicas.getTopology(), reports);
     ready = acceptsOperations() && listClusterWaitReasons().isEmpty();
+    refusalDetail =
+        ready
+            ? STATUS_HINT
+            : ZoneStatus.describeLostMajority(
+                    describeMembers(replicas.getTopology(), log.getStatus()))
+                .map("This node is not ready; it waits for "::concat)
+                .orElse(STATUS_HINT);
     if (ready != wasReady) {
       LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
     }
@@ -126,11 +146,9 @@ final class NodeHealth {
     Position applied = replicas.getAppliedBound();
     LogStatus logStatus = log.getStatus();
     Topology topology = replicas.getTopology();
-    List<NodeStatus.Member> members =
-        topology.members().stream()
-            .map(member -> describeMember(member, topology, logStatus))
-            .toList();
+    List<NodeStatus.Member> members = describeMembers(topology, logStatus);
     var waitingFor = new ArrayList<>(logStatus.waitingFor());
+    ZoneStatus.describeLostMajority(members).ifPresent(waitingFor::addFirst);
     waitingFor.addAll(localProblems);
     if (replicas.isCaughtUp()) {
       waitingFor.addAll(listClusterProblems(topology, members));
@@ -154,7 +172,13 @@ final class NodeHealth {
         sumOverStores(
             store -> store.estimateBytes(Table.CHARTS) + store.estimateBytes(Table.RECORDS)),
         clockSkewMillis,
-        members);
+        members,
+        ZoneStatus.listZones(
+            members,
+            IntStream.range(0, topology.placements().size())
+                .mapToObj(partition -> listServingIds(topology, partition))
+                .toList()),
+        preferredLeaderZone);
   }
 
   /** Without a catalog, this node knows only the voters. */
@@ -200,9 +224,7 @@ final class NodeHealth {
     }
     List<Integer> unserved =
         IntStream.range(0, topology.placements().size())
-            .filter(partition ->
-                topology.getPlacement(partition).listHolders().stream()
-                    .noneMatch(holderId -> reports.isServing(holderId, partition)))
+            .filter(partition -> listServingIds(topology, partition).isEmpty())
             .boxed()
             .toList();
     if (!unserved.isEmpty()) {
@@ -212,16 +234,31 @@ final class NodeHealth {
     return problems;
   }
 
+  private List<String> listServingIds(Topology topology, int partition) {
+    return topology.getPlacement(partition).listHolders().stream()
+        .filter(holderId -> reports.isServing(holderId, partition))
+        .toList();
+  }
+
+  private List<NodeStatus.Member> describeMembers(Topology topology, LogStatus logStatus) {
+    return topology.members().stream()
+        .map(member -> describeMember(member, topology, logStatus))
+        .toList();
+  }
+
   private NodeStatus.Member describeMember(Member member, Topology topology, LogStatus logStatus) {
     boolean reachable = reports.isReachable(member.id());
     NodeReport report = reports.getLast(member.id());
     var partitions = topology.findPartitions(member.id());
+    boolean isVoter =
+        logStatus.committedVoters().stream().anyMatch(peer -> peer.nodeId().equals(member.id()));
     return new NodeStatus.Member(
         member.id(),
         member.address().zone(),
         member.address().toUrl(),
         member.state().name().toLowerCase(Locale.ROOT),
-        logStatus.committedVoters().stream().anyMatch(voter -> voter.nodeId().equals(member.id())),
+        isVoter,
+        isVoter && log.getMonitor().hasRecoveredLog(member.id()),
         reachable,
         reachable && report.getReady(),
         switch (log.getMonitor().getHealth(member.id())) {
@@ -230,6 +267,7 @@ final class NodeHealth {
           case SLOW_DISK -> "slowDisk";
           case UNRESPONSIVE -> "unresponsive";
         },
+        TimeUnit.NANOSECONDS.toMillis(log.getMonitor().getDistanceNanos(member.id())),
         report.getAppliedIndex(),
         partitions.size(),
         (int) partitions.stream().filter(number -> reports.isServing(member.id(), number)).count());

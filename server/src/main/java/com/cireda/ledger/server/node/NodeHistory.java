@@ -156,6 +156,7 @@ final class NodeHistory {
             new ClusterLayout(
                 config.initialNodes().stream()
                     .map(node -> new ClusterLayout.Node(node.toLogPeer(), node.zone()))
-                    .toList()));
+                    .toList(),
+                config.node().zone().equals(config.preferredLeaderZone())));
   }
 }

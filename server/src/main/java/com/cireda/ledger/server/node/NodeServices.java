@@ -111,7 +111,8 @@ final class NodeServices implements NodeRuntime {
     var writer = new LogWriter(log, replicas, secretFingerprint);
     rulePreparation = new RulePreparation(replicas, reports);
     var syncRows = new SyncRowCollector();
-    var syncs = new SyncSubmitter(nodeId, writer, syncRows, router::recordLateNode);
+    var syncs =
+        new SyncSubmitter(nodeId, writer, syncRows, router::recordLateNode, log.getMonitor());
     cluster = new NodeCluster(writer, syncs, replicas, router, rulePreparation::awaitNodes);
     membership = new Membership(log, writer, replicas);
     // Compiling takes hundreds of milliseconds, and would otherwise be repeated on the dispatcher.
@@ -150,7 +151,7 @@ final class NodeServices implements NodeRuntime {
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     logBudgetBytes = (long) config.logRetentionMiB() << 20;
-    health = new NodeHealth(nodeId, log, replicas, reports, secretFingerprint);
+    health = new NodeHealth(config, log, replicas, reports, secretFingerprint);
     peerAuthenticator = new PeerAuthenticator(log.getMonitor(), transport, secretFingerprint);
     growth = new GrowthPreparation(log, replicas, compactionThread);
     AccessService access = new Ledger(cluster).getAccess();
@@ -318,6 +319,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isReady() {
     return health.isReady();
+  }
+
+  @Override
+  public String getRefusalDetail() {
+    return health.getRefusalDetail();
   }
 
   @Override

@@ -25,6 +25,9 @@ public interface NodeRuntime {
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
 
+  /** Returns what any client may be told while this node is not ready. Does not block. */
+  String getRefusalDetail();
+
   /** Whether the node is ready, or would be if the log were not full. Does not block. */
   boolean acceptsOperations();
 

@@ -30,7 +30,9 @@ public record NodeStatus(
     long storedBytes,
     long factBytes,
     Map<String, Long> clockSkewMillis,
-    List<Member> nodes) {
+    List<Member> nodes,
+    List<ZoneStatus> zones,
+    @Nullable String preferredLeaderZone) {
   /** Starts the item of {@code waitingFor} that names the partitions which no node serves. */
   public static final String UNSERVED_PREFIX = "a serving replica of ";
 
@@ -42,7 +44,11 @@ public record NodeStatus(
     Stream<String> degraded =
         listDegradedNodes().stream()
             .map(node -> "node %s is degraded: %s".formatted(node.id(), node.health()));
-    return Stream.of(degraded, listClockWarnings().stream(), findZoneWarning().stream())
+    return Stream.of(
+            degraded,
+            listClockWarnings().stream(),
+            findZoneWarning().stream(),
+            findPreferenceWarning().stream())
         .flatMap(warnings -> warnings)
         .toList();
   }
@@ -56,6 +62,15 @@ public record NodeStatus(
         .map(
             "zone %s has a majority of the voters, so losing it can lose acknowledged writes; start the nodes of the other zones"
                 ::formatted);
+  }
+
+  private Optional<String> findPreferenceWarning() {
+    return Optional.ofNullable(preferredLeaderZone)
+        .filter(zone ->
+            ready
+                && !zone.isEmpty()
+                && nodes.stream().noneMatch(node -> node.voter() && node.zone().equals(zone)))
+        .map("preferredLeaderZone is %s, but no voter is in that zone"::formatted);
   }
 
   public List<Member> listDegradedNodes() {
@@ -78,7 +93,10 @@ public record NodeStatus(
    * A member of the cluster.
    *
    * @param state {@code active}, {@code draining} or {@code removing}
+   * @param voting whether it is a voter whose log has recovered
+   * @param ready whether its gateway accepts requests
    * @param health the failure detector's verdict
+   * @param roundTripMillis the shortest recent round trip from this node
    * @param replicaCount replicas assigned to the node, including those being copied
    * @param servingReplicaCount replicas that answer queries, as last reported
    */
@@ -88,9 +106,11 @@ public record NodeStatus(
       String url,
       String state,
       boolean voter,
+      boolean voting,
       boolean reachable,
       boolean ready,
       String health,
+      long roundTripMillis,
       long appliedIndex,
       int replicaCount,
       int servingReplicaCount) {}

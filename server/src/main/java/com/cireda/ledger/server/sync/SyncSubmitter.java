@@ -2,6 +2,7 @@ package com.cireda.ledger.server.sync;
 
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
+import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.metrics.SyncStage;
 import com.cireda.ledger.server.replica.EntryControls;
@@ -28,6 +29,8 @@ public final class SyncSubmitter {
   private final LogWriter writer;
   private final SyncRowCollector collector;
   private final Consumer<String> lateNodeListener;
+  private final NodeMonitor monitor;
+  private volatile long slowSyncNanos = SLOW_SYNC_DURATION.toNanos();
   private volatile Responders responders = new Responders(Map.of(), EntryControls.encodePlain());
 
   private record Responders(Map<String, BitSet> partitionsByNodeId, ByteBuffer control) {}
@@ -36,7 +39,9 @@ public final class SyncSubmitter {
       String nodeId,
       LogWriter writer,
       SyncRowCollector collector,
-      Consumer<String> lateNodeListener) {
+      Consumer<String> lateNodeListener,
+      NodeMonitor monitor) {
+    this.monitor = monitor;
     this.lateNodeListener = lateNodeListener;
     this.nodeId = nodeId;
     this.writer = writer;
@@ -82,7 +87,7 @@ public final class SyncSubmitter {
 
   private void countSync(long durationNanos) {
     syncCount.incrementAndGet();
-    if (durationNanos > SLOW_SYNC_DURATION.toNanos()) {
+    if (durationNanos > slowSyncNanos) {
       slowSyncCount.incrementAndGet();
     }
   }
@@ -91,6 +96,12 @@ public final class SyncSubmitter {
   public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) {
     responders =
         new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
-    collector.expireSyncs(MIN_PUSH_TIMEOUT.plus(applyLag.multipliedBy(2)).toNanos());
+    // Distance is not load: less background work would not shorten it.
+    long responderNanos =
+        partitionsByNodeId.keySet().stream().mapToLong(monitor::getDistanceNanos).max().orElse(0);
+    slowSyncNanos =
+        SLOW_SYNC_DURATION.toNanos() + monitor.getCommitDistanceNanos() + responderNanos;
+    collector.expireSyncs(
+        responderNanos + MIN_PUSH_TIMEOUT.plus(applyLag.multipliedBy(2)).toNanos());
   }
 }

@@ -67,7 +67,11 @@ class ReadRouterTest {
         members.add(new Topology.Member(address, Topology.State.ACTIVE));
         reports.recordReport(NodeReport.newBuilder().setNodeId(nodeId).build());
       }
-      NodeMonitor monitor = Reflection.newProxy(NodeMonitor.class, (_, _, _) -> Health.HEALTHY);
+      NodeMonitor monitor =
+          Reflection.newProxy(
+              NodeMonitor.class,
+              (_, method, _) ->
+                  method.getName().equals("getHealth") ? Health.HEALTHY : (Object) 0L);
       var router =
           new ReadRouter(
               "n3", createReplicas(members), transport, reports, new BackgroundBudget(), monitor);

@@ -73,6 +73,7 @@ public final class NodeRoutes {
       json.put("factBytes", status.factBytes());
       json.putValue("clockSkewMillis", status.clockSkewMillis());
       json.putValue("nodes", status.nodes());
+      json.putValue("zones", status.zones());
     });
   }
 

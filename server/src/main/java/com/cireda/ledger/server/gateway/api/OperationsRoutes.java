@@ -55,7 +55,7 @@ public final class OperationsRoutes {
         /* needsReadyNode= */ false,
         request -> {
           if (!runtime.acceptsOperations()) {
-            throw Problem.NOT_READY.toException("This node is not ready; GET /v1/status says why");
+            throw Problem.NOT_READY.toException(runtime.getRefusalDetail());
           }
           return route.handler().handle(request);
         });

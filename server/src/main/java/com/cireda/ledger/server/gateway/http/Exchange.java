@@ -68,7 +68,7 @@ final class Exchange implements Ticket.Task {
             : route.priority();
     if (services.limiter().isDraining()
         || (route.needsReadyNode() && !node.readiness().getAsBoolean())) {
-      throw Problem.NOT_READY.toException("This node is not ready; GET /v1/status says why");
+      throw Problem.NOT_READY.toException(node.refusalDetail().get());
     }
     if (priority == Priority.SYNC
         && headers.containsValue("Prefer", "fail-fast", true)

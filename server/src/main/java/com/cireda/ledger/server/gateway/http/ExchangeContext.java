@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What every exchange needs from the node.
@@ -22,6 +23,7 @@ public record ExchangeContext(
     Function<Principal, Credential> authenticator,
     Predicate<Principal> isRevoked,
     BooleanSupplier readiness,
+    Supplier<String> refusalDetail,
     BooleanSupplier hasSlowLink,
     Admission admission,
     Function<Priority, Executor> workers,

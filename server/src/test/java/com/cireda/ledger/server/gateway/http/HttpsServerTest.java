@@ -152,6 +152,7 @@ class HttpsServerTest {
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
                 _ -> isRevoked,
                 () -> isReady,
+                () -> "This node is not ready",
                 () -> false,
                 ADMISSION,
                 _ -> Thread::startVirtualThread,
@@ -294,7 +295,7 @@ class HttpsServerTest {
             new HttpsServer(
                 binding,
                 List.of(),
-                new ExchangeContext(null, null, null, null, null, null, null, null)))
+                new ExchangeContext(null, null, null, null, null, null, null, null, null)))
         .hasMessageContaining("Cannot serve HTTPS on 127.0.0.1:" + port.getNumber());
   }
 
