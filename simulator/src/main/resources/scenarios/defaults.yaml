@@ -7,6 +7,12 @@ cluster:                      # The nodes on this machine.
   cpusPerNode: 4              # Nodes are pinned only if at least 2 CPUs remain for the workers.
   startOptions: []            # Further options of `cireda cluster start`.
   command: ""                 # The `cireda` of another build, which then runs the nodes.
+  zones:
+    names: []                 # The nodes are placed in these round-robin.
+    roundTripMillis: {}       # Between nodes, such as {a-b: 15}. Clients are not delayed.
+  # Makes power_loss undo unsynced writes. Off, because it needs `cc` and adds system calls to every
+  # write (journal/zones.md). Turn it on to test durability.
+  dropsUnsyncedWrites: false
   restartsBeforeRun: false    # Restarts the nodes between the preparation and the timed part.
 
 population:

@@ -51,6 +51,7 @@ record LocalCluster(
       settings = updateSettings.apply(stored);
       ClusterDefinition.checkUnchanged("--base-port", stored.basePort(), settings.basePort());
       ClusterDefinition.checkUnchanged("--nodes", stored.nodeCount(), settings.nodeCount());
+      ClusterDefinition.checkUnchanged("--zones", stored.zones(), settings.zones());
     } else {
       settings = updateSettings.apply(LocalSettings.DEFAULTS);
       NodeProcesses.checkPortsFree(settings.getNodes());

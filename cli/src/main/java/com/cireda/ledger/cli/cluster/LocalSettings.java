@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import com.cireda.ledger.server.config.NodeAddress;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param firstCpu the first node's first CPU; the other nodes follow consecutively
  * @param jvmOptions options that follow, and so override, the packaged ones
  * @param removedNodeIds those of the {@code nodeCount} nodes that have left the cluster
+ * @param zones the zones over which the nodes are placed round-robin; if empty, all are in one
  */
 record LocalSettings(
     int nodeCount,
@@ -26,7 +28,8 @@ record LocalSettings(
     int cpusPerNode,
     int firstCpu,
     List<String> jvmOptions,
-    List<String> removedNodeIds) {
+    List<String> removedNodeIds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> zones) {
   static final String HOST = "127.0.0.1";
 
   private static final int PORT_COUNT = 100;
@@ -35,7 +38,8 @@ record LocalSettings(
   private static final int MIN_DEFAULT_HEAP_MIB = 256;
   private static final int MAX_DEFAULT_HEAP_MIB = 6144;
 
-  static final LocalSettings DEFAULTS = new LocalSettings(3, 8443, 0, 0, 0, List.of(), List.of());
+  static final LocalSettings DEFAULTS =
+      new LocalSettings(3, 8443, 0, 0, 0, List.of(), List.of(), List.of());
 
   LocalSettings {
     checkRange("--nodes", nodeCount, 1, MAX_NODE_COUNT);
@@ -45,6 +49,7 @@ record LocalSettings(
     checkRange("--first-cpu", firstCpu, 0, Short.MAX_VALUE);
     jvmOptions = jvmOptions.stream().filter(option -> !option.isEmpty()).toList();
     removedNodeIds = List.copyOf(requireNonNullElse(removedNodeIds, List.of()));
+    zones = List.copyOf(requireNonNullElse(zones, List.of()));
   }
 
   /** Returns the nodes n1, n2, ..., whose gateways listen on consecutive ports from basePort. */
@@ -67,13 +72,14 @@ record LocalSettings(
       }
     }
     List<String> removed = removedNodeIds.stream().filter(id -> !nodeIds.contains(id)).toList();
-    return new LocalSettings(count, basePort, heapMiB, cpusPerNode, firstCpu, jvmOptions, removed);
+    return new LocalSettings(
+        count, basePort, heapMiB, cpusPerNode, firstCpu, jvmOptions, removed, zones);
   }
 
   LocalSettings withoutNodes(List<String> nodeIds) {
     List<String> removed = Stream.concat(removedNodeIds.stream(), nodeIds.stream()).toList();
     return new LocalSettings(
-        nodeCount, basePort, heapMiB, cpusPerNode, firstCpu, jvmOptions, removed);
+        nodeCount, basePort, heapMiB, cpusPerNode, firstCpu, jvmOptions, removed, zones);
   }
 
   List<String> getNodeJvmOptions() {
@@ -101,7 +107,12 @@ record LocalSettings(
   private NodeAddress createAddress(int index) {
     int port = basePort + index;
     return new NodeAddress(
-        "n" + (index + 1), "local", HOST, port, port + MAX_NODE_COUNT, port + 2 * MAX_NODE_COUNT);
+        "n" + (index + 1),
+        zones.isEmpty() ? "local" : zones.get(index % zones.size()),
+        HOST,
+        port,
+        port + MAX_NODE_COUNT,
+        port + 2 * MAX_NODE_COUNT);
   }
 
   /** Divides a quarter of the machine's memory among the nodes. */

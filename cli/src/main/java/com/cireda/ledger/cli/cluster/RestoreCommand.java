@@ -105,7 +105,7 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void restoreCluster(ClusterDirectory directory, BackupManifest manifest)
       throws IOException, GeneralSecurityException {
-    var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of());
+    var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
     ClusterDefinition generated = ClusterDefinition.create(nodes, Map.of());
     ClusterDefinition old =

@@ -45,6 +45,13 @@ final class StartCommand implements Callable<Integer> {
       description = "The nodes use ports P to P+99 (default: 8443). Fixed at creation.")
   private @Nullable Integer basePort;
 
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "ZONE",
+      description = "Places the nodes in these zones, round-robin. Fixed at creation.")
+  private @Nullable List<String> zones;
+
   @Mixin private DefinitionOptions definitionOptions;
 
   @Option(
@@ -109,7 +116,8 @@ final class StartCommand implements Callable<Integer> {
         requireNonNullElse(cpusPerNode, stored.cpusPerNode()),
         requireNonNullElse(firstCpu, stored.firstCpu()),
         requireNonNullElse(jvmOptions, stored.jvmOptions()),
-        stored.removedNodeIds());
+        stored.removedNodeIds(),
+        requireNonNullElse(zones, stored.zones()));
   }
 
   private void waitUntilReady(LocalCluster cluster, Map<String, ProcessHandle> processes)

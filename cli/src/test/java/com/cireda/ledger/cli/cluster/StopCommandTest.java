@@ -21,7 +21,7 @@ class StopCommandTest {
     try (var ports = PortRange.reserveFreeRange()) {
       LocalCluster.configure(
           new ClusterDirectory(directory),
-          _ -> new LocalSettings(1, ports.getBasePort(), 0, 0, 0, List.of(), List.of()),
+          _ -> new LocalSettings(1, ports.getBasePort(), 0, 0, 0, List.of(), List.of(), List.of()),
           Map.of());
     }
     Files.deleteIfExists(directory.resolve("cluster.json"));

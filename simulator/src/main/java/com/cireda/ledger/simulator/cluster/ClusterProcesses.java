@@ -11,15 +11,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts, stops and signals the nodes of a cluster directory on this machine. */
 public final class ClusterProcesses implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterProcesses.class);
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
 
-  private final Launcher launcher;
+  private final Set<String> disruptedIds = ConcurrentHashMap.newKeySet();
+  private Launcher launcher;
+  private @Nullable UnsyncedWrites unsyncedWrites;
   private final Path directory;
   private @Nullable PartitionProxy proxy;
   private @Nullable PortRange ports;
@@ -87,6 +94,51 @@ public final class ClusterProcesses implements AutoCloseable {
    */
   public void startNodes(List<String> options) throws IOException, InterruptedException {
     launcher.runChildCommand(createArguments("start", options));
+  }
+
+  /** Records that a fault affects {@code nodeIds}, until {@link #recoverNodes}. */
+  public void markDisrupted(List<String> nodeIds) {
+    disruptedIds.addAll(nodeIds);
+  }
+
+  /** Starts {@code nodeIds}, and waits for all nodes that no other fault affects. */
+  public void recoverNodes(List<String> nodeIds) throws IOException, InterruptedException {
+    nodeIds.forEach(disruptedIds::remove);
+    startNodes(
+        disruptedIds.isEmpty()
+            ? List.of()
+            : listUndisruptedIds().stream().map("--node="::concat).toList());
+  }
+
+  public List<String> listUndisruptedIds() throws IOException {
+    return listNodeIds().stream().filter(id -> !disruptedIds.contains(id)).toList();
+  }
+
+  public String readZone(String nodeId) throws IOException {
+    return Json.MAPPER
+        .readTree(directory.resolve(nodeId, "node.json").toFile())
+        .requiredAt("/node/zone")
+        .asText();
+  }
+
+  /** Applies to the nodes that start afterwards. */
+  public void recordUnsyncedWrites() throws IOException, InterruptedException {
+    var writes = new UnsyncedWrites(directory.resolve("undo"));
+    Launcher plain = launcher;
+    launcher =
+        (jvmOptions, arguments) ->
+            writes.enableRecording(plain.createBuilder(jvmOptions, arguments));
+    unsyncedWrites = writes;
+  }
+
+  /** Does nothing without {@link #recordUnsyncedWrites}. */
+  void dropUnsyncedWrites(String nodeId) throws IOException {
+    if (unsyncedWrites != null) {
+      LOG.info(
+          "Dropped {} unsynced writes of {}",
+          unsyncedWrites.dropWrites(getDataDirectory(nodeId)),
+          nodeId);
+    }
   }
 
   public void stopNodes(List<String> options) throws IOException, InterruptedException {

@@ -30,6 +30,7 @@ public record NodeFaults(ClusterProcesses processes) {
         } finally {
           processes.killNode(nodeId);
         }
+        processes.dropUnsyncedWrites(nodeId);
       }
       case RESTART -> {
         processes.stopNodes(List.of("--node", nodeId));

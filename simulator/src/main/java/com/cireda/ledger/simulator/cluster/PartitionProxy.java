@@ -1,6 +1,7 @@
 package com.cireda.ledger.simulator.cluster;
 
 import com.cireda.ledger.simulator.scenario.Event;
+import com.cireda.ledger.simulator.scenario.ZoneLayout;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,9 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Network partitions and degraded links in a local cluster, on Linux and without privileges.
+ * Delays between zones, network partitions and degraded links in a local cluster, on Linux and
+ * without privileges.
  *
  * <p>Each node listens on, and connects from, a loopback address of its own, and this proxy listens
  * on the addresses that they advertise. A partition stalls the bytes between nodes until it ends,
@@ -28,6 +31,9 @@ public final class PartitionProxy implements AutoCloseable {
   private final Set<Route> blockedRoutes = ConcurrentHashMap.newKeySet();
 
   private final Map<String, DegradedLink> degradedLinks = new ConcurrentHashMap<>();
+
+  private final Map<InetAddress, String> zonesByAddress = new ConcurrentHashMap<>();
+  private volatile ZoneLayout zones = ZoneLayout.NONE;
 
   /** The direction from one node to another. */
   public record Route(String fromNodeId, String toNodeId) {}
@@ -43,6 +49,8 @@ public final class PartitionProxy implements AutoCloseable {
     String nodeId = node.required("id").asText();
     InetAddress bindAddress = InetAddress.getByName(config.required("bindHost").asText());
     nodeIdsByAddress.put(bindAddress, nodeId);
+    String zone = node.required("zone").asText();
+    zonesByAddress.put(bindAddress, zone);
     for (String field : List.of("httpPort", "logPort", "peerPort")) {
       int port = node.required(field).asInt();
       proxies.add(
@@ -53,6 +61,7 @@ public final class PartitionProxy implements AutoCloseable {
                   (sentNanos, byteCount) -> {
                     if (!field.equals("httpPort")) {
                       awaitRoute(nodeId, client, fromClient);
+                      awaitZoneDelay(zone, client, sentNanos);
                     }
                     awaitLink(nodeId, !fromClient, sentNanos, byteCount);
                     awaitLink(
@@ -76,6 +85,14 @@ public final class PartitionProxy implements AutoCloseable {
     }
   }
 
+  private void awaitZoneDelay(String serverZone, Socket client, long sentNanos)
+      throws InterruptedException {
+    long delayNanos =
+        zones.computeOneWayNanos(
+            serverZone, zonesByAddress.getOrDefault(client.getInetAddress(), serverZone));
+    TimeUnit.NANOSECONDS.sleep(sentNanos + delayNanos - System.nanoTime());
+  }
+
   private void awaitLink(String nodeId, boolean isOutbound, long sentNanos, int byteCount)
       throws InterruptedException {
     DegradedLink link = degradedLinks.get(nodeId);
@@ -96,6 +113,11 @@ public final class PartitionProxy implements AutoCloseable {
     } finally {
       degradedLinks.remove(nodeId);
     }
+  }
+
+  /** Delays the traffic between nodes; that of clients is not delayed. */
+  public void setZones(ZoneLayout layout) {
+    zones = layout;
   }
 
   public void blockRoutes(Set<Route> routes) {

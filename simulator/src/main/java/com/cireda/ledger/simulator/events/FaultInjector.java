@@ -16,9 +16,11 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Injects node faults. Each ends when every node serves again. */
+/** Injects node faults. Each ends when every node that no other fault affects serves again. */
 final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+  private static final String ZONE_PREFIX = "zone:";
 
   private final EventContext context;
   private final ClusterProcesses processes;
@@ -61,18 +63,19 @@ final class FaultInjector {
                 event.target());
     LOG.info("Fault at {} s: {}", Math.round(meter.getElapsedSeconds()), description);
     long startNanos = System.nanoTime();
+    processes.markDisrupted(nodeIds);
     Duration duration = Duration.ofNanos((long) (event.durationSeconds() * 1e9));
     TaskGroup.runForEach(
         nodeIds,
         nodeIds.size(),
         nodeId -> new NodeFaults(processes).disruptNode(nodeId, event.fault(), duration));
     meter.addSample("faultDuration", startNanos, System.nanoTime());
-    processes.startNodes(List.of());
+    processes.recoverNodes(nodeIds);
     meter.addSample("fault." + description, startNanos, System.nanoTime());
   }
 
   private List<String> selectNodes(String target) throws IOException, InterruptedException {
-    List<String> nodeIds = processes.listNodeIds();
+    List<String> nodeIds = processes.listUndisruptedIds();
     return switch (target) {
       case "all" -> nodeIds;
       case "any" -> List.of(selectOne(nodeIds));
@@ -81,8 +84,25 @@ final class FaultInjector {
         String leaderId = context.observer().awaitLeaderId();
         yield List.of(selectOne(nodeIds.stream().filter(id -> !id.equals(leaderId)).toList()));
       }
-      default -> List.of(target);
+      case "leaderZone" -> listZoneNodes(processes.readZone(context.observer().awaitLeaderId()));
+      default ->
+          target.startsWith(ZONE_PREFIX)
+              ? listZoneNodes(target.substring(ZONE_PREFIX.length()))
+              : List.of(target);
     };
+  }
+
+  private List<String> listZoneNodes(String zone) throws IOException {
+    List<String> nodeIds = new ArrayList<>();
+    for (String nodeId : processes.listUndisruptedIds()) {
+      if (processes.readZone(nodeId).equals(zone)) {
+        nodeIds.add(nodeId);
+      }
+    }
+    if (nodeIds.isEmpty()) {
+      throw new IllegalArgumentException("the cluster has no running node in zone " + zone);
+    }
+    return nodeIds;
   }
 
   private String selectOne(List<String> candidates) {

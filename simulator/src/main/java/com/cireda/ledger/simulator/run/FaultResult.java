@@ -56,12 +56,8 @@ record FaultResult(
         Objects.requireNonNull(durationsByStart.get(outage.dueMicros())).waitMicros();
     long startSecond = outage.dueMicros() / 1_000_000;
     long returnSecond = outage.computeEndMicros() / 1_000_000;
-    // A fault also delays the syncs that are in flight, which fell due in the second before it.
-    long endSecond =
-        Objects.requireNonNullElse(
-                    durationsByStart.higherKey(outage.computeEndMicros()), Long.MAX_VALUE)
-                / 1_000_000
-            - 1;
+    long endSecond = findEndSecond(durationsByStart, outage.dueMicros());
+    long returnEndSecond = findEndSecond(durationsByStart, outage.computeEndMicros());
     return new FaultResult(
         fault,
         toSeconds(outage.dueMicros()),
@@ -75,8 +71,15 @@ record FaultResult(
             .computeSecondsUntilNormal(
                 startSecond, startSecond + Math.max(1, durationMicros / 1_000_000 - 1)),
         timeline
-            .selectSeconds(returnSecond, endSecond)
-            .computeSecondsUntilNormal(returnSecond, endSecond));
+            .selectSeconds(returnSecond, returnEndSecond)
+            .computeSecondsUntilNormal(returnSecond, returnEndSecond));
+  }
+
+  /** The next fault also delays the syncs in flight, which fell due in the second before it. */
+  private static long findEndSecond(NavigableMap<Long, Sample> durationsByStart, long afterMicros) {
+    return Objects.requireNonNullElse(durationsByStart.higherKey(afterMicros), Long.MAX_VALUE)
+            / 1_000_000
+        - 1;
   }
 
   private static double toSeconds(long micros) {

@@ -18,6 +18,7 @@ import com.cireda.ledger.simulator.measure.SimulationReport;
 import com.cireda.ledger.simulator.population.Population;
 import com.cireda.ledger.simulator.population.PopulationSpec;
 import com.cireda.ledger.simulator.scenario.Scenario;
+import com.cireda.ledger.simulator.scenario.ZoneLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +102,14 @@ public final class Simulation {
           AgingRun.runScenario(
               scenario, options.seed(), ClusterFile.read(clusterDirectory), processes));
     }
+    if (scenario.cluster().dropsUnsyncedWrites()
+        && options.steps().contains(SimulationOptions.Step.RUN)
+        && localNodeCount > 0) {
+      if (exists) {
+        processes.stopCluster();
+      }
+      processes.recordUnsyncedWrites();
+    }
     if (!exists) {
       startCluster(cpus);
     } else if (options.steps().contains(SimulationOptions.Step.RUN)) {
@@ -112,12 +121,28 @@ public final class Simulation {
         files.writeLoaded(options.shard(), new LoadStep(options, createPlan(0)).loadPopulation());
       }
       if (options.steps().contains(SimulationOptions.Step.RUN)) {
+        applyZoneDelays();
         runLoad(observer, cpus);
       }
       return options.steps().equals(Set.of(SimulationOptions.Step.LOAD))
           ? Optional.empty()
           : Optional.of(createReport(observer));
     }
+  }
+
+  /** The population is loaded without them. */
+  private void applyZoneDelays() throws IOException {
+    ZoneLayout zones = scenario.cluster().zones();
+    if (zones.roundTripMillis().isEmpty()) {
+      return;
+    }
+    for (String nodeId : processes.listNodeIds()) {
+      if (!zones.names().contains(processes.readZone(nodeId))) {
+        throw new IllegalArgumentException(
+            "node %s is in none of the zones %s; use a new --dir".formatted(nodeId, zones.names()));
+      }
+    }
+    processes.getProxy().setZones(zones);
   }
 
   private void resumeCluster(int localNodeCount) throws IOException, InterruptedException {
@@ -142,6 +167,7 @@ public final class Simulation {
     List<String> arguments = new ArrayList<>(scenario.cluster().startOptions());
     arguments.add("--nodes=" + scenario.cluster().nodeCount());
     arguments.add("--base-port=" + basePort);
+    scenario.cluster().zones().names().forEach(zone -> arguments.add("--zones=" + zone));
     if (scenario.aging().dayCount() > 0) {
       arguments.add("--clock=simulated");
     }

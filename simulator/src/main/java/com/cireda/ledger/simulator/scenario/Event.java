@@ -32,7 +32,10 @@ public sealed interface Event {
     KILL,
     /** SIGSTOP, and SIGCONT after the fault's duration. */
     PAUSE,
-    /** As {@link #KILL}, but its connections stay open and silent until the start. */
+    /**
+     * As {@link #KILL}, but its connections stay open and silent until the start. With {@code
+     * cluster.dropsUnsyncedWrites} it also loses those.
+     */
     POWER_LOSS,
     /** A graceful stop, and a start after the fault's duration. */
     RESTART,
@@ -66,7 +69,10 @@ public sealed interface Event {
     }
   }
 
-  /** One fault; {@code target} is leader, follower, any, all or a node id. */
+  /**
+   * One fault; {@code target} is leader, follower, any, all, leaderZone, zone:NAME or a node id.
+   * Faults can overlap, and then choose among the unaffected nodes.
+   */
   record NodeFault(double atSeconds, Fault fault, String target, double durationSeconds)
       implements Event {}
 

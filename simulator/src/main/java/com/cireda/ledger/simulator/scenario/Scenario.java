@@ -35,7 +35,8 @@ public record Scenario(
   }
 
   public boolean needsProxy() {
-    return events.values().stream().anyMatch(Event::needsProxy);
+    return !cluster.zones().roundTripMillis().isEmpty()
+        || events.values().stream().anyMatch(Event::needsProxy);
   }
 
   /** The nodes on this machine. */
@@ -44,6 +45,8 @@ public record Scenario(
       int cpusPerNode,
       List<String> startOptions,
       String command,
+      ZoneLayout zones,
+      boolean dropsUnsyncedWrites,
       boolean restartsBeforeRun) {}
 
   /** The tablets and the members that each one holds. */

@@ -38,6 +38,8 @@ public final class Scenarios {
           "failover",
           "degraded",
           "restart",
+          "sites",
+          "sites-small",
           "chaos",
           "overload",
           "split",
