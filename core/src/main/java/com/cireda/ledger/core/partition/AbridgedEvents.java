@@ -39,7 +39,10 @@ final class AbridgedEvents {
             .toList();
     var packed = new WireWriter(MIN_ACTION_BYTES);
     int citationCount =
-        Arrays.stream(ActionBatches.packActions(memberId, actions, packed)).max().orElse(-1) + 1;
+        Arrays.stream(ActionBatches.packActions(memberId, FlatAction.listOf(actions), packed))
+                .max()
+                .orElse(-1)
+            + 1;
     var copy = AbridgedEvent.newBuilder().setPreviousDecisionTime(previousDecisionTime);
     copy.getEventBuilder()
         .setSystemTime(event.getSystemTime())

@@ -38,22 +38,22 @@ public final class ActionBatches {
    * Packs {@code actions}, which are in sequence order and filed under {@code memberId}. Returns
    * the index of each action's citation.
    */
-  public static int[] packActions(String memberId, List<Action> actions, WireWriter output) {
+  public static int[] packActions(String memberId, List<FlatAction> actions, WireWriter output) {
     int[] citationIndexes = new int[actions.size()];
-    List<Action> lastActions = listCitations(actions, citationIndexes);
+    List<FlatAction> lastActions = listCitations(actions, citationIndexes);
     var codec = new CitationCodec();
     output.appendVarint(lastActions.size());
-    for (Action last : lastActions) {
+    for (FlatAction last : lastActions) {
       codec.writeCitation(memberId, last, getCitationKind(last), output);
     }
     long sequence = 0;
     for (int index = 0; index < actions.size(); index++) {
-      Action action = actions.get(index);
+      FlatAction action = actions.get(index);
       output.appendVarint(citationIndexes[index]);
-      output.appendVarint(action.getKindValue());
-      output.appendVarint(action.getSequence() - sequence);
-      sequence = action.getSequence();
-      codec.writeOccurredAt(action, output);
+      output.appendVarint(action.kind());
+      output.appendVarint(action.sequence() - sequence);
+      sequence = action.sequence();
+      codec.writeOccurredAt(action.occurredAt(), output);
       writeRemainder(memberId, action, output);
     }
     return citationIndexes;
@@ -177,11 +177,11 @@ public final class ActionBatches {
    * Returns the last action of each citation, latest first. A finding has its own citation, and no
    * other spans it.
    */
-  private static List<Action> listCitations(List<Action> actions, int[] citationIndexes) {
-    var lastActions = new ArrayList<Action>();
+  private static List<FlatAction> listCitations(List<FlatAction> actions, int[] citationIndexes) {
+    var lastActions = new ArrayList<FlatAction>();
     int firstIndex = 0;
     for (int i = actions.size() - 1; i >= 0; i--) {
-      boolean isFinding = actions.get(i).hasObservation();
+      boolean isFinding = actions.get(i).original().hasObservation();
       int index = isFinding ? lastActions.size() : firstIndex;
       while (index < lastActions.size()
           && !hasSameCitation(lastActions.get(index), actions.get(i))) {
@@ -198,49 +198,51 @@ public final class ActionBatches {
     return lastActions;
   }
 
-  private static boolean hasSameCitation(Action first, Action second) {
-    return first.getRecommendationId().equals(second.getRecommendationId())
-        && first.getRecommendationVersion() == second.getRecommendationVersion()
-        && first.getPackageId().equals(second.getPackageId())
+  private static boolean hasSameCitation(FlatAction first, FlatAction second) {
+    return first.recommendationId().equals(second.recommendationId())
+        && first.version() == second.version()
+        && first.packageId().equals(second.packageId())
         && isValid(first) == isValid(second)
-        && first.getWasConflict() == second.getWasConflict();
+        && first.original().getWasConflict() == second.original().getWasConflict();
   }
 
-  private static int getCitationKind(Action last) {
+  private static int getCitationKind(FlatAction last) {
     if (!isValid(last)) {
       return Action.Kind.KIND_UNSPECIFIED_VALUE;
     }
-    if (!last.getWasConflict()) {
-      return last.getKindValue();
+    if (!last.original().getWasConflict()) {
+      return last.kind();
     }
-    return last.hasObservation()
+    return last.original().hasObservation()
         ? FlatCitation.FORMER_CONFLICT_FINDING_KIND
         : FlatCitation.FORMER_CONFLICT_KIND;
   }
 
-  private static boolean isValid(Action action) {
-    return action.getInvalidCause().isEmpty() && action.getKind() != Action.Kind.KIND_UNSPECIFIED;
+  private static boolean isValid(FlatAction action) {
+    return action.original().getInvalidCause().isEmpty()
+        && action.kind() != Action.Kind.KIND_UNSPECIFIED_VALUE;
   }
 
-  private static void writeRemainder(String memberId, Action action, WireWriter output) {
+  private static void writeRemainder(String memberId, FlatAction action, WireWriter output) {
     int start = output.beginDelimited();
-    if (!action.getMemberId().equals(memberId)) {
-      output.putText(Action.MEMBER_ID_FIELD_NUMBER, action.getMemberId());
+    if (!action.memberId().equals(memberId)) {
+      output.putText(Action.MEMBER_ID_FIELD_NUMBER, action.memberId());
     }
-    output.putText(Action.OVERRIDE_REASON_FIELD_NUMBER, action.getOverrideReason());
-    output.putText(Action.NOTE_FIELD_NUMBER, action.getNote());
+    output.putText(Action.OVERRIDE_REASON_FIELD_NUMBER, action.overrideReason());
+    output.putText(Action.NOTE_FIELD_NUMBER, action.note());
     if (action.hasDeferUntil()) {
-      output.putSignedVarint(Action.DEFER_UNTIL_FIELD_NUMBER, action.getDeferUntil());
+      output.putSignedVarint(Action.DEFER_UNTIL_FIELD_NUMBER, action.deferUntil());
     }
-    output.putText(Action.INVALID_CAUSE_FIELD_NUMBER, action.getInvalidCause());
-    for (int index = 0; index < action.getExtraFieldsCount(); index++) {
+    output.putText(Action.INVALID_CAUSE_FIELD_NUMBER, action.original().getInvalidCause());
+    for (int index = 0; index < action.original().getExtraFieldsCount(); index++) {
       output.putBytes(
           Action.EXTRA_FIELDS_FIELD_NUMBER,
-          ByteSpan.of(action.getExtraFields(index).toByteArray()));
+          ByteSpan.of(action.original().getExtraFields(index).toByteArray()));
     }
-    if (action.hasObservation()) {
+    if (action.original().hasObservation()) {
       output.putBytes(
-          Action.OBSERVATION_FIELD_NUMBER, ByteSpan.of(action.getObservation().toByteArray()));
+          Action.OBSERVATION_FIELD_NUMBER,
+          ByteSpan.of(action.original().getObservation().toByteArray()));
     }
     output.endField(start);
   }

@@ -23,26 +23,26 @@ final class CitationCodec {
   private String recommendationText = "";
   private long occurredAt;
 
-  void writeCitation(String memberId, Action last, int kind, WireWriter output) {
-    boolean hasPackage = !last.getPackageId().equals(packageId);
-    String ruleId = Recommendations.parseRuleId(memberId, last.getRecommendationId());
+  void writeCitation(String memberId, FlatAction last, int kind, WireWriter output) {
+    boolean hasPackage = !last.packageId().equals(packageId);
+    String ruleId = Recommendations.parseRuleId(memberId, last.recommendationId());
     output.appendVarint(
         (kind << KIND_SHIFT)
             | (hasPackage ? HAS_PACKAGE : 0)
             | (last.hasDeferUntil() ? HAS_DEFER_UNTIL : 0)
             | (ruleId.isEmpty() ? HAS_RECOMMENDATION_TEXT : 0));
     if (hasPackage) {
-      writePackage(last.getPackageId(), output);
+      writePackage(last.packageId(), output);
     }
     if (ruleId.isEmpty()) {
-      output.appendDelimited(ByteSpan.ofText(last.getRecommendationId()));
+      output.appendDelimited(ByteSpan.ofText(last.recommendationId()));
     } else {
       RuleIds.writeId(ruleId, output);
     }
-    output.appendVarint(Integer.toUnsignedLong(last.getRecommendationVersion()));
-    writeOccurredAt(last, output);
+    output.appendVarint(Integer.toUnsignedLong(last.version()));
+    writeOccurredAt(last.occurredAt(), output);
     if (last.hasDeferUntil()) {
-      output.appendSignedVarint(last.getDeferUntil() - occurredAt);
+      output.appendSignedVarint(last.deferUntil() - occurredAt);
     }
   }
 
@@ -80,8 +80,7 @@ final class CitationCodec {
         .build();
   }
 
-  void writeOccurredAt(Action action, WireWriter output) {
-    long time = action.hasOccurredAt() ? action.getOccurredAt() : FlatDecision.NO_TIME;
+  void writeOccurredAt(long time, WireWriter output) {
     output.appendSignedVarint(time - occurredAt);
     occurredAt = time;
   }

@@ -245,7 +245,7 @@ final class SyncAssembly {
     for (int index = 0; index < member.citationIndexes().length; index++) {
       Verdict verdict = verdicts.get(member.citationIndexes()[index]);
       if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE || member.hasExtraFields()) {
-        Action action = member.actions().get(index);
+        Action action = member.actions().get(index).toMessage();
         results[findIndex(action)] = createResult(action, verdict);
       }
     }

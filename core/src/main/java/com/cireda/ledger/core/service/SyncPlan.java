@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.FlatAction;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
@@ -37,7 +38,7 @@ final class SyncPlan {
       String memberId,
       int partition,
       int rowIndex,
-      List<Action> actions,
+      List<FlatAction> actions,
       int[] citationIndexes,
       boolean hasExtraFields,
       ByteSpan visits,
@@ -45,6 +46,7 @@ final class SyncPlan {
 
   private final Principal device;
   private final SyncService.Request request;
+  private final List<FlatAction> sentActions;
   private final RenewalOffer offer;
 
   /** If present, the sync must issue the package of exactly one member that passes it. */
@@ -66,18 +68,22 @@ final class SyncPlan {
     this.packageFilter = packageFilter;
     this.device = device;
     this.request = request;
+    sentActions = FlatAction.listOf(request.actions());
   }
 
   /** Returns the member whose history holds {@code action}; empty for an unusable member id. */
   static String getEventMemberId(Action action) {
-    return Keys.isMember(action.getMemberId()) ? action.getMemberId() : "";
+    return getEventMemberId(action.getMemberId());
+  }
+
+  private static String getEventMemberId(String sentId) {
+    return Keys.isMember(sentId) ? sentId : "";
   }
 
   /** Returns the index of the first action that does not follow its predecessor, or zero. */
   int findSequenceBreak() {
-    List<Action> actions = request.actions();
-    for (int index = 1; index < actions.size(); index++) {
-      if (actions.get(index).getSequence() != actions.get(index - 1).getSequence() + 1) {
+    for (int index = 1; index < sentActions.size(); index++) {
+      if (sentActions.get(index).sequence() != sentActions.get(index - 1).sequence() + 1) {
         return index;
       }
     }
@@ -102,10 +108,12 @@ final class SyncPlan {
         && !(mayRead && new SavedActions(snapshot, device.id()).holdsPackages())) {
       throw createReassignedException();
     }
-    List<Action> actions = request.actions().subList(savedResults.size(), request.actions().size());
-    var actionsByMember = new LinkedHashMap<String, List<Action>>();
-    for (Action action : actions) {
-      actionsByMember.computeIfAbsent(getEventMemberId(action), _ -> new ArrayList<>()).add(action);
+    List<FlatAction> actions = sentActions.subList(savedResults.size(), sentActions.size());
+    var actionsByMember = new LinkedHashMap<String, List<FlatAction>>();
+    for (FlatAction action : actions) {
+      actionsByMember
+          .computeIfAbsent(getEventMemberId(action.memberId()), _ -> new ArrayList<>())
+          .add(action);
     }
 
     var proposal = new Proposal();
@@ -120,8 +128,8 @@ final class SyncPlan {
       record.setNoticesAfter(request.noticesAfter());
     }
     if (!actions.isEmpty()) {
-      long first = actions.getFirst().getSequence();
-      long last = actions.getLast().getSequence();
+      long first = actions.getFirst().sequence();
+      long last = actions.getLast().sequence();
       record.setFirstSequence(first).setAcknowledgedThrough(last);
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
       SplitGuard.declareActions(snapshot, actionsByMember.keySet(), proposal);
@@ -131,7 +139,7 @@ final class SyncPlan {
     members = new ArrayList<>();
     listCaseload(snapshot, clinicianId, proposal)
         .forEach((memberId, visits) -> {
-          List<Action> filed =
+          List<FlatAction> filed =
               Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of());
           String offeredId = filed.isEmpty() ? offeredIds.getOrDefault(memberId, "") : "";
           if (!offeredId.isEmpty()) {

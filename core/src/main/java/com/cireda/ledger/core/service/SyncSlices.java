@@ -1,13 +1,13 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.PackageRecord;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.ActionBatches;
+import com.cireda.ledger.core.partition.FlatAction;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.WireWriter;
 import java.util.Arrays;
@@ -38,7 +38,7 @@ final class SyncSlices {
       String memberId,
       int packageNumber,
       List<Visit> visits,
-      List<Action> actions,
+      List<FlatAction> actions,
       String offeredPackageId) {
     int partition = catalog.getPartition(memberId);
     WireWriter slice = getSlice(partition);
@@ -66,8 +66,8 @@ final class SyncSlices {
     slice.putText(MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER, offeredPackageId);
     slice.endField(syncStart);
     boolean hasExtraFields = false;
-    for (Action action : actions) {
-      hasExtraFields |= action.getExtraFieldsCount() > 0;
+    for (FlatAction action : actions) {
+      hasExtraFields |= action.original().getExtraFieldsCount() > 0;
     }
     return new SyncPlan.PlannedMember(
         memberId,

@@ -38,7 +38,7 @@ class ActionBatchesTest {
             full.toBuilder().setSequence(10).build());
     var output = new WireWriter(0);
 
-    int[] citationIndexes = ActionBatches.packActions("m", actions, output);
+    int[] citationIndexes = ActionBatches.packActions("m", FlatAction.listOf(actions), output);
 
     var event =
         MemberEvent.newBuilder()

@@ -101,7 +101,7 @@ class FlatEventTest {
                 .setRecommendationId(recommendationId)
                 .build();
         var output = new WireWriter(0);
-        ActionBatches.packActions("m", List.of(action), output);
+        ActionBatches.packActions("m", FlatAction.listOf(List.of(action)), output);
         var event =
             MemberEvent.newBuilder()
                 .setActions(ActionBatch.newBuilder().setPacked(output.toSpan().toByteString()))

@@ -4,25 +4,18 @@ import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.partition.FlatAction;
 import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.server.gateway.format.ActionJson;
-import com.cireda.ledger.server.gateway.format.FindingJson;
 import com.cireda.ledger.server.gateway.format.SyncJson;
-import com.cireda.ledger.server.gateway.json.InvalidValueException;
-import com.cireda.ledger.server.gateway.json.Texts;
-import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
-import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,20 +30,8 @@ final class CompactRequestReader {
   private static final int FIELD = 8;
   private static final int DELIMITED = WIRETYPE_LENGTH_DELIMITED;
 
-  /** The fields of a {@link Wire.Action}. */
-  private static final class SentAction {
-    int citationIndex;
-    int kind;
-    OptionalLong occurredAt = OptionalLong.empty();
-    String overrideReason = "";
-    String note = "";
-    OptionalLong deferUntil = OptionalLong.empty();
-    boolean wasConflict;
-    @Nullable String observation;
-  }
-
   private final CodedInputStream input;
-  private final List<Action> citations = new ArrayList<>();
+  private final List<SentAction.Citation> citations = new ArrayList<>();
   private final List<SentAction> actions = new ArrayList<>();
   private final List<HeldPackage> held = new ArrayList<>();
   private final List<HeldPackage> cited = new ArrayList<>();
@@ -154,8 +135,8 @@ final class CompactRequestReader {
   }
 
   /** A field may occur any number of times, and only its last value counts. */
-  private Action readCitation() throws IOException {
-    Action.Builder citation = Action.newBuilder();
+  private SentAction.Citation readCitation() throws IOException {
+    int version = 0;
     String memberId = null;
     String packageId = null;
     String recommendationId = null;
@@ -169,28 +150,12 @@ final class CompactRequestReader {
         case Wire.HeldPackage.CONTENT_TAG_FIELD_NUMBER * FIELD + WIRETYPE_FIXED64 ->
             lastContentTag = input.readFixed64();
         case Wire.Citation.RECOMMENDATION_VERSION_FIELD_NUMBER * FIELD ->
-            citation.setRecommendationVersion(input.readUInt32());
+            version = input.readUInt32();
         default -> skipField(tag);
       }
     }
     input.popLimit(outerLimit);
-    if (memberId != null) {
-      citation.setMemberId(checkText(citation, "memberId", memberId, Texts::checkIdentifier));
-    }
-    if (packageId != null) {
-      citation.setPackageId(
-          checkText(citation, "packageId", packageId, ActionJson::checkReference));
-    }
-    if (recommendationId != null) {
-      citation.setRecommendationId(
-          checkText(citation, "recommendationId", recommendationId, ActionJson::checkReference));
-    }
-    if (citation.getRecommendationVersion() < 0) {
-      ActionJson.rejectValue(
-          citation, "recommendationVersion", Integer.toString(citation.getRecommendationVersion()));
-      citation.clearRecommendationVersion();
-    }
-    return citation.build();
+    return SentAction.Citation.of(memberId, packageId, recommendationId, version);
   }
 
   private SentAction readAction() throws IOException {
@@ -201,13 +166,17 @@ final class CompactRequestReader {
         case Wire.Action.CITATION_INDEX_FIELD_NUMBER * FIELD ->
             action.citationIndex = input.readUInt32();
         case Wire.Action.KIND_FIELD_NUMBER * FIELD -> action.kind = input.readEnum();
-        case Wire.Action.OCCURRED_AT_FIELD_NUMBER * FIELD ->
-            action.occurredAt = OptionalLong.of(input.readSInt64());
+        case Wire.Action.OCCURRED_AT_FIELD_NUMBER * FIELD -> {
+          action.hasOccurredAt = true;
+          action.occurredAt = input.readSInt64();
+        }
         case Wire.Action.OVERRIDE_REASON_FIELD_NUMBER * FIELD + DELIMITED ->
             action.overrideReason = readText();
         case Wire.Action.NOTE_FIELD_NUMBER * FIELD + DELIMITED -> action.note = readText();
-        case Wire.Action.DEFER_UNTIL_FIELD_NUMBER * FIELD ->
-            action.deferUntil = OptionalLong.of(input.readSInt64());
+        case Wire.Action.DEFER_UNTIL_FIELD_NUMBER * FIELD -> {
+          action.hasDeferUntil = true;
+          action.deferUntil = input.readSInt64();
+        }
         case Wire.Action.OBSERVATION_FIELD_NUMBER * FIELD + DELIMITED ->
             action.observation = readText();
         case Wire.Action.WAS_CONFLICT_FIELD_NUMBER * FIELD -> action.wasConflict = input.readBool();
@@ -221,66 +190,27 @@ final class CompactRequestReader {
   private HeldPackage readHeld() throws IOException {
     lastContentTag = 0;
     // A held package has the first two fields of a citation.
-    Action citation = readCitation();
+    Action.Builder citation = readCitation().toBuilder();
     if (citation.getMemberId().isEmpty() || citation.getPackageId().isEmpty()) {
       throw new IOException("held[" + held.size() + "] needs a valid member_id and package_id");
     }
     return new HeldPackage(citation.getMemberId(), citation.getPackageId());
   }
 
-  /** As in JSON, a fault in an action marks it invalid, so that it cannot block the queue. */
   private List<Action> joinActions(long firstSequence) throws IOException {
     if (!actions.isEmpty() && (firstSequence < 1 || firstSequence - 1 + actions.size() < 1)) {
       throw new IOException(
           "the sequences from first_sequence must be from 1 to " + Long.MAX_VALUE);
     }
-    List<Action> joined = new ArrayList<>(actions.size());
+    var joined = new ArrayList<FlatAction>(actions.size());
     for (SentAction sent : actions) {
       boolean hasCitation = Integer.compareUnsigned(sent.citationIndex, citations.size()) < 0;
-      Action.Builder action =
-          hasCitation ? citations.get(sent.citationIndex).toBuilder() : Action.newBuilder();
-      action.setSequence(firstSequence + joined.size()).setWasConflict(sent.wasConflict);
-      if (Wire.Action.Kind.forNumber(sent.kind) == null) {
-        ActionJson.rejectValue(action, "kind", Integer.toString(sent.kind));
-      } else {
-        action.setKindValue(sent.kind);
-      }
-      if (sent.occurredAt.isPresent()
-          && checkTime(action, "occurredAt", sent.occurredAt.getAsLong())) {
-        action.setOccurredAt(sent.occurredAt.getAsLong());
-      }
-      action.setOverrideReason(
-          checkText(action, "overrideReason", sent.overrideReason, Texts::checkNote));
-      action.setNote(checkText(action, "note", sent.note, Texts::checkNote));
-      if (sent.deferUntil.isPresent()
-          && checkTime(action, "deferUntil", sent.deferUntil.getAsLong())) {
-        action.setDeferUntil(sent.deferUntil.getAsLong());
-      }
-      if (sent.observation != null && Findings.isFinding(action)) {
-        FindingJson.readObservation(action, sent.observation);
-      }
-      joined.add(ActionJson.completeAction(action, hasCitation));
+      joined.add(
+          sent.toAction(
+              firstSequence + joined.size(),
+              hasCitation ? citations.get(sent.citationIndex) : null));
     }
-    return joined;
-  }
-
-  /** Returns {@code text}, or marks the action invalid and returns empty text. */
-  private static String checkText(
-      Action.Builder action, String field, String text, UnaryOperator<String> check) {
-    try {
-      return check.apply(text);
-    } catch (InvalidValueException e) {
-      ActionJson.rejectValue(action, field, TextNode.valueOf(text).toString());
-      return "";
-    }
-  }
-
-  private static boolean checkTime(Action.Builder action, String field, long micros) {
-    boolean isValid = Times.clampTime(micros) == micros;
-    if (!isValid) {
-      ActionJson.rejectValue(action, field, Long.toString(micros));
-    }
-    return isValid;
+    return FlatAction.asMessages(joined);
   }
 
   private String readText() throws IOException {
