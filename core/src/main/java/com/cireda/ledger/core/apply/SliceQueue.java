@@ -35,6 +35,7 @@ public final class SliceQueue {
   private final Partition partition;
   private final Catalog catalog;
   private final ReplicaHost host;
+  private final ByteCache.Prefetch prefetch = new ByteCache.Prefetch();
 
   // Guarded by this. A slice leaves both queues only after its commit.
   private final ArrayDeque<Queued> uncommitted = new ArrayDeque<>();
@@ -75,7 +76,6 @@ public final class SliceQueue {
   /** Speeds up {@link #addSlice} for {@code tasks}. */
   public void prefetchHeads(List<SliceTask> tasks) {
     runGuarded(() -> {
-      var prefetch = new ByteCache.Prefetch();
       for (SliceTask task : tasks) {
         SyncSlice sync = task.outline().findSync();
         if (sync != null) {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.partition;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.IndexBuild;
@@ -43,7 +45,11 @@ public enum ListIndex {
   }
 
   public byte[] encodeKey(String id, long systemTime) {
-    return Keys.append(encodePrefix(id), systemTime);
+    return encodeKey(Keys.encode(id), systemTime);
+  }
+
+  byte[] encodeKey(byte[] idKey, long systemTime) {
+    return Keys.append(Bytes.concat(tag.getBytes(UTF_8), idKey), systemTime);
   }
 
   public static List<byte[]> encodeKeys(AuditRecord audit) {

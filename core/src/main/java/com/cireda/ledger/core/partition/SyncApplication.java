@@ -3,12 +3,13 @@ package com.cireda.ledger.core.partition;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.ActionBatch;
-import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,12 +133,11 @@ final class SyncApplication {
     if (state == null) {
       return false;
     }
-    Evaluation evaluation = state.parseEvaluation();
+    ByteSpan evaluation =
+        WireReader.findBytes(state.otherFields(), MemberState.EVALUATION_FIELD_NUMBER);
     boolean mayHaveRecovered =
         catalog.getEnvironments().getInvalidatedAt() > head.latest().systemTime();
-    var freshness =
-        new Freshness(
-            List.of(), context.systemTime(), mayHaveRecovered ? 0 : evaluation.getBehindKinds());
+    var freshness = new Freshness(List.of(), context.systemTime(), mayHaveRecovered ? 0 : ~0);
     return head.mayBePending()
         || !Triggers.listWithoutFacts(evaluation, context.environment(), freshness).isEmpty();
   }
@@ -220,8 +220,7 @@ final class SyncApplication {
             sync.toStoredRow(outcome.event()));
     if (!outcome.verdicts().isEmpty()) {
       ListIndex.putKey(
-          ListIndex.ACTIONS_BY_MEMBER.encodeKey(
-              Keys.decodeId(sync.memberKey()), context.systemTime()),
+          ListIndex.ACTIONS_BY_MEMBER.encodeKey(sync.memberKey(), context.systemTime()),
           context.environment(),
           context.writer());
     }

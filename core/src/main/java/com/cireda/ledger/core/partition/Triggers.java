@@ -6,6 +6,8 @@ import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.timeline.ChartChanges;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartRecords;
@@ -24,15 +26,46 @@ public final class Triggers {
   /** Returns the causes other than facts, which need no chart. */
   public static Set<Cause> listWithoutFacts(
       Evaluation evaluation, Environment environment, Freshness freshness) {
+    return listWithoutFacts(
+        evaluation.hasDueAt() ? evaluation.getDueAt() : Long.MAX_VALUE,
+        evaluation.getRulesActivatedAt(),
+        evaluation.getBehindKinds(),
+        environment,
+        freshness);
+  }
+
+  /** The same for a serialized {@link Evaluation}. */
+  static Set<Cause> listWithoutFacts(
+      ByteSpan evaluation, Environment environment, Freshness freshness) {
+    long dueAt = Long.MAX_VALUE;
+    long rulesActivatedAt = 0;
+    int behindKinds = 0;
+    for (var fields = new WireReader(evaluation); fields.nextField(); ) {
+      switch (fields.getFieldNumber()) {
+        case Evaluation.DUE_AT_FIELD_NUMBER -> dueAt = fields.getSignedVarint();
+        case Evaluation.RULES_ACTIVATED_AT_FIELD_NUMBER -> rulesActivatedAt = fields.getVarint();
+        case Evaluation.BEHIND_KINDS_FIELD_NUMBER -> behindKinds = (int) fields.getVarint();
+        default -> {}
+      }
+    }
+    return listWithoutFacts(dueAt, rulesActivatedAt, behindKinds, environment, freshness);
+  }
+
+  private static Set<Cause> listWithoutFacts(
+      long dueAt,
+      long rulesActivatedAt,
+      int behindKinds,
+      Environment environment,
+      Freshness freshness) {
     var causes = EnumSet.noneOf(Cause.class);
-    if (evaluation.hasDueAt() && evaluation.getDueAt() <= freshness.systemTime()) {
+    if (dueAt <= freshness.systemTime()) {
       causes.add(Cause.TIME);
     }
-    if (evaluation.getRulesActivatedAt() != environment.rulesActivatedAt()) {
+    if (rulesActivatedAt != environment.rulesActivatedAt()) {
       causes.add(Cause.RULES);
     }
     // A source falling behind changes no conclusion, so only recovery counts.
-    if ((evaluation.getBehindKinds() & ~freshness.behindKindBits()) != 0) {
+    if ((behindKinds & ~freshness.behindKindBits()) != 0) {
       causes.add(Cause.SOURCE_RECOVERY);
     }
     return causes;

@@ -143,6 +143,8 @@ public final class ByteCache {
         // Stored so that the compiler keeps the loads.
         positions[index] = sum;
       }
+      // A reused instance must not retain a dropped generation.
+      Arrays.fill(generations, 0, keyCount, null);
       keyCount = 0;
     }
   }
