@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ActionBatch;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.ExtraField;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.WireWriter;
@@ -31,11 +32,14 @@ class ActionBatchesTest {
             .setInvalidCause("cause")
             .addExtraFields(ExtraField.newBuilder().setName("notes"))
             .build();
+    Action finding =
+        full.toBuilder().setSequence(11).setObservation(Fact.newBuilder().setCode("c")).build();
     List<Action> actions =
         List.of(
             full,
             Action.newBuilder().setSequence(9).build(),
-            full.toBuilder().setSequence(10).build());
+            full.toBuilder().setSequence(10).build(),
+            finding);
     var output = new WireWriter(0);
 
     int[] citationIndexes = ActionBatches.packActions("m", FlatAction.listOf(actions), output);
@@ -43,11 +47,11 @@ class ActionBatchesTest {
     var event =
         MemberEvent.newBuilder()
             .setActions(ActionBatch.newBuilder().setPacked(output.toSpan().toByteString()))
-            .addAllVerdicts(Collections.nCopies(2, Verdict.getDefaultInstance()));
+            .addAllVerdicts(Collections.nCopies(3, Verdict.getDefaultInstance()));
     // was_conflict only affects the verdict, and is not saved.
-    assertThat(full.toBuilder().setWasConflict(true).getAllFields().keySet())
+    assertThat(finding.toBuilder().setWasConflict(true).getAllFields().keySet())
         .containsAll(Action.getDescriptor().getFields());
-    assertThat(citationIndexes).containsExactly(0, 1, 0);
+    assertThat(citationIndexes).containsExactly(1, 2, 1, 0);
     assertThat(ActionBatches.unpackActions("m", event))
         .map(DecidedAction::getAction)
         .isEqualTo(actions);
