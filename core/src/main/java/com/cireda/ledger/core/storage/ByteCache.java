@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * 100 ms (journal/sync-path.md).
  *
  * <p>Each stripe fills one generation and then drops the one before it. Generations start small and
- * grow, so an idle cache takes little memory.
+ * grow, so an idle cache takes little memory. A much smaller one is copied instead of dropped.
  */
 public final class ByteCache {
   private static final int FIRST_GENERATION_BYTES = 4096;
@@ -182,6 +182,9 @@ public final class ByteCache {
         int byteCount = (int) Math.min(8L * current.data.capacity(), maxGenerationBytes);
         Generation next =
             previous.data.capacity() == byteCount ? previous.clear() : new Generation(byteCount);
+        if (previous.data.capacity() <= byteCount / 4) {
+          previous.copyEntries(next, current);
+        }
         previous = current;
         current = next;
         if (!current.add(hash, key, value)) {
@@ -211,6 +214,21 @@ public final class ByteCache {
       Arrays.fill(offsets, 0);
       keyCount = 0;
       return this;
+    }
+
+    /** Adds to {@code target} the entries whose keys {@code newer} lacks. */
+    void copyEntries(Generation target, Generation newer) {
+      for (int offset : offsets) {
+        byte[] value = offset == 0 ? null : readValue(offset);
+        if (value != null) {
+          int start = offset + HEADER_BYTES;
+          byte[] key = Arrays.copyOfRange(data.array(), start, start + data.getShort(offset));
+          int hash = (int) (computeHash(key) >>> 32);
+          if (newer.find(hash, key) == 0) {
+            target.add(hash, key, ByteSpan.of(value));
+          }
+        }
+      }
     }
 
     int find(int hash, byte[] key) {

@@ -8,6 +8,20 @@ import org.junit.jupiter.api.Test;
 
 class ByteCacheTest {
   @Test
+  void aGrowingCacheEvictsNothing() {
+    var cache = new ByteCache(16 << 20, 1);
+    for (long number = 0; number < 10_000; number++) {
+      cache.put(Keys.encode(number), new byte[200]);
+      cache.put(Keys.encode(number / 2), Keys.encode(number / 2));
+    }
+
+    for (long number = 0; number < 10_000; number++) {
+      assertThat(cache.get(Keys.encode(number), false))
+          .isEqualTo(number < 5000 ? Keys.encode(number) : new byte[200]);
+    }
+  }
+
+  @Test
   void returnsTheLastValueOrNothingAcrossEvictionsAndOversizedValues() {
     var random = new Random(1);
     var cache = new ByteCache(256 << 10, 2);
