@@ -4,6 +4,7 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -31,6 +32,7 @@ public final class Catalog {
   private final Function<String, RuleBundle> compiler;
   private final LostIntervals lostIntervals;
   private final Directory directory;
+  private final MergedIdFilter mergedIdFilter;
   private final ProbableMatches probableMatches;
   private final IndexBuilds indexBuilds;
   private final Schedule schedule;
@@ -66,6 +68,19 @@ public final class Catalog {
     appliedRequests = new AppliedRequests(reader);
     environments =
         new Environments(reader, quarantine, lostIntervals, compiler, position.systemTime());
+    mergedIdFilter =
+        new MergedIdFilter(
+            VersionedTable.of(reader, Table.MEMBERS, Member.parser()), this::hasUnindexedMerges);
+  }
+
+  /** Whether a source existed before engine version 3, which began to index its merges. */
+  private boolean hasUnindexedMerges() {
+    long time = Math.min(environments.findEngineStartTime(3) - 1, position.systemTime());
+    return !environments.get(time).sources().isEmpty();
+  }
+
+  public MergedIdFilter getMergedIdFilter() {
+    return mergedIdFilter;
   }
 
   public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {
@@ -75,6 +90,7 @@ public final class Catalog {
             ? writer
             : new HistoryArchiver(reader, writer, systemTime);
     int engineVersion = environments.get(systemTime).engineVersion();
+    mergedIdFilter.addIds(change, engineVersion);
     directory.applyChange(change, systemTime, engineVersion, historyWriter);
     schedule.applyVisits(change.getVisitsList(), systemTime, historyWriter);
     reviewIndex.applyChange(change, systemTime, engineVersion, writer);

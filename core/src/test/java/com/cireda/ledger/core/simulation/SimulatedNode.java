@@ -78,6 +78,7 @@ final class SimulatedNode {
     catalog = new Catalog(catalogStore, position, PARTITION_COUNT, SimulatedNode::compileBundle);
     // Odd positions leave the index incomplete, as on a node that has just started.
     if (position.index() % 2 == 0) {
+      catalog.getMergedIdFilter().loadNextIds();
       catalog.getDirectory().loadLinkIndex();
     }
   }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads ahead what syncs need: every device's credential and caseload, and its members' profiles,
- * probable matches and heads. Also fills the index of links. For one thread.
+ * probable matches and heads. Also fills the index of links and the filter of merged ids. For one
+ * thread.
  */
 public final class CacheLoader {
   private static final int DEVICES_PER_STEP = 100;
@@ -38,6 +39,7 @@ public final class CacheLoader {
       return;
     }
     Catalog catalog = replicas.getCatalog().getCatalog();
+    catalog.getMergedIdFilter().loadNextIds();
     catalog.getDirectory().loadLinkIndex();
     catalog.getSchedule().drainChangedClinicians().forEach(id -> loadCaseload(catalog, id));
     List<PartitionReplica> caughtUp =

@@ -22,6 +22,9 @@ public final class MergedIds {
    * eventSecond}.
    */
   public static List<String> listIds(Snapshot snapshot, Fact row, long eventSecond) {
+    if (!snapshot.catalog().getMergedIdFilter().mayContain(row.getSourceId(), row.getPatientId())) {
+      return List.of();
+    }
     String holder = snapshot.getHolder(row.getSourceId(), row.getPatientId());
     Member member = Keys.isMember(holder) ? snapshot.findMember(holder) : null;
     return member == null

@@ -63,7 +63,11 @@ public final class MergedClaimComparer {
   public List<Fact> compareRows(List<Fact> rows) {
     keepReversedCodes(rows);
     List<Fact> merged =
-        rows.stream().filter(row -> listMergedIds(row.getPatientId()).size() > 1).toList();
+        rows.stream()
+            .filter(row ->
+                snapshot.catalog().getMergedIdFilter().mayContain(sourceId, row.getPatientId()))
+            .filter(row -> listMergedIds(row.getPatientId()).size() > 1)
+            .toList();
     return compareClaims(merged.stream().map(RecordKey::of).distinct().toList(), merged);
   }
 
