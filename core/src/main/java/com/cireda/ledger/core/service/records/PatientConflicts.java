@@ -220,7 +220,7 @@ public final class PatientConflicts {
     return holder.getHighestRevision() == RecordEntries.findHighestRevision(entry).orElseThrow();
   }
 
-  private static RecordHolders.Holder toHolder(Fact fact) {
+  public static RecordHolders.Holder toHolder(Fact fact) {
     return RecordHolders.Holder.newBuilder()
         .setPatientId(fact.getPatientId())
         .setHighestRevision(fact.getRevision())

@@ -118,6 +118,12 @@ public final class ClaimMoves {
             .setPatientId(row.getPatientId())
             .setContentDigest(computeDigest(row))
             .build();
+    if (known.getHoldersCount() == 0 && known.getInstancesCount() == 0) {
+      return known.toBuilder()
+          .addHolders(PatientConflicts.toHolder(row))
+          .addInstances(instance)
+          .build();
+    }
     if (isPatientScoped(known)) {
       equalClaims.addVersion(row, instance);
       return known;
@@ -234,6 +240,9 @@ public final class ClaimMoves {
    * claim.
    */
   private static Fact restoreStart(Fact row, RecordHolders known, SourceZones zones) {
+    if (known.getInstancesCount() == 0) {
+      return row;
+    }
     return zones.getEarlierZones().stream()
         .map(zone ->
             row.toBuilder().setValidFrom(zones.convertTime(row.getValidFrom(), zone)).build())
