@@ -62,6 +62,12 @@ public final class RoutedFacts {
       group.setHighestRevision(Math.max(group.getHighestRevision(), fact.getRevision()));
       group.setHasRevisionZero(group.getHasRevisionZero() || fact.getRevision() == 0);
     }
+    if (environment.engineVersion() >= 4
+        && facts.size() == 1
+        && !facts.getFirst().getPrefix()
+        && facts.getFirst().getOtherCodingsCount() == 0) {
+      group.setSoleRecordHash(facts.getFirst().getRecordId().hashCode());
+    }
     return group.build();
   }
 

@@ -77,24 +77,34 @@ final class Dependencies {
     }
     long citedBits = entries[entry + CITED_RECORDS];
     long relevantBits = entries[entry + RELEVANT_RECORDS];
+    if (group.hasSoleRecordHash()) {
+      int idHash = group.getSoleRecordHash();
+      return RecordFilters.mayContain(citedBits, idHash)
+          || (group.getHighestRevision() > lowestRevision
+              && mayBeRelevant(group.getHolder(), relevantBits, idHash));
+    }
     for (BlockRevisions.Revision fact :
         Messages.parse(REVISIONS_PARSER, group.getBlock()).getFactsList()) {
+      int idHash = fact.getRecordId().hashCode();
       boolean mayReplace =
           (fact.getRevision() > lowestRevision
                   || (readsVariants && fact.getOtherCodingsCount() > 0))
               && (fact.getPrefix()
                   ? relevantBits != 0
-                  : RecordFilters.mayContain(relevantBits, fact.getRecordId())
-                      && (!RecordFilters.needsWideFilter(relevantBits)
-                          || passesWideFilter(group.getHolder(), fact.getRecordId())));
+                  : mayBeRelevant(group.getHolder(), relevantBits, idHash));
       // A variant of a supporting record contradicts it, whatever its code.
       if (mayReplace
           || ((readsVariants || group.getRelevant())
-              && RecordFilters.mayContain(citedBits, fact.getRecordId()))) {
+              && RecordFilters.mayContain(citedBits, idHash))) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean mayBeRelevant(String memberId, long relevantBits, int idHash) {
+    return RecordFilters.mayContain(relevantBits, idHash)
+        && (!RecordFilters.needsWideFilter(relevantBits) || passesWideFilter(memberId, idHash));
   }
 
   void recordEvaluation(String memberId, Evaluation evaluation) {
@@ -105,13 +115,13 @@ final class Dependencies {
     }
   }
 
-  private boolean passesWideFilter(String memberId, String recordId) {
+  private boolean passesWideFilter(String memberId, int idHash) {
     long hash = hashMemberId(memberId) ^ WIDE_HASH_MASK;
     int entry = findEntry(hash);
     if (entries[entry] != hash) {
       entry = putWideEntry(hash, readEvaluation(memberId));
     }
-    return RecordFilters.mayContainWide(entries, entry + 1, recordId);
+    return RecordFilters.mayContainWide(entries, entry + 1, idHash);
   }
 
   private int loadEntry(String memberId) {

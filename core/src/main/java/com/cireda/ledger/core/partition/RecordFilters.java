@@ -14,13 +14,18 @@ final class RecordFilters {
   static long computeRecordBits(List<Fact> facts) {
     long bits = 0;
     for (int index = 0; index < facts.size() && bits != -1; index++) {
-      bits |= hashRecordId(facts.get(index).getRecordId());
+      bits |= hashNarrow(facts.get(index).getRecordId().hashCode());
     }
     return bits;
   }
 
   static boolean mayContain(long recordBits, String recordId) {
-    return (hashRecordId(recordId) & ~recordBits) == 0;
+    return mayContain(recordBits, recordId.hashCode());
+  }
+
+  /** {@code idHash} is the hash code of a record id. */
+  static boolean mayContain(long recordBits, int idHash) {
+    return (hashNarrow(idHash) & ~recordBits) == 0;
   }
 
   static boolean needsWideFilter(long recordBits) {
@@ -34,7 +39,7 @@ final class RecordFilters {
     }
     long[] words = new long[WIDE_WORD_COUNT];
     for (int index = 0; index < facts.size() && (words[0] & words[1] & words[2]) != -1; index++) {
-      int hash = hashWide(facts.get(index).getRecordId());
+      int hash = hashWide(facts.get(index).getRecordId().hashCode());
       words[hash % WIDE_WORD_COUNT] |= selectBits(hash / WIDE_WORD_COUNT);
     }
     for (long word : words) {
@@ -43,18 +48,17 @@ final class RecordFilters {
   }
 
   /** Tests the wide filter that starts at {@code offset} in {@code words}. */
-  static boolean mayContainWide(long[] words, int offset, String recordId) {
-    int hash = hashWide(recordId);
+  static boolean mayContainWide(long[] words, int offset, int idHash) {
+    int hash = hashWide(idHash);
     return (selectBits(hash / WIDE_WORD_COUNT) & ~words[offset + hash % WIDE_WORD_COUNT]) == 0;
   }
 
-  private static long hashRecordId(String recordId) {
-    return selectBits(Keys.getSlot(recordId.hashCode(), Long.SIZE * Long.SIZE));
+  private static long hashNarrow(int idHash) {
+    return selectBits(Keys.getSlot(idHash, Long.SIZE * Long.SIZE));
   }
 
-  private static int hashWide(String recordId) {
-    return Keys.getSlot(
-        Integer.reverse(recordId.hashCode()), WIDE_WORD_COUNT * Long.SIZE * Long.SIZE);
+  private static int hashWide(int idHash) {
+    return Keys.getSlot(Integer.reverse(idHash), WIDE_WORD_COUNT * Long.SIZE * Long.SIZE);
   }
 
   private static long selectBits(int hash) {
