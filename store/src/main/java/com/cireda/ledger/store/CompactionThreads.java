@@ -1,30 +1,41 @@
 package com.cireda.ledger.store;
 
+import com.cireda.ledger.store.Compactor.Urgency;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the merges of all stores on threads that requests preempt but cannot starve, because a merge
  * holds its store's merge lock. One thread takes only overdue merges, and builds the key filters.
+ * One takes those that are due, with pauses between them, and the others join it for late ones.
  */
 final class CompactionThreads implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Gives the merges that are not late a quarter of one thread's CPU time and disk bandwidth. */
+  private static final int PAUSE_FACTOR = 3;
+
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
   private final Map<Store, Compactor> compactors = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("store-merge-", 0).daemon().factory());
 
-  CompactionThreads(int threadCount, BackgroundRunner background) {
-    for (int index = 0; index <= threadCount; index++) {
-      boolean onlyOverdue = index == 0;
+  CompactionThreads(int lateThreadCount, BackgroundRunner background) {
+    var urgencies = new ArrayList<>(List.of(Urgency.OVERDUE, Urgency.DUE));
+    urgencies.addAll(Collections.nCopies(lateThreadCount, Urgency.LATE));
+    for (Urgency minUrgency : urgencies) {
       threads.execute(() -> {
         background.lowerThreadPriority();
-        runMerges(onlyOverdue);
+        runMerges(minUrgency);
       });
     }
   }
@@ -33,16 +44,16 @@ final class CompactionThreads implements AutoCloseable {
     compactors.put(store, compactor);
   }
 
-  private void runMerges(boolean onlyOverdue) {
+  private void runMerges(Urgency minUrgency) {
     try {
       while (!threads.isShutdown()) {
         boolean hasMerged = false;
         for (Map.Entry<Store, Compactor> entry : List.copyOf(compactors.entrySet())) {
           try {
-            if (onlyOverdue) {
+            if (minUrgency == Urgency.OVERDUE) {
               entry.getKey().buildKeyFilterIfDue();
             }
-            hasMerged |= entry.getValue().runMerges(onlyOverdue);
+            hasMerged |= mergeAndPause(entry.getValue(), minUrgency);
           } catch (StoreException _) {
             // The store is closed, or has recorded the failure and will be replaced.
             compactors.remove(entry.getKey());
@@ -55,6 +66,17 @@ final class CompactionThreads implements AutoCloseable {
     } catch (InterruptedException _) {
       // Only close interrupts.
     }
+  }
+
+  private static boolean mergeAndPause(Compactor compactor, Urgency minUrgency)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    boolean hasMerged = compactor.runMerges(minUrgency);
+    if (hasMerged && minUrgency == Urgency.DUE) {
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min(PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos()));
+    }
+    return hasMerged;
   }
 
   @Override

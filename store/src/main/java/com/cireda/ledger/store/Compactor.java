@@ -2,6 +2,7 @@ package com.cireda.ledger.store;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -12,18 +13,31 @@ final class Compactor {
   /** Without flushes there is CPU time to spare, and reads gain from few runs. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(30);
 
-  /** A merge is overdue at this multiple of its width, and the debt is 1 at twice that. */
-  private static final double OVERDUE_FACTOR = 2.5;
+  /** Stores fill at the same rate, so with equal widths they would all merge at the same time. */
+  private static final double WIDTH_SPREAD = 0.3;
+
+  /** How far a merge has fallen behind. The debt is 1 at twice the factor of an overdue one. */
+  enum Urgency {
+    DUE(1),
+    LATE(1.5),
+    OVERDUE(2.5);
+
+    private final double widthFactor;
+
+    Urgency(double widthFactor) {
+      this.widthFactor = widthFactor;
+    }
+  }
 
   private final Database database;
-  private final int width;
+  private final double width;
   private final AtomicReferenceArray<SortedRuns> runsByFamily;
   private final Lock mergeLock = new ReentrantLock();
 
-  /** {@code width} is that of the {@link MergePolicy} under load. */
-  Compactor(Database database, int width) {
+  /** {@code meanWidth} is that of the stores' {@link MergePolicy} under load. */
+  Compactor(Database database, int meanWidth) {
     this.database = database;
-    this.width = width;
+    width = meanWidth * ThreadLocalRandom.current().nextDouble(1 - WIDTH_SPREAD, 1 + WIDTH_SPREAD);
     runsByFamily =
         new AtomicReferenceArray<>(
             IntStream.range(0, database.countFamilies())
@@ -32,7 +46,7 @@ final class Compactor {
   }
 
   /** Runs at most one merge per column family, and returns whether it ran any. */
-  boolean runMerges(boolean onlyOverdue) {
+  boolean runMerges(Urgency minUrgency) {
     if (!mergeLock.tryLock()) {
       return false;
     }
@@ -44,7 +58,9 @@ final class Compactor {
 
         List<SortedRuns.Run> due =
             runs.findDueRuns(
-                onlyOverdue ? OVERDUE_FACTOR * width : isQuiet ? MergePolicy.MIN_GROWTH : width);
+                (isQuiet && minUrgency == Urgency.DUE)
+                    ? MergePolicy.MIN_GROWTH
+                    : minUrgency.widthFactor * width);
         if (!due.isEmpty()) {
           database.mergeRuns(family, due, due.getLast().equals(runs.runs().getLast()));
           hasMerged = true;
@@ -72,7 +88,8 @@ final class Compactor {
   private double computeDebt(int family) {
     SortedRuns runs = readRuns(family);
     double debt = 0;
-    while (debt < 1 && !runs.findDueRuns((1.25 + debt) * OVERDUE_FACTOR * width).isEmpty()) {
+    while (debt < 1
+        && !runs.findDueRuns((1.25 + debt) * Urgency.OVERDUE.widthFactor * width).isEmpty()) {
       debt += 0.25;
     }
     return debt;

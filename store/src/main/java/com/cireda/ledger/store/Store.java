@@ -235,7 +235,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   /** Runs the merges that are due, which otherwise happens in the background. */
   void runDueMerges() {
-    while (compactor.runMerges(false)) {}
+    while (compactor.runMerges(Compactor.Urgency.DUE)) {}
   }
 
   void buildKeyFilterIfDue() {

@@ -13,7 +13,7 @@ class CompactionThreadsTest {
   @Test
   @Timeout(60)
   void noMergeThreadHasAPriorityThatCanStarve() throws InterruptedException {
-    var lowered = new CountDownLatch(3);
+    var lowered = new CountDownLatch(4);
     var taskCount = new AtomicInteger();
     var background =
         new BackgroundRunner() {

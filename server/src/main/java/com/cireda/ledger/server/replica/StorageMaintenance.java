@@ -3,8 +3,6 @@ package com.cireda.ledger.server.replica;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 
 /** Flushes replicas as the log grows, and watches compaction backlog and free disk space. */
 public final class StorageMaintenance {
@@ -13,9 +11,8 @@ public final class StorageMaintenance {
 
   private final LocalReplicas replicas;
   private final StoreDirectory directory;
-  private final long flushIntervalBytes;
   private final FlushClock flushClock;
-  private final Map<Replica, Long> nextFlushOffsets = new WeakHashMap<>();
+  private final FlushSchedule<Replica> flushSchedule;
   private volatile double compactionDebt;
   private volatile boolean diskNearlyFull;
 
@@ -23,7 +20,7 @@ public final class StorageMaintenance {
       LocalReplicas replicas, StoreDirectory directory, long flushIntervalBytes) {
     this.replicas = replicas;
     this.directory = directory;
-    this.flushIntervalBytes = flushIntervalBytes;
+    flushSchedule = new FlushSchedule<>(flushIntervalBytes);
     flushClock = new FlushClock(flushIntervalBytes, System.nanoTime());
   }
 
@@ -31,18 +28,12 @@ public final class StorageMaintenance {
   public void flushDueReplicas() {
     List<Replica> open = replicas.listReplicas();
     long offset = flushClock.advanceOffset(replicas.getLogOffset(), System.nanoTime());
-    for (int i = 0; i < open.size(); i++) {
-      Replica replica = open.get(i);
-      // Staggering the first flushes spreads all later ones over the interval.
-      long firstOffset = offset + flushIntervalBytes * (i + 1) / open.size();
-      if (offset >= nextFlushOffsets.computeIfAbsent(replica, _ -> firstOffset)) {
-        nextFlushOffsets.put(replica, offset + flushIntervalBytes);
-        try {
-          replica.saveProgress();
-          replica.getStore().flush();
-        } catch (StoreException e) {
-          replica.fail(e);
-        }
+    for (Replica replica : flushSchedule.takeDueStores(open, offset)) {
+      try {
+        replica.saveProgress();
+        replica.getStore().flush();
+      } catch (StoreException e) {
+        replica.fail(e);
       }
     }
   }
