@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.store.StoreException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +25,7 @@ final class BackgroundTasks implements AutoCloseable {
   void schedulePeriodicTask(String name, Duration delay, Task task) {
     threads.execute(() -> {
       Thread.currentThread().setName(name);
+      PreemptibleThreads.lengthenTimeSlice();
       try {
         while (!threads.isShutdown()) {
           runOnce(name, task);

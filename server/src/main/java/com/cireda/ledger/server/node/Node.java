@@ -7,6 +7,7 @@ import com.cireda.ledger.server.gateway.Gateway;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.LogDisk;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.scheduling.JvmThreads;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +61,7 @@ public final class Node implements AutoCloseable {
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));
     NodeServices services = new NodeServices(config, data, log, resources);
     nativeLibraries.join();
+    JvmThreads.lengthenTimeSlices();
     resources.add(Gateway.start(config, services));
     LOG.info("Node {} listens at {}", config.node().id(), config.node().toUrl());
   }

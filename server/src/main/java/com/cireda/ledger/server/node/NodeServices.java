@@ -43,6 +43,7 @@ import com.cireda.ledger.server.replica.StorageMaintenance;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.sync.CacheLoader;
 import com.cireda.ledger.server.sync.SyncRowCollector;
@@ -126,8 +127,9 @@ final class NodeServices implements NodeRuntime {
         resources.add(createThreadPool("apply-", Runtime.getRuntime().availableProcessors()));
     ExecutorService backgroundThreads =
         resources.add(
-            createThreadPool(
-                "apply-bulk-", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4)));
+            Executors.newFixedThreadPool(
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
+                PreemptibleThreads.createLongSliceFactory("apply-bulk-")));
     compactionThread = resources.add(createThreadPool("compaction-", 1));
     var context =
         new ApplyContext(

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -60,12 +62,16 @@ public final class RecomputeDriver {
   private final BulkLoadDetector bulkLoad = new BulkLoadDetector(System.nanoTime());
 
   /**
+   * Not an idle thread, because an evaluation holds locks that apply needs. It ends when unused.
+   */
+  private final Executor evaluationThread =
+      Executors.newCachedThreadPool(PreemptibleThreads.createLowPriorityFactory("recompute-"));
+
+  /**
    * The budget delays only sweeps: a visited member that waits costs three evaluations in its next
    * sync.
    */
   private long sweepResumeNanos = System.nanoTime();
-
-  private boolean isThreadPreemptible;
 
   public RecomputeDriver(
       String nodeId,
@@ -84,18 +90,12 @@ public final class RecomputeDriver {
    * Runs steps until no member is ready. Each is prepared while the one before it is being applied.
    */
   public void drainMembers() throws InterruptedException {
-    if (!isThreadPreemptible) {
-      PreemptibleThreads.lengthenTimeSlice();
-      isThreadPreemptible = true;
-    }
     Step previous = Step.NONE;
     CompletableFuture<?> previousApplied = CompletableFuture.completedFuture(null);
     while (previous.isFull() && replicas.isCaughtUp()) {
       long startNanos = System.nanoTime();
       boolean maySweep = startNanos - sweepResumeNanos >= 0;
-      Step step =
-          prepareStep(
-              findDrivenReplicas(), cluster.getCatalog(), previous, previousApplied, maySweep);
+      Step step = prepareAtLowPriority(previous, previousApplied, maySweep);
       long stepNanos = Math.min(System.nanoTime() - startNanos, STEP_DURATION.toNanos());
       if (maySweep) {
         sweepResumeNanos = startNanos + budget.scaleDuration(stepNanos);
@@ -167,6 +167,14 @@ public final class RecomputeDriver {
       }
     }
     return driven;
+  }
+
+  private Step prepareAtLowPriority(
+      Step previous, CompletableFuture<?> previousApplied, boolean maySweep) {
+    Map<Integer, PartitionReplica> driven = findDrivenReplicas();
+    Catalog catalog = cluster.getCatalog();
+    return PreemptibleThreads.runAndJoin(
+        () -> prepareStep(driven, catalog, previous, previousApplied, maySweep), evaluationThread);
   }
 
   private Step prepareStep(

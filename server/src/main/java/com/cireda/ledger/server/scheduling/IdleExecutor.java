@@ -2,8 +2,6 @@ package com.cireda.ledger.server.scheduling;
 
 import com.cireda.ledger.store.BackgroundRunner;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,9 +53,7 @@ public final class IdleExecutor implements BackgroundRunner {
       return task.get();
     }
     try {
-      return CompletableFuture.supplyAsync(task, idleThreads).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      return PreemptibleThreads.runAndJoin(task, idleThreads);
     } finally {
       long elapsedNanos = nanoClock.getAsLong() - startNanos;
       long slowdown = Math.min(elapsedNanos / TOLERATED_DURATION.toNanos(), MAX_SLOWDOWN);

@@ -11,7 +11,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 
 /**
  * Makes a thread yield to those that serve requests, without the starvation of {@link IdleThreads}.
@@ -34,12 +38,22 @@ public final class PreemptibleThreads {
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
   private static final long RESET_ON_FORK = 1;
+  private static final long CALLING_THREAD = 0;
 
   private PreemptibleThreads() {}
 
   /** Keeps the calling thread's share of the CPU. Threads that it starts are ordinary ones. */
   public static void lengthenTimeSlice() {
-    setAttributes(0, RESET_ON_FORK);
+    setAttributes(CALLING_THREAD, 0, RESET_ON_FORK);
+  }
+
+  static void lengthenInheritedTimeSlice(long threadId) {
+    setAttributes(threadId, 0, 0);
+  }
+
+  /** Returns a factory of daemon threads that start with {@link #lengthenTimeSlice}. */
+  public static ThreadFactory createLongSliceFactory(String namePrefix) {
+    return createFactory(namePrefix, PreemptibleThreads::lengthenTimeSlice);
   }
 
   /**
@@ -47,7 +61,7 @@ public final class PreemptibleThreads {
    * virtual thread, which can start a carrier.
    */
   public static void lowerPriority() {
-    setAttributes(NICE_INCREMENT, 0);
+    setAttributes(CALLING_THREAD, NICE_INCREMENT, 0);
   }
 
   /** Returns a factory of daemon threads that start with {@link #lowerPriority}. */
@@ -64,9 +78,18 @@ public final class PreemptibleThreads {
         });
   }
 
+  /** Returns the result of {@code task} on one of {@code threads}, or throws what it threw. */
+  public static <T> T runAndJoin(Supplier<T> task, Executor threads) {
+    try {
+      return CompletableFuture.supplyAsync(task, threads).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
   /** A kernel that refuses leaves the thread as it is. */
   @SuppressWarnings("restricted")
-  private static void setAttributes(int niceIncrement, long flags) {
+  private static void setAttributes(long threadId, int niceIncrement, long flags) {
     Long number =
         SYSTEM_CALL_NUMBERS.get(
             System.getProperty("os.name") + " " + System.getProperty("os.arch"));
@@ -81,12 +104,13 @@ public final class PreemptibleThreads {
             Linker.Option.firstVariadicArg(1));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if ((long) systemCall.invokeExact(number + 1, 0L, attributes, ATTRIBUTES_BYTES, 0L) == 0) {
+      if ((long) systemCall.invokeExact(number + 1, threadId, attributes, ATTRIBUTES_BYTES, 0L)
+          == 0) {
         attributes.set(JAVA_LONG, FLAGS_OFFSET, flags);
         attributes.set(
             JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, TIME_SLICE.toNanos());
-        var _ = (long) systemCall.invokeExact((long) number, 0L, attributes, 0L, 0L);
+        var _ = (long) systemCall.invokeExact((long) number, threadId, attributes, 0L, 0L);
       }
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call sched_setattr", e);
