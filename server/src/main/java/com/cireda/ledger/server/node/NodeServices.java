@@ -128,7 +128,7 @@ final class NodeServices implements NodeRuntime {
     ExecutorService backgroundThreads =
         resources.add(
             Executors.newFixedThreadPool(
-                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
                 PreemptibleThreads.createLongSliceFactory("apply-bulk-")));
     compactionThread = resources.add(createThreadPool("compaction-", 1));
     var context =
