@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the out-of-date members of the partitions that this node drives, and proposes the
@@ -42,6 +43,9 @@ public final class RecomputeDriver {
    */
   private static final int YIELDING_STEP_MEMBER_COUNT = 20;
 
+  private static final int MAX_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
 
   /** The evaluations of one entry. After a full step, more members may be ready. */
@@ -61,10 +65,8 @@ public final class RecomputeDriver {
   private final RecomputeQueue queue = new RecomputeQueue(System::nanoTime);
   private final BulkLoadDetector bulkLoad = new BulkLoadDetector(System.nanoTime());
 
-  /**
-   * Not an idle thread, because an evaluation holds locks that apply needs. It ends when unused.
-   */
-  private final Executor evaluationThread =
+  /** Not idle threads, because an evaluation holds locks that apply needs. They end when unused. */
+  private final Executor evaluationThreads =
       Executors.newCachedThreadPool(PreemptibleThreads.createLowPriorityFactory("recompute-"));
 
   /**
@@ -95,7 +97,9 @@ public final class RecomputeDriver {
     while (previous.isFull() && replicas.isCaughtUp()) {
       long startNanos = System.nanoTime();
       boolean maySweep = startNanos - sweepResumeNanos >= 0;
-      Step step = prepareAtLowPriority(previous, previousApplied, maySweep);
+      Step step =
+          prepareStep(
+              findDrivenReplicas(), cluster.getCatalog(), previous, previousApplied, maySweep);
       long stepNanos = Math.min(System.nanoTime() - startNanos, STEP_DURATION.toNanos());
       if (maySweep) {
         sweepResumeNanos = startNanos + budget.scaleDuration(stepNanos);
@@ -169,14 +173,6 @@ public final class RecomputeDriver {
     return driven;
   }
 
-  private Step prepareAtLowPriority(
-      Step previous, CompletableFuture<?> previousApplied, boolean maySweep) {
-    Map<Integer, PartitionReplica> driven = findDrivenReplicas();
-    Catalog catalog = cluster.getCatalog();
-    return PreemptibleThreads.runAndJoin(
-        () -> prepareStep(driven, catalog, previous, previousApplied, maySweep), evaluationThread);
-  }
-
   private Step prepareStep(
       Map<Integer, PartitionReplica> driven,
       Catalog catalog,
@@ -184,42 +180,84 @@ public final class RecomputeDriver {
       CompletableFuture<?> previousApplied,
       boolean maySweep) {
     queue.updatePartitions(List.copyOf(driven.values()), catalog);
-    var proposal = new Proposal();
-    var targets = new HashSet<PartitionReplica>();
-    var step = new HashMap<String, RecomputeQueue.Candidate>();
-    long deadlineNanos = System.nanoTime() + STEP_DURATION.toNanos();
     // Without syncs, no one pays for a pending member, and the load may mark it again.
     boolean yieldsToLoad =
         bulkLoad.detectLoad(queue.getMarkCount(), System.nanoTime()) && !budget.hasRecentSync();
-    int maxMemberCount = yieldsToLoad ? YIELDING_STEP_MEMBER_COUNT : Integer.MAX_VALUE;
-    int byteCount = 0;
-    boolean isFull = false;
-    RecomputeQueue.Candidate candidate;
-    while (!isFull
-        && step.size() < maxMemberCount
-        && (candidate = queue.pollCandidate(maySweep)) != null) {
-      // A visited member is also part of its partition's sweep.
-      if (previous.candidates().containsKey(candidate.memberId())
-          || step.putIfAbsent(candidate.memberId(), candidate) != null) {
-        continue;
+    var builder =
+        new StepBuilder(
+            previous,
+            previousApplied,
+            maySweep,
+            yieldsToLoad ? YIELDING_STEP_MEMBER_COUNT : Integer.MAX_VALUE);
+    // Only a backlog fills the previous step.
+    int threadCount = previous.candidates().isEmpty() ? 1 : MAX_THREAD_COUNT;
+    PreemptibleThreads.runCopiesAndJoin(
+        () -> builder.evaluateCandidates(driven, catalog), threadCount, evaluationThreads);
+    return builder.buildStep();
+  }
+
+  /** Shared by the threads of one step, which use the queue only under its lock. */
+  private final class StepBuilder {
+    private final Step previous;
+    private final CompletableFuture<?> previousApplied;
+    private final boolean maySweep;
+    private final int maxMemberCount;
+    private final long deadlineNanos = System.nanoTime() + STEP_DURATION.toNanos();
+    private final Proposal proposal = new Proposal();
+    private final Set<PartitionReplica> targets = new HashSet<>();
+    private final Map<String, RecomputeQueue.Candidate> candidates = new HashMap<>();
+    private int byteCount;
+    private boolean isFull;
+
+    StepBuilder(
+        Step previous, CompletableFuture<?> previousApplied, boolean maySweep, int maxMemberCount) {
+      this.previous = previous;
+      this.previousApplied = previousApplied;
+      this.maySweep = maySweep;
+      this.maxMemberCount = maxMemberCount;
+    }
+
+    void evaluateCandidates(Map<Integer, PartitionReplica> driven, Catalog catalog) {
+      RecomputeQueue.Candidate candidate;
+      while ((candidate = takeCandidate()) != null) {
+        PartitionReplica replica = Objects.requireNonNull(driven.get(candidate.partition()));
+        addResult(
+            replica,
+            replica
+                .getPartition()
+                .getEvaluationPreparer()
+                .prepareRecomputation(
+                    catalog, replica.getProgress().systemTime(), candidate.memberId()));
       }
-      PartitionReplica replica = Objects.requireNonNull(driven.get(candidate.partition()));
-      Recomputation recomputation =
-          replica
-              .getPartition()
-              .getEvaluationPreparer()
-              .prepareRecomputation(
-                  catalog, replica.getProgress().systemTime(), candidate.memberId());
-      proposal.editSlice(candidate.partition()).addRecomputations(recomputation);
+    }
+
+    private synchronized RecomputeQueue.@Nullable Candidate takeCandidate() {
+      while (!isFull && candidates.size() < maxMemberCount) {
+        RecomputeQueue.Candidate candidate = queue.pollCandidate(maySweep);
+        // A visited member is also part of its partition's sweep.
+        if (candidate == null
+            || (!previous.candidates().containsKey(candidate.memberId())
+                && candidates.putIfAbsent(candidate.memberId(), candidate) == null)) {
+          return candidate;
+        }
+      }
+      return null;
+    }
+
+    private synchronized void addResult(PartitionReplica replica, Recomputation recomputation) {
+      proposal.editSlice(replica.getStoreId()).addRecomputations(recomputation);
       targets.add(replica);
       byteCount +=
           recomputation.getPreparedAt() == 0 ? UNPREPARED_BYTES : recomputation.getSerializedSize();
       // Visited members go on while the step cannot be submitted anyway.
-      isFull =
+      isFull |=
           byteCount >= STEP_BYTES
               || (System.nanoTime() - deadlineNanos >= 0
                   && (previousApplied.isDone() || !queue.hasVisitedMembers()));
     }
-    return new Step(proposal, targets, step, isFull);
+
+    synchronized Step buildStep() {
+      return new Step(proposal, targets, candidates, isFull);
+    }
   }
 }

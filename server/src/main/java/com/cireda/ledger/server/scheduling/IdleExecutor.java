@@ -2,6 +2,7 @@ package com.cireda.ledger.server.scheduling;
 
 import com.cireda.ledger.store.BackgroundRunner;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,7 +54,7 @@ public final class IdleExecutor implements BackgroundRunner {
       return task.get();
     }
     try {
-      return PreemptibleThreads.runAndJoin(task, idleThreads);
+      return PreemptibleThreads.joinTask(CompletableFuture.supplyAsync(task, idleThreads));
     } finally {
       long elapsedNanos = nanoClock.getAsLong() - startNanos;
       long slowdown = Math.min(elapsedNanos / TOLERATED_DURATION.toNanos(), MAX_SLOWDOWN);

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Makes a thread yield to those that serve requests, without the starvation of {@link IdleThreads}.
@@ -78,10 +78,20 @@ public final class PreemptibleThreads {
         });
   }
 
-  /** Returns the result of {@code task} on one of {@code threads}, or throws what it threw. */
-  public static <T> T runAndJoin(Supplier<T> task, Executor threads) {
+  /**
+   * Runs {@code task} {@code count} times at once on {@code threads}, and throws what one threw.
+   */
+  public static void runCopiesAndJoin(Runnable task, long count, Executor threads) {
+    joinTask(
+        CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(task, threads))
+                .limit(count)
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  static <T> T joinTask(CompletableFuture<T> task) {
     try {
-      return CompletableFuture.supplyAsync(task, threads).join();
+      return task.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -25,7 +25,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,11 +160,8 @@ public final class Scrubber {
             replies.put(scrub.request, scrub.getOwnReply());
           }
         };
-    CompletableFuture.allOf(
-            Stream.generate(() -> CompletableFuture.runAsync(task, hashThreads))
-                .limit(Math.min(1 + storedBytes / storedBytesPerThread, scrubs.size()))
-                .toArray(CompletableFuture<?>[]::new))
-        .join();
+    PreemptibleThreads.runCopiesAndJoin(
+        task, Math.min(1 + storedBytes / storedBytesPerThread, scrubs.size()), hashThreads);
   }
 
   private ScrubProgress getProgress(Store store) {
