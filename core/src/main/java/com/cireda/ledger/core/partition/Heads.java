@@ -12,15 +12,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class Heads {
   /** A member's latest event, whose first byte is 1 if the member may be pending. */
-  record Head(ByteSpan bytes, FlatEvent latest) {
+  record Head(FixedHead fixed) {
     static Head of(FlatEvent latest, boolean mayBePending) {
-      ByteSpan bytes = latest.encodeHead();
-      bytes.data()[0] = (byte) (mayBePending ? 1 : 0);
-      return new Head(bytes, latest);
+      var head = new Head(new FixedHead(latest));
+      head.bytes().data()[0] = (byte) (mayBePending ? 1 : 0);
+      return head;
+    }
+
+    ByteSpan bytes() {
+      return fixed.toSpan();
+    }
+
+    FlatEvent latest() {
+      return fixed.toEvent();
     }
 
     boolean mayBePending() {
-      return bytes.data()[0] != 0;
+      return bytes().data()[0] != 0;
     }
   }
 
@@ -39,24 +47,24 @@ final class Heads {
 
   @Nullable Head findHead(byte[] memberKey) {
     byte[] head = cache.get(memberKey, true);
-    return head == null ? null : new Head(ByteSpan.of(head), FlatEvent.of(head));
+    return head == null ? null : new Head(new FixedHead(head));
   }
 
   void planPrefetch(byte[] memberKey, ByteCache.Prefetch prefetch) {
     prefetch.addKey(cache, memberKey);
   }
 
-  @Nullable FlatEvent findEarlierEvent(byte[] eventKey) {
+  @Nullable FixedHead findEarlierEvent(byte[] eventKey) {
     Head head = findHead(eventKey);
-    return head == null ? null : head.latest();
+    return head == null ? null : head.fixed();
   }
 
   /** Replaces {@code previous}, which stays citable if {@code keepsPrevious}. */
   synchronized void putHead(
       byte[] memberKey, long systemTime, ByteSpan event, Head previous, boolean keepsPrevious) {
     changeTimes.recordChange(memberKey, systemTime);
-    if (keepsPrevious && previous.latest().hasPackage()) {
-      cache.put(Keys.append(memberKey, previous.latest().systemTime()), previous.bytes());
+    if (keepsPrevious && previous.fixed().getPackageNumber() != FlatEvent.NO_PACKAGE) {
+      cache.put(Keys.append(memberKey, previous.fixed().getSystemTime()), previous.bytes());
     }
     cache.put(memberKey, event);
   }
@@ -67,7 +75,7 @@ final class Heads {
     changeTimes.recordChange(memberKey, systemTime);
     Head head = findHead(memberKey);
     if (head != null) {
-      putHead(memberKey, systemTime, FlatEvent.of(event).encodeHead(), head, true);
+      putHead(memberKey, systemTime, new FixedHead(FlatEvent.of(event)).toSpan(), head, true);
     }
   }
 
@@ -79,7 +87,7 @@ final class Heads {
   }
 
   void addEarlierEvent(byte[] memberKey, FlatEvent event) {
-    cache.put(Keys.append(memberKey, event.systemTime()), event.encodeHead());
+    cache.put(Keys.append(memberKey, event.systemTime()), new FixedHead(event).toSpan());
   }
 
   synchronized void recordFacts(byte[] holderKey, long systemTime, boolean becamePending) {

@@ -23,23 +23,25 @@ import org.jspecify.annotations.Nullable;
 final class SyncApplication {
   private static final int EXPECTED_HEAD_BYTES = 256;
 
-  /** A member's next event, whose first {@code headLength} bytes are its head. */
+  /** A member's next event, and its head unless it is a renewal. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Outcome(
       FlatMemberSync sync,
       Heads.Head previous,
       byte[] event,
-      int headLength,
+      @Nullable FixedHead next,
       boolean issuesPackage,
       List<Verdict> verdicts,
       long previousDecisionTime) {
     static Outcome ofRenewal(FlatMemberSync sync, Heads.Head head) {
       return new Outcome(
-          sync, head, head.bytes().toByteString().toByteArray(), 0, false, List.of(), 0);
-    }
-
-    boolean isRenewal() {
-      return headLength == 0;
+          sync,
+          head,
+          head.latest().encodeHead().toByteString().toByteArray(),
+          null,
+          false,
+          List.of(),
+          0);
     }
   }
 
@@ -81,7 +83,7 @@ final class SyncApplication {
       outcomes.add(
           isRenewable(sync, head, false)
               ? Outcome.ofRenewal(sync, head)
-              : decideMember(sync, head, head.latest().state(), false));
+              : decideMember(sync, head, selectHead(sync, head), false));
     }
     if (lacksCitedEvent || (recorder != null && !recorder.loadPrevious(false))) {
       return null;
@@ -112,14 +114,18 @@ final class SyncApplication {
         rows.add(
             recordOutcome(
                 createOutcome(
-                    sync, head, result.state(), result.verdicts(), state.findLastDecisionTime())));
+                    sync,
+                    head,
+                    createHead(sync, result.state()),
+                    result.verdicts(),
+                    head.fixed().findLastDecisionTime())));
         continue;
       }
       // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
       if (mayBeOutdated(head)) {
         state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
       }
-      rows.add(recordOutcome(decideMember(sync, head, state, true)));
+      rows.add(recordOutcome(decideMember(sync, head, createHead(sync, state), true)));
     }
     if (recorder != null) {
       var _ = recorder.loadPrevious(true);
@@ -129,14 +135,13 @@ final class SyncApplication {
 
   /** The member was up to date at its latest event, so only a later recovery can matter. */
   private boolean mayBeOutdated(Heads.Head head) {
-    FlatState state = head.latest().state();
-    if (state == null) {
+    if (!head.fixed().hasState()) {
       return false;
     }
     ByteSpan evaluation =
-        WireReader.findBytes(state.otherFields(), MemberState.EVALUATION_FIELD_NUMBER);
+        WireReader.findBytes(head.fixed().getOtherFields(), MemberState.EVALUATION_FIELD_NUMBER);
     boolean mayHaveRecovered =
-        catalog.getEnvironments().getInvalidatedAt() > head.latest().systemTime();
+        catalog.getEnvironments().getInvalidatedAt() > head.fixed().getSystemTime();
     var freshness = new Freshness(List.of(), context.systemTime(), mayHaveRecovered ? 0 : ~0);
     return head.mayBePending()
         || !Triggers.listWithoutFacts(evaluation, context.environment(), freshness).isEmpty();
@@ -148,68 +153,84 @@ final class SyncApplication {
     }
     long issuedAt = PackageIds.parseSystemTime(sync.offeredPackageId());
     FlatEvent latest = head.latest();
-    return Renewal.isCurrent(
-        sync,
-        deviceId,
-        issuedAt == latest.systemTime() ? latest : findEvent(sync.memberKey(), issuedAt, mayRead),
-        latest);
+    FixedHead earlier =
+        issuedAt == latest.systemTime()
+            ? head.fixed()
+            : findEvent(sync.memberKey(), issuedAt, mayRead);
+    return earlier != null
+        && Renewal.isCurrent(
+            sync, deviceId, issuedAt == latest.systemTime() ? latest : earlier.toEvent(), latest);
+  }
+
+  /** Changes the cache's copy in place, unless its package stays citable or its texts change. */
+  private FixedHead selectHead(FlatMemberSync sync, Heads.Head head) {
+    FixedHead fixed = head.fixed();
+    return fixed.hasDevice(deviceId)
+            && fixed.hasVisits(sync.visits())
+            && (sync.packageNumber() != FlatEvent.NO_PACKAGE
+                || fixed.getPackageNumber() == FlatEvent.NO_PACKAGE)
+        ? fixed
+        : createHead(sync, head.latest().state());
+  }
+
+  private FixedHead createHead(FlatMemberSync sync, @Nullable FlatState state) {
+    return new FixedHead(
+        new FlatEvent(0, deviceId, FlatEvent.NO_PACKAGE, sync.visits(), state, ByteSpan.EMPTY));
   }
 
   private Outcome decideMember(
-      FlatMemberSync sync, Heads.Head head, @Nullable FlatState state, boolean mayRead) {
-    long previousDecisionTime = state == null ? 0 : state.findLastDecisionTime();
+      FlatMemberSync sync, Heads.Head head, FixedHead next, boolean mayRead) {
+    long previousDecisionTime = next.findLastDecisionTime();
     List<Verdict> verdicts =
         new Revalidation(
                 deviceId,
                 context.systemTime(),
-                state,
-                head.latest(),
+                next,
+                head.fixed(),
                 time -> findEvent(sync.memberKey(), time, mayRead))
             .decideAll(sync.citations());
-    return createOutcome(sync, head, state, verdicts, previousDecisionTime);
+    return createOutcome(sync, head, next, verdicts, previousDecisionTime);
   }
 
   private Outcome createOutcome(
       FlatMemberSync sync,
       Heads.Head head,
-      @Nullable FlatState state,
+      FixedHead next,
       List<Verdict> verdicts,
       long previousDecisionTime) {
-    int packageNumber = state == null ? FlatEvent.NO_PACKAGE : sync.packageNumber();
-    var next =
-        new FlatEvent(
-            context.systemTime(), deviceId, packageNumber, sync.visits(), state, ByteSpan.EMPTY);
+    int packageNumber = next.hasState() ? sync.packageNumber() : FlatEvent.NO_PACKAGE;
+    next.setPackage(context.systemTime(), packageNumber);
     var event = new WireWriter(EXPECTED_HEAD_BYTES + sync.packedActions().getLength());
     next.writeHead(event);
-    int headLength = event.getLength();
     FlatEvent.writeTail(verdicts, sync.packedActions(), event);
     return new Outcome(
         sync,
         head,
         event.toByteArray(),
-        headLength,
-        next.hasPackage(),
+        next,
+        packageNumber != FlatEvent.NO_PACKAGE,
         verdicts,
         previousDecisionTime);
   }
 
-  private @Nullable FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
-    FlatEvent cached = heads.findEarlierEvent(Keys.append(memberKey, systemTime));
+  private @Nullable FixedHead findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
+    FixedHead cached = heads.findEarlierEvent(Keys.append(memberKey, systemTime));
     lacksCitedEvent |= cached == null;
-    return cached == null && mayRead ? store.readEvent(memberKey, systemTime) : cached;
+    FlatEvent stored = cached == null && mayRead ? store.readEvent(memberKey, systemTime) : null;
+    return stored == null ? cached : new FixedHead(stored);
   }
 
   private byte[] recordOutcome(Outcome outcome) {
-    if (outcome.isRenewal()) {
+    if (outcome.next() == null) {
       return outcome.event();
     }
     FlatMemberSync sync = outcome.sync();
     boolean replacesPackage =
-        outcome.issuesPackage() && outcome.previous().latest().deviceId().equals(deviceId);
+        outcome.issuesPackage() && outcome.previous().fixed().hasDevice(deviceId);
     heads.putHead(
         sync.memberKey(),
         context.systemTime(),
-        new ByteSpan(outcome.event(), 0, outcome.headLength()),
+        outcome.next().toSpan(),
         outcome.previous(),
         !replacesPackage);
     context
