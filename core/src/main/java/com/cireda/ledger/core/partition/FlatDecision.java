@@ -15,10 +15,10 @@ public record FlatDecision(
     int kind, ByteSpan deviceId, long systemTime, int version, long deferUntil, long occurredAt) {
   public static final long NO_TIME = Long.MIN_VALUE;
 
-  static final int HAS_DEVICE = 1;
-  static final int HAS_DEFER_UNTIL = 2;
-  static final int HAS_OCCURRED_AT = 4;
-  static final int KIND_SHIFT = 3;
+  private static final int HAS_DEVICE = 1;
+  private static final int HAS_DEFER_UNTIL = 2;
+  private static final int HAS_OCCURRED_AT = 4;
+  private static final int KIND_SHIFT = 3;
 
   public static FlatDecision of(Decision decision) {
     return new FlatDecision(

@@ -21,11 +21,11 @@ public record FlatRecommendation(
     @Nullable FlatDecision decision,
     @Nullable FlatDecision otherDecision,
     @Nullable FlatDecision previousDecision) {
-  static final int HAS_WITHDRAWAL = 1;
-  static final int HAS_DECISION = 2;
-  static final int HAS_OTHER_DECISION = 4;
-  static final int HAS_PREVIOUS_DECISION = 8;
-  static final int SEVERITY_SHIFT = 4;
+  private static final int HAS_WITHDRAWAL = 1;
+  private static final int HAS_DECISION = 2;
+  private static final int HAS_OTHER_DECISION = 4;
+  private static final int HAS_PREVIOUS_DECISION = 8;
+  private static final int SEVERITY_SHIFT = 4;
 
   public static FlatRecommendation of(RecommendationState state) {
     return new FlatRecommendation(
@@ -77,6 +77,11 @@ public record FlatRecommendation(
     if (previousDecision != null) {
       previousDecision.writeTo(output, deviceId, eventTime);
     }
+  }
+
+  FlatRecommendation withDecisions(FlatDecision latest, @Nullable FlatDecision other) {
+    return new FlatRecommendation(
+        ruleId, version, severity, withdrawal, latest, other, previousDecision);
   }
 
   public RecommendationState toMessage() {

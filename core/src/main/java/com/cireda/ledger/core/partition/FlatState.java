@@ -32,6 +32,20 @@ public record FlatState(List<FlatRecommendation> recommendations, ByteSpan other
     return new FlatState(recommendations, input.readBytes());
   }
 
+  /** Returns the system time of the member's latest applied action, or zero. */
+  long findLastDecisionTime() {
+    long lastTime = 0;
+    for (FlatRecommendation item : recommendations) {
+      if (item.decision() != null) {
+        lastTime = Math.max(lastTime, item.decision().systemTime());
+      }
+      if (item.previousDecision() != null) {
+        lastTime = Math.max(lastTime, item.previousDecision().systemTime());
+      }
+    }
+    return lastTime;
+  }
+
   void writeTo(WireWriter output, ByteSpan deviceId, long eventTime) {
     output.appendVarint(recommendations.size());
     for (FlatRecommendation recommendation : recommendations) {

@@ -12,23 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Heads {
   /** A member's latest event, whose first byte is 1 if the member may be pending. */
-  record Head(FixedHead fixed) {
+  record Head(ByteSpan bytes, FlatEvent latest) {
     static Head of(FlatEvent latest, boolean mayBePending) {
-      var head = new Head(new FixedHead(latest));
-      head.bytes().data()[0] = (byte) (mayBePending ? 1 : 0);
-      return head;
-    }
-
-    ByteSpan bytes() {
-      return fixed.toSpan();
-    }
-
-    FlatEvent latest() {
-      return fixed.toEvent();
+      ByteSpan bytes = latest.encodeHead();
+      bytes.data()[0] = (byte) (mayBePending ? 1 : 0);
+      return new Head(bytes, latest);
     }
 
     boolean mayBePending() {
-      return bytes().data()[0] != 0;
+      return bytes.data()[0] != 0;
     }
   }
 
@@ -47,24 +39,24 @@ final class Heads {
 
   @Nullable Head findHead(byte[] memberKey) {
     byte[] head = cache.get(memberKey, true);
-    return head == null ? null : new Head(new FixedHead(head));
+    return head == null ? null : new Head(ByteSpan.of(head), FlatEvent.of(head));
   }
 
   void planPrefetch(byte[] memberKey, ByteCache.Prefetch prefetch) {
     prefetch.addKey(cache, memberKey);
   }
 
-  @Nullable FixedHead findEarlierEvent(byte[] eventKey) {
+  @Nullable FlatEvent findEarlierEvent(byte[] eventKey) {
     Head head = findHead(eventKey);
-    return head == null ? null : head.fixed();
+    return head == null ? null : head.latest();
   }
 
   /** Replaces {@code previous}, which stays citable if {@code keepsPrevious}. */
   synchronized void putHead(
       byte[] memberKey, long systemTime, ByteSpan event, Head previous, boolean keepsPrevious) {
     changeTimes.recordChange(memberKey, systemTime);
-    if (keepsPrevious && previous.fixed().getPackageNumber() != FlatEvent.NO_PACKAGE) {
-      cache.put(Keys.append(memberKey, previous.fixed().getSystemTime()), previous.bytes());
+    if (keepsPrevious && previous.latest().hasPackage()) {
+      cache.put(Keys.append(memberKey, previous.latest().systemTime()), previous.bytes());
     }
     cache.put(memberKey, event);
   }
@@ -75,7 +67,7 @@ final class Heads {
     changeTimes.recordChange(memberKey, systemTime);
     Head head = findHead(memberKey);
     if (head != null) {
-      putHead(memberKey, systemTime, new FixedHead(FlatEvent.of(event)).toSpan(), head, true);
+      putHead(memberKey, systemTime, FlatEvent.of(event).encodeHead(), head, true);
     }
   }
 
@@ -87,7 +79,7 @@ final class Heads {
   }
 
   void addEarlierEvent(byte[] memberKey, FlatEvent event) {
-    cache.put(Keys.append(memberKey, event.systemTime()), new FixedHead(event).toSpan());
+    cache.put(Keys.append(memberKey, event.systemTime()), event.encodeHead());
   }
 
   synchronized void recordFacts(byte[] holderKey, long systemTime, boolean becamePending) {

@@ -19,49 +19,27 @@ final class Revalidation {
 
   private final ByteSpan deviceId;
   private final long systemTime;
-  private final FixedHead state;
-  private @Nullable FlatState mirror;
-  private final LongFunction<@Nullable FixedHead> eventFinder;
+  private final @Nullable FlatState state;
+  private final LongFunction<@Nullable FlatEvent> eventFinder;
 
   /** The event of the last package cited; at first the latest event, which most often is that. */
-  private FixedHead cited;
+  private FlatEvent cited;
 
   /**
-   * @param state receives the decisions, and must have {@code deviceId}
+   * @param state receives the decisions; null for a member that is not enrolled
    * @param eventFinder returns the member's event of a system time, or null
    */
   Revalidation(
       ByteSpan deviceId,
       long systemTime,
-      FixedHead state,
-      FixedHead latest,
-      LongFunction<@Nullable FixedHead> eventFinder) {
+      @Nullable FlatState state,
+      FlatEvent latest,
+      LongFunction<@Nullable FlatEvent> eventFinder) {
     cited = latest;
     this.deviceId = deviceId;
     this.systemTime = systemTime;
     this.state = state;
     this.eventFinder = eventFinder;
-  }
-
-  /** Copies each decision to {@code state}. */
-  Revalidation(
-      ByteSpan deviceId,
-      long systemTime,
-      FlatState state,
-      FlatEvent latest,
-      LongFunction<@Nullable FlatEvent> eventFinder) {
-    this(
-        deviceId,
-        systemTime,
-        new FixedHead(
-            new FlatEvent(
-                systemTime, deviceId, FlatEvent.NO_PACKAGE, ByteSpan.EMPTY, state, ByteSpan.EMPTY)),
-        new FixedHead(latest),
-        time -> {
-          FlatEvent event = eventFinder.apply(time);
-          return event == null ? null : new FixedHead(event);
-        });
-    mirror = state;
   }
 
   static boolean isConflict(Verdict verdict) {
@@ -91,17 +69,17 @@ final class Revalidation {
     if (citation.kind() == Action.Kind.KIND_UNSPECIFIED_VALUE) {
       return createRefusal(Verdict.Reason.INVALID).build();
     }
-    if (!state.hasState() || !loadPackage(citation)) {
+    if (state == null || !loadPackage(citation)) {
       return createRefusal(Verdict.Reason.UNKNOWN_PACKAGE).build();
     }
-    int shown = cited.findSlot(citation.ruleId());
+    FlatState citedState = Objects.requireNonNull(cited.state());
+    int shownIndex = citedState.findIndex(citation.ruleId());
+    FlatRecommendation shown = shownIndex < 0 ? null : citedState.recommendations().get(shownIndex);
     if (!citation.isFinding()
-        && (shown == 0
-            || cited.getWithdrawal(shown) != null
-            || cited.getVersion(shown) != citation.version())) {
+        && (shown == null || shown.withdrawal() != null || shown.version() != citation.version())) {
       return createRefusal(Verdict.Reason.UNKNOWN_RECOMMENDATION).build();
     }
-    if (cited.getIdentityVersion() != state.getIdentityVersion()) {
+    if (citedState.getIdentityVersion() != state.getIdentityVersion()) {
       return createRefusal(Verdict.Reason.IDENTITY_CHANGED)
           .setIdentityVersion(state.getIdentityVersion())
           .build();
@@ -111,37 +89,29 @@ final class Revalidation {
           ? createRefusal(Verdict.Reason.CONFLICT_BEFORE_RESTORE).build()
           : APPLIED;
     }
-    int slot = state.findSlot(citation.ruleId());
-    ByteSpan withdrawal = state.getWithdrawal(slot);
-    if (withdrawal != null) {
-      return createRefusal(Verdict.Reason.WITHDRAWN)
-          .setWithdrawal(withdrawal.parseMessage(Withdrawal.parser()))
-          .build();
+    int index = state.findIndex(citation.ruleId());
+    FlatRecommendation current = state.recommendations().get(index);
+    if (current.withdrawal() != null) {
+      Withdrawal withdrawal = current.withdrawal().parseMessage(Withdrawal.parser());
+      return createRefusal(Verdict.Reason.WITHDRAWN).setWithdrawal(withdrawal).build();
     }
-    boolean isContinued = state.getVersion(slot) != citation.version();
-    if (isContinued
-        && !continuesCitation(
-            Objects.requireNonNull(state.toEvent().state()),
-            state.getRecommendation(slot),
-            citation)) {
-      return createRefusal(Verdict.Reason.SUPERSEDED).setVersion(state.getVersion(slot)).build();
+    boolean isContinued = current.version() != citation.version();
+    if (isContinued && !continuesCitation(state, current, citation)) {
+      return createRefusal(Verdict.Reason.SUPERSEDED).setVersion(current.version()).build();
     }
-    int other = state.findOtherDecision(slot);
-    int rival = other == 0 && isContinued ? state.findPreviousDecision(slot) : other;
-    if (state.getDecisionTime(rival) > cited.getSystemTime() && !state.isOwn(rival)) {
-      return createRefusal(Verdict.Reason.ALREADY_DECIDED)
-          .setDecision(Objects.requireNonNull(state.getDecision(rival)).toMessage())
-          .build();
+    boolean decidedByThisDevice =
+        current.decision() != null && current.decision().deviceId().equals(deviceId);
+    FlatDecision other = decidedByThisDevice ? current.otherDecision() : current.decision();
+    FlatDecision rival = other == null && isContinued ? current.previousDecision() : other;
+    if (rival != null
+        && rival.systemTime() > cited.systemTime()
+        && !rival.deviceId().equals(deviceId)) {
+      return createRefusal(Verdict.Reason.ALREADY_DECIDED).setDecision(rival.toMessage()).build();
     }
     if (citation.kind() == FlatCitation.FORMER_CONFLICT_KIND) {
       return createRefusal(Verdict.Reason.CONFLICT_BEFORE_RESTORE).build();
     }
-    state.addDecision(slot, createDecision(citation));
-    if (mirror != null) {
-      mirror
-          .recommendations()
-          .set(mirror.findIndex(citation.ruleId()), state.getRecommendation(slot));
-    }
+    state.recommendations().set(index, current.withDecisions(createDecision(citation), other));
     return APPLIED;
   }
 
@@ -159,13 +129,13 @@ final class Revalidation {
     if (citation.packageNumber() == FlatEvent.NO_PACKAGE) {
       return false;
     }
-    FixedHead event =
-        cited.getSystemTime() == citation.packageTime()
+    FlatEvent event =
+        cited.systemTime() == citation.packageTime()
             ? cited
             : eventFinder.apply(citation.packageTime());
     if (event == null
-        || event.getPackageNumber() != citation.packageNumber()
-        || !event.hasDevice(deviceId)) {
+        || event.packageNumber() != citation.packageNumber()
+        || !event.deviceId().equals(deviceId)) {
       return false;
     }
     cited = event;

@@ -30,17 +30,8 @@ final class RuleIds {
 
   private RuleIds() {}
 
-  /** Returns zero for an id that is not in the table. */
-  static int findNumber(String ruleId) {
-    return NUMBERS.getOrDefault(ruleId, 0);
-  }
-
-  static String getId(int number) {
-    return TABLE.get(number - 1);
-  }
-
   static void writeId(String ruleId, WireWriter output) {
-    int number = findNumber(ruleId);
+    int number = NUMBERS.getOrDefault(ruleId, 0);
     output.appendVarint(number);
     if (number == 0) {
       output.appendDelimited(ByteSpan.ofText(ruleId));
@@ -49,6 +40,6 @@ final class RuleIds {
 
   static String readId(WireReader input) {
     int number = (int) input.readVarint();
-    return number == 0 ? input.readBytes().decodeText() : getId(number);
+    return number == 0 ? input.readBytes().decodeText() : TABLE.get(number - 1);
   }
 }

@@ -23,25 +23,23 @@ import org.jspecify.annotations.Nullable;
 final class SyncApplication {
   private static final int EXPECTED_HEAD_BYTES = 256;
 
-  /** A member's next event, and its head unless it is a renewal. */
+  /** A member's next event, whose first {@code headLength} bytes are its head. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Outcome(
       FlatMemberSync sync,
       Heads.Head previous,
       byte[] event,
-      @Nullable FixedHead next,
+      int headLength,
       boolean issuesPackage,
       List<Verdict> verdicts,
       long previousDecisionTime) {
     static Outcome ofRenewal(FlatMemberSync sync, Heads.Head head) {
       return new Outcome(
-          sync,
-          head,
-          head.latest().encodeHead().toByteString().toByteArray(),
-          null,
-          false,
-          List.of(),
-          0);
+          sync, head, head.bytes().toByteString().toByteArray(), 0, false, List.of(), 0);
+    }
+
+    boolean isRenewal() {
+      return headLength == 0;
     }
   }
 
@@ -83,7 +81,7 @@ final class SyncApplication {
       outcomes.add(
           isRenewable(sync, head, false)
               ? Outcome.ofRenewal(sync, head)
-              : decideMember(sync, head, selectHead(sync, head), false));
+              : decideMember(sync, head, head.latest().state(), false));
     }
     if (lacksCitedEvent || (recorder != null && !recorder.loadPrevious(false))) {
       return null;
@@ -114,18 +112,14 @@ final class SyncApplication {
         rows.add(
             recordOutcome(
                 createOutcome(
-                    sync,
-                    head,
-                    createHead(sync, result.state()),
-                    result.verdicts(),
-                    head.fixed().findLastDecisionTime())));
+                    sync, head, result.state(), result.verdicts(), state.findLastDecisionTime())));
         continue;
       }
       // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
       if (mayBeOutdated(head)) {
         state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
       }
-      rows.add(recordOutcome(decideMember(sync, head, createHead(sync, state), true)));
+      rows.add(recordOutcome(decideMember(sync, head, state, true)));
     }
     if (recorder != null) {
       var _ = recorder.loadPrevious(true);
@@ -135,13 +129,14 @@ final class SyncApplication {
 
   /** The member was up to date at its latest event, so only a later recovery can matter. */
   private boolean mayBeOutdated(Heads.Head head) {
-    if (!head.fixed().hasState()) {
+    FlatState state = head.latest().state();
+    if (state == null) {
       return false;
     }
     ByteSpan evaluation =
-        WireReader.findBytes(head.fixed().getOtherFields(), MemberState.EVALUATION_FIELD_NUMBER);
+        WireReader.findBytes(state.otherFields(), MemberState.EVALUATION_FIELD_NUMBER);
     boolean mayHaveRecovered =
-        catalog.getEnvironments().getInvalidatedAt() > head.fixed().getSystemTime();
+        catalog.getEnvironments().getInvalidatedAt() > head.latest().systemTime();
     var freshness = new Freshness(List.of(), context.systemTime(), mayHaveRecovered ? 0 : ~0);
     return head.mayBePending()
         || !Triggers.listWithoutFacts(evaluation, context.environment(), freshness).isEmpty();
@@ -153,84 +148,68 @@ final class SyncApplication {
     }
     long issuedAt = PackageIds.parseSystemTime(sync.offeredPackageId());
     FlatEvent latest = head.latest();
-    FixedHead earlier =
-        issuedAt == latest.systemTime()
-            ? head.fixed()
-            : findEvent(sync.memberKey(), issuedAt, mayRead);
-    return earlier != null
-        && Renewal.isCurrent(
-            sync, deviceId, issuedAt == latest.systemTime() ? latest : earlier.toEvent(), latest);
-  }
-
-  /** Changes the cache's copy in place, unless its package stays citable or its texts change. */
-  private FixedHead selectHead(FlatMemberSync sync, Heads.Head head) {
-    FixedHead fixed = head.fixed();
-    return fixed.hasDevice(deviceId)
-            && fixed.hasVisits(sync.visits())
-            && (sync.packageNumber() != FlatEvent.NO_PACKAGE
-                || fixed.getPackageNumber() == FlatEvent.NO_PACKAGE)
-        ? fixed
-        : createHead(sync, head.latest().state());
-  }
-
-  private FixedHead createHead(FlatMemberSync sync, @Nullable FlatState state) {
-    return new FixedHead(
-        new FlatEvent(0, deviceId, FlatEvent.NO_PACKAGE, sync.visits(), state, ByteSpan.EMPTY));
+    return Renewal.isCurrent(
+        sync,
+        deviceId,
+        issuedAt == latest.systemTime() ? latest : findEvent(sync.memberKey(), issuedAt, mayRead),
+        latest);
   }
 
   private Outcome decideMember(
-      FlatMemberSync sync, Heads.Head head, FixedHead next, boolean mayRead) {
-    long previousDecisionTime = next.findLastDecisionTime();
+      FlatMemberSync sync, Heads.Head head, @Nullable FlatState state, boolean mayRead) {
+    long previousDecisionTime = state == null ? 0 : state.findLastDecisionTime();
     List<Verdict> verdicts =
         new Revalidation(
                 deviceId,
                 context.systemTime(),
-                next,
-                head.fixed(),
+                state,
+                head.latest(),
                 time -> findEvent(sync.memberKey(), time, mayRead))
             .decideAll(sync.citations());
-    return createOutcome(sync, head, next, verdicts, previousDecisionTime);
+    return createOutcome(sync, head, state, verdicts, previousDecisionTime);
   }
 
   private Outcome createOutcome(
       FlatMemberSync sync,
       Heads.Head head,
-      FixedHead next,
+      @Nullable FlatState state,
       List<Verdict> verdicts,
       long previousDecisionTime) {
-    int packageNumber = next.hasState() ? sync.packageNumber() : FlatEvent.NO_PACKAGE;
-    next.setPackage(context.systemTime(), packageNumber);
+    int packageNumber = state == null ? FlatEvent.NO_PACKAGE : sync.packageNumber();
+    var next =
+        new FlatEvent(
+            context.systemTime(), deviceId, packageNumber, sync.visits(), state, ByteSpan.EMPTY);
     var event = new WireWriter(EXPECTED_HEAD_BYTES + sync.packedActions().getLength());
     next.writeHead(event);
+    int headLength = event.getLength();
     FlatEvent.writeTail(verdicts, sync.packedActions(), event);
     return new Outcome(
         sync,
         head,
         event.toByteArray(),
-        next,
-        packageNumber != FlatEvent.NO_PACKAGE,
+        headLength,
+        next.hasPackage(),
         verdicts,
         previousDecisionTime);
   }
 
-  private @Nullable FixedHead findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
-    FixedHead cached = heads.findEarlierEvent(Keys.append(memberKey, systemTime));
+  private @Nullable FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
+    FlatEvent cached = heads.findEarlierEvent(Keys.append(memberKey, systemTime));
     lacksCitedEvent |= cached == null;
-    FlatEvent stored = cached == null && mayRead ? store.readEvent(memberKey, systemTime) : null;
-    return stored == null ? cached : new FixedHead(stored);
+    return cached == null && mayRead ? store.readEvent(memberKey, systemTime) : cached;
   }
 
   private byte[] recordOutcome(Outcome outcome) {
-    if (outcome.next() == null) {
+    if (outcome.isRenewal()) {
       return outcome.event();
     }
     FlatMemberSync sync = outcome.sync();
     boolean replacesPackage =
-        outcome.issuesPackage() && outcome.previous().fixed().hasDevice(deviceId);
+        outcome.issuesPackage() && outcome.previous().latest().deviceId().equals(deviceId);
     heads.putHead(
         sync.memberKey(),
         context.systemTime(),
-        outcome.next().toSpan(),
+        new ByteSpan(outcome.event(), 0, outcome.headLength()),
         outcome.previous(),
         !replacesPackage);
     context
