@@ -42,7 +42,8 @@ public record LocalReader(LocalReplicas replicas) {
                   + MAX_BATCH_BYTES
                   + " stored bytes at once; send fewer items in one request");
         }
-        results.add(read.execute(Objects.requireNonNull(targets.get(read.partition())).getStore()));
+        results.add(
+            read.execute(Objects.requireNonNull(targets.get(read.partition())).getReader()));
         byteCount += read.hasMemoryPermit() ? 0 : Row.countValueBytes(results.getLast());
       }
     } catch (StoreException _) {
