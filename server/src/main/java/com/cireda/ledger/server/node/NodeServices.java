@@ -41,7 +41,6 @@ import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.server.replica.StorageMaintenance;
 import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.server.replica.SyncRecords;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
@@ -139,8 +138,7 @@ final class NodeServices implements NodeRuntime {
             applyThreads,
             backgroundThreads,
             new SyncRowPublisher(nodeId, syncRows, replicas, transport),
-            new ImportFetcher(router::readRows, router::readLargeRows),
-            resources.add(new SyncRecords(engine, data.getStoresPath().resolve("sync-records"))));
+            new ImportFetcher(router::readRows, router::readLargeRows));
     var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What all replicas of a node share.
@@ -21,24 +20,7 @@ public record ApplyContext(
     Executor urgentWorkers,
     Executor backgroundWorkers,
     SyncRowSink rowSink,
-    ImportReader importReader,
-    @Nullable SyncRecords syncRecords) {
-  public ApplyContext(
-      int partitionCount,
-      Function<String, RuleBundle> ruleCompiler,
-      Executor urgentWorkers,
-      Executor backgroundWorkers,
-      SyncRowSink rowSink,
-      ImportReader importReader) {
-    this(
-        partitionCount,
-        ruleCompiler,
-        urgentWorkers,
-        backgroundWorkers,
-        rowSink,
-        importReader,
-        null);
-  }
+    ImportReader importReader) {
 
   /** Reads other partitions, as {@link com.cireda.ledger.core.service.Cluster#readRows} does. */
   @FunctionalInterface

@@ -42,8 +42,7 @@ public record LocalReader(LocalReplicas replicas) {
                   + MAX_BATCH_BYTES
                   + " stored bytes at once; send fewer items in one request");
         }
-        results.add(
-            read.execute(Objects.requireNonNull(targets.get(read.partition())).getReader()));
+        results.add(read.execute(Objects.requireNonNull(targets.get(read.partition())).getStore()));
         byteCount += read.hasMemoryPermit() ? 0 : Row.countValueBytes(results.getLast());
       }
     } catch (StoreException _) {

@@ -8,10 +8,8 @@ import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
 import com.cireda.ledger.store.Store;
@@ -41,7 +39,6 @@ public final class PartitionReplica extends Replica {
   private static final long EVENT_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
   private final Partition partition;
-  private final KeyValueReader reader;
 
   private static final ChartCache CHART_CACHE =
       new ChartCache(Runtime.getRuntime().maxMemory() / 8);
@@ -67,14 +64,9 @@ public final class PartitionReplica extends Replica {
 
     this.context = context;
     router = new SliceRouter(0, store.getState().position());
-    reader = context.syncRecords() == null ? store : context.syncRecords().resolvePointers(store);
-    partition = new Partition(number, EVENT_CACHE_BYTES / localReplicaCount, CHART_CACHE, reader);
+    partition = new Partition(number, EVENT_CACHE_BYTES / localReplicaCount, CHART_CACHE, store);
     queue = new SliceQueue(partition, catalog, new Host());
     initialIndex = store.getState().position().index();
-  }
-
-  KeyValueReader getReader() {
-    return reader;
   }
 
   public Partition getPartition() {
@@ -282,15 +274,6 @@ public final class PartitionReplica extends Replica {
   }
 
   private final class StoreTransaction extends WriteSet implements ReplicaHost.Transaction {
-    @Override
-    public void put(Table table, byte[] key, byte[] value) {
-      SyncRecords records = context.syncRecords();
-      super.put(
-          table,
-          key,
-          table == Table.EVENTS && records != null ? records.addEvent(key, value) : value);
-    }
-
     @Override
     public boolean canCommitWithoutWaiting(Position position) {
       return getStore().canCommitWithoutWaiting(position, this);
