@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import { ChartPanel, SECTION_NAMES } from "../shared/chart";
 import { Badge, Field, Time } from "../shared/components";
 import { formatDemographics } from "../shared/format";
 import { appendQuery, encodePath } from "../shared/http";
@@ -82,6 +83,10 @@ export function PackagePage({ memberId, packageId }: { memberId: string; package
             {payload.deviceId}
           </p>
           <AdviceView advice={payload} />
+          {SECTION_NAMES.map(
+            (name) =>
+              payload.chart && <ChartPanel key={name} name={name} section={payload.chart[name]} />,
+          )}
         </>
       )}
     </Query>

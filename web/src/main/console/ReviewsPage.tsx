@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { Badge, Field, Form, Time, VerdictText } from "../shared/components";
+import { Badge, Field, Form, type FormValues, Time, VerdictText } from "../shared/components";
 import { formatCount } from "../shared/format";
 import { ApiError, appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
@@ -20,6 +20,22 @@ const CAUSES = {
   sequenceReuse:
     "This is the device's first decision after a restore, and may have the number of a lost one. Ask its clinicians for their decisions since the backup.",
 };
+
+function isFindingReview(review: Review): boolean {
+  return "action" in review && !!review.action.observation && review.cause !== "sequenceReuse";
+}
+
+function FilingFields() {
+  return (
+    <>
+      <Field label="File under member" name="fileUnder" placeholder="Member id" />
+      <label class="choice">
+        <input type="checkbox" name="discard" />
+        Discard instead
+      </label>
+    </>
+  );
+}
 
 function ReviewSubject({ review }: { review: Review }) {
   if (review.cause === "incompleteScan") {
@@ -46,6 +62,14 @@ function ReviewSubject({ review }: { review: Review }) {
 function ReviewCause({ review }: { review: Review }) {
   if (review.cause === "incompleteScan") {
     return <p>A correction, merge or split was checked against only the newest decisions.</p>;
+  }
+  if (review.cause === "split" && review.action.observation) {
+    return (
+      <div class="stack">
+        The member was split after this finding. Both people are flagged until it is filed.
+        <ReviewAftermath review={review} />
+      </div>
+    );
   }
   return review.cause === "unusualAccess" ? (
     <p>The tablet opened {review.access.accessCount} members without a visit in 24 hours.</p>
@@ -78,11 +102,15 @@ function listRows({ asOf, items }: Schemas["ReviewPage"]): ReviewRow[] {
 function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
   const [updatedRows, setUpdatedRows] = useState<Record<string, ReviewRow | undefined>>({});
 
-  async function resolveReview(row: ReviewRow, note: string) {
+  async function resolveReview(row: ReviewRow, note: string, { getText }: FormValues) {
     const { reviewId, memberId, asOf, key } = row;
     const updateRow = (next?: ReviewRow) => setUpdatedRows((rows) => ({ ...rows, [key]: next }));
     try {
-      await sendWrite(encodePath`/v1/reviews/${reviewId}/resolution?asOf=${asOf}`, { note });
+      await sendWrite(encodePath`/v1/reviews/${reviewId}/resolution?asOf=${asOf}`, {
+        note,
+        fileUnder: getText("fileUnder") || undefined,
+        discard: !!getText("discard") || undefined,
+      });
       updateRow({ ...row, isResolved: true });
     } catch (error) {
       if (!(error instanceof ApiError && error.problem.code === "reviewChanged")) {
@@ -113,14 +141,22 @@ function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
               <Badge tone="success">Resolved</Badge> by {row.resolution.actor},{" "}
               <Time value={row.resolution.systemTime} />
               <p class="note">{row.resolution.note}</p>
+              {row.resolution.fileUnder && (
+                <p>
+                  Filed under <MemberLink memberId={row.resolution.fileUnder} />
+                </p>
+              )}
+              {row.resolution.discard && <p>Discarded</p>}
             </>
           ) : (
             <ResolutionForm
               draftName={`review:${row.key}`}
               label="Resolution note"
               isResolved={!!row.isResolved}
-              onResolve={(note) => resolveReview(row, note)}
-            />
+              onResolve={(note, values) => resolveReview(row, note, values)}
+            >
+              {isFindingReview(row) && <FilingFields />}
+            </ResolutionForm>
           ),
       }}
     />

@@ -1,5 +1,5 @@
 import { ActionNotes, Time, VerdictText } from "../shared/components";
-import { formatLabel } from "../shared/format";
+import { formatFinding, formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { getRuleId, IdentityCause, VerdictCause } from "./conflicts";
 import { OtherMember, Table } from "./tables";
@@ -7,8 +7,10 @@ import { OtherMember, Table } from "./tables";
 export function ActionSummary({ action }: { action: Schemas["DecidedAction"] }) {
   return (
     <>
-      <strong>{formatLabel(action.kind ?? "unknown")}</strong> · {formatLabel(getRuleId(action))},
-      version {action.recommendationVersion}
+      <strong>{formatLabel(action.kind ?? "unknown")}</strong> ·{" "}
+      {action.observation
+        ? formatFinding(action.observation)
+        : `${formatLabel(getRuleId(action))}, version ${action.recommendationVersion}`}
       <small>
         {action.clinicianId ?? "An unknown clinician"} on {action.deviceId} #{action.sequence} ·{" "}
         {action.occurredAt && (

@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { explainVerdict, formatLabel, formatTime } from "./format";
+import { DISMISSAL_REASONS, explainVerdict, formatLabel, formatTime } from "./format";
 import type { Schemas } from "./schemas";
 
 type Tone = "neutral" | "success" | "info" | "warning" | "critical";
@@ -52,7 +52,11 @@ export function VerdictText({ verdict }: { verdict: Schemas["Verdict"] }) {
 export function ActionNotes({ action }: { action: Schemas["Action"] }) {
   return (
     <>
-      {action.overrideReason && <p class="note">Reason: {action.overrideReason}</p>}
+      {action.overrideReason && (
+        <p class="note">
+          Reason: {DISMISSAL_REASONS.get(action.overrideReason) ?? action.overrideReason}
+        </p>
+      )}
       {action.note && <p class="note">Note: {action.note}</p>}
     </>
   );

@@ -10,6 +10,15 @@ export function isDecisionKind(kind?: Schemas["ActionKind"]): kind is Schemas["D
   return !!kind && kind in DISPOSITIONS;
 }
 
+/** The codes that `overrideReason` may have instead of free text. */
+export const DISMISSAL_REASONS = new Map([
+  ["prescriberAware", "The prescriber knows"],
+  ["alreadyAddressed", "Already addressed"],
+  ["patientDeclined", "The patient declined"],
+  ["notApplicable", "Does not apply"],
+  ["wrongData", "The data is wrong"],
+]);
+
 const DURATION_UNITS = [
   ["day", 86_400_000, 3],
   ["hour", 3_600_000, 2],
@@ -98,7 +107,7 @@ const NEGATIONS: Record<string, string> = {
   medicationStatement: "Not taking",
 };
 
-export function formatFactName(fact: Schemas["Fact"]): string {
+export function formatFactName(fact: Partial<Schemas["Fact"]>): string {
   const name =
     fact.display ??
     fact.otherCodings?.find(({ display }) => display)?.display ??
@@ -107,7 +116,7 @@ export function formatFactName(fact: Schemas["Fact"]): string {
   return fact.negated ? `${NEGATIONS[fact.type ?? ""] ?? "Not done:"} ${name}` : name;
 }
 
-export function formatFactValue(fact: Schemas["Fact"]): string {
+export function formatFactValue(fact: Partial<Schemas["Fact"]>): string {
   return [
     fact.comparator,
     fact.value,
@@ -116,6 +125,19 @@ export function formatFactValue(fact: Schemas["Fact"]): string {
     fact.qualifiers?.length ? `(${fact.qualifiers.join(", ")})` : undefined,
   ]
     .filter((part) => part !== undefined)
+    .join(" ");
+}
+
+export function formatFinding(observation: Schemas["VisitObservation"]): string {
+  const verb = { vital: "", allergy: "Allergic to", medicationStatement: "Taking" }[
+    observation.type
+  ];
+  return [
+    !observation.negated && verb,
+    formatFactName(observation),
+    formatFactValue({ ...observation, qualifiers: [] }),
+  ]
+    .filter(Boolean)
     .join(" ");
 }
 

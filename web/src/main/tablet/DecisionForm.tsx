@@ -1,6 +1,6 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { ActionNotes, Field, Form, Notice } from "../shared/components";
-import { formatLabel } from "../shared/format";
+import { DISMISSAL_REASONS, formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { ERASED_SUMMARY } from "./recalls";
 import type { Draft } from "./state";
@@ -73,8 +73,24 @@ export function DecisionForm(props: {
     <div ref={container} onInput={saveInput}>
       <Form layout="stack" onSubmit={saveDecision}>
         {kind === "dismiss" && (
+          <div class="row">
+            {[...DISMISSAL_REASONS].map(([code, label]) => (
+              <button
+                key={code}
+                type="button"
+                aria-pressed={draft.overrideReason === code}
+                onClick={() =>
+                  onChange({ ...draft, overrideReason: draft.overrideReason === code ? "" : code })
+                }
+              >
+                {label}
+              </button>
+            ))}
+          </div>
+        )}
+        {kind === "dismiss" && !DISMISSAL_REASONS.has(draft.overrideReason ?? "") && (
           <Field
-            label="Reason"
+            label="Other reason"
             name="overrideReason"
             defaultValue={draft.overrideReason}
             required

@@ -52,7 +52,9 @@ export function DecisionHistory(props: NoticeProps) {
         {rows.map(({ key, action, memberName, summary, result, notice }) => (
           <li key={key}>
             <p>
-              <strong>{memberName}</strong> · {formatLabel(action.kind ?? "unknown")} · {summary}
+              <strong>{memberName}</strong> ·{" "}
+              {action.kind === "observe" ? "Finding" : formatLabel(action.kind ?? "unknown")} ·{" "}
+              {summary}
             </p>
             {action.occurredAt && (
               <small>

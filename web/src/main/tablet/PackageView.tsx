@@ -10,6 +10,7 @@ import { appendEntry, type OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 import { type ActiveSession, type Draft, getOutbox } from "./state";
 import { updateSession } from "./storage";
+import { VisitTabs } from "./VisitTabs";
 
 interface Props {
   payload: MemberPackage;
@@ -92,37 +93,48 @@ export function PackageView({
           Signature verified · issued <Time value={payload.systemTime} />
         </small>
       </header>
-      <FreshnessNotice advice={payload} nowMs={clock.systemTimeMs} />
-      {aging && (
-        <Notice tone="warning">
-          {aging} Cannot assess any rule: no alert does not mean no risk. Sync before relying on it.
-        </Notice>
-      )}
-      {payload.recommendations.length === 0 && (
-        <p class="panel">This package has no recommendations.</p>
-      )}
-      {listCurrentItems(sorted, ownEntries, clock.systemTimeMs).map(
-        ({ recommendation, laterEntry }) => {
-          const { recommendationId, stale } = recommendation;
-          return (
-            <RecommendationCard
-              key={recommendationId}
-              recommendation={recommendation}
-              isStale={stale || explainAging(recommendation, payload, clock) !== null}
-            >
-              {laterEntry && <LaterDecision entry={laterEntry} />}
-              <DecisionForm
-                member={{ memberId, packageId, memberName }}
+      <VisitTabs
+        key={`${payload.identityVersion} ${memberId}`}
+        payload={payload}
+        session={session}
+        ownEntries={ownEntries}
+        clock={clock}
+        lastDownload={lastDownload}
+        onQueued={onQueued}
+      >
+        <FreshnessNotice advice={payload} nowMs={clock.systemTimeMs} />
+        {aging && (
+          <Notice tone="warning">
+            {aging} Cannot assess any rule: no alert does not mean no risk. Sync before relying on
+            it.
+          </Notice>
+        )}
+        {payload.recommendations.length === 0 && (
+          <p class="panel">This package has no recommendations.</p>
+        )}
+        {listCurrentItems(sorted, ownEntries, clock.systemTimeMs).map(
+          ({ recommendation, laterEntry }) => {
+            const { recommendationId, stale } = recommendation;
+            return (
+              <RecommendationCard
+                key={recommendationId}
                 recommendation={recommendation}
-                draft={drafts.find((draft) => draft.recommendationId === recommendationId)}
-                nowMs={estimateSystemTime(lastDownload, Date.now())}
-                onChange={(draft) => onDraftChange(recommendationId, draft)}
-                onDecide={(decision) => queueDecision(recommendation, decision)}
-              />
-            </RecommendationCard>
-          );
-        },
-      )}
+                isStale={stale || explainAging(recommendation, payload, clock) !== null}
+              >
+                {laterEntry && <LaterDecision entry={laterEntry} />}
+                <DecisionForm
+                  member={{ memberId, packageId, memberName }}
+                  recommendation={recommendation}
+                  draft={drafts.find((draft) => draft.recommendationId === recommendationId)}
+                  nowMs={estimateSystemTime(lastDownload, Date.now())}
+                  onChange={(draft) => onDraftChange(recommendationId, draft)}
+                  onDecide={(decision) => queueDecision(recommendation, decision)}
+                />
+              </RecommendationCard>
+            );
+          },
+        )}
+      </VisitTabs>
     </>
   );
 }

@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { Notice } from "../shared/components";
 import { FactChanges } from "../shared/FactChanges";
-import { explainVerdict, formatLabel } from "../shared/format";
+import { explainVerdict, formatLabel, isDecisionKind } from "../shared/format";
 import { AdviceRequest, type NoticeProps } from "./AdviceRequest";
 import {
   type DecisionNotice,
@@ -16,7 +16,10 @@ import { updateSession } from "./storage";
 /** Longer than a double tap, whose second half would land on the notice that has moved up. */
 const SETTLE_DELAY_MS = 800;
 
-export function explainUndermining({ cause, facts }: DecisionNotice): string {
+export function explainUndermining({ action, cause, facts }: DecisionNotice): string {
+  if (!isDecisionKind(action.kind)) {
+    return "The member was split, so a reviewer will file it under the right person.";
+  }
   if (cause !== "split") {
     return "Evidence that it relied on was corrected or withdrawn.";
   }
@@ -31,8 +34,46 @@ function listUnread(state: ActiveState): DecisionNotice[] {
     .sort((a, b) => Number(!!a.verdict) - Number(!!b.verdict));
 }
 
+/** One visit's findings conflict together, so those of a member share a box. */
+function groupUnread(state: ActiveState) {
+  const decisions: DecisionNotice[] = [];
+  const findingsByMember = new Map<string | undefined, DecisionNotice[]>();
+  for (const notice of listUnread(state)) {
+    const { kind, memberId } = notice.action;
+    if (kind && !isDecisionKind(kind)) {
+      findingsByMember.set(memberId, [...(findingsByMember.get(memberId) ?? []), notice]);
+    } else {
+      decisions.push(notice);
+    }
+  }
+  return { decisions, findingsByMember };
+}
+
+function FindingsText({ notices }: { notices: DecisionNotice[] }) {
+  return (
+    <>
+      <strong>Not confirmed: your findings for {notices[0]?.memberName}</strong>
+      {notices.some(({ verdict }) => verdict?.outcome !== "rejected") && (
+        <p>A reviewer will file them under the right person.</p>
+      )}
+      <ul>
+        {notices.map(({ sequence, action, summary, verdict }) => (
+          <li key={sequence}>
+            {action.kind === "retract" && "Retraction: "}
+            {summary === ERASED_SUMMARY ? "An earlier finding" : summary}
+            {verdict?.outcome === "rejected" && (
+              <strong> Rejected. {explainVerdict(verdict)}</strong>
+            )}
+          </li>
+        ))}
+      </ul>
+    </>
+  );
+}
+
 export function countUnreadNotices(state: ActiveState): number {
-  return state.session.data.recalls.length + listUnread(state).length;
+  const { decisions, findingsByMember } = groupUnread(state);
+  return state.session.data.recalls.length + decisions.length + findingsByMember.size;
 }
 
 function NoticeText({ notice }: { notice: DecisionNotice }) {
@@ -72,6 +113,7 @@ export function UnreadNotices({ onRead, ...props }: NoticeProps & { onRead(): vo
   const { session } = props.state;
   const { recalls } = session.data;
   const notices = listUnread(props.state);
+  const { decisions, findingsByMember } = groupUnread(props.state);
   const keys = [
     ...recalls.map(({ packageId }) => packageId),
     ...notices.map(formatNoticeKey),
@@ -108,13 +150,23 @@ export function UnreadNotices({ onRead, ...props }: NoticeProps & { onRead(): vo
           })}
         </Notice>
       ))}
-      {notices.map((notice) => (
+      {decisions.map((notice) => (
         <Notice key={formatNoticeKey(notice)} tone={notice.verdict ? "warning" : "critical"}>
           <NoticeText notice={notice} />
           <div class="row">
             <AdviceRequest {...props} notice={notice} />
             {renderReadButton((state) => markNoticeRead(state, notice))}
           </div>
+        </Notice>
+      ))}
+      {[...findingsByMember].map(([memberId, findings]) => (
+        <Notice key={memberId} tone="warning">
+          <FindingsText notices={findings} />
+          {renderReadButton((state) => {
+            for (const finding of findings) {
+              markNoticeRead(state, finding);
+            }
+          })}
         </Notice>
       ))}
     </>

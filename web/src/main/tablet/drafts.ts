@@ -8,7 +8,7 @@ export function replaceDraft(drafts: Draft[], recommendationId: string, draft?: 
 }
 
 /** Typing and navigation continue after a failure, which confirming a decision reports. */
-function saveInBackground(
+export function saveInBackground(
   session: ActiveSession,
   edit: (data: ClinicianData) => Partial<ClinicianData>,
 ): void {

@@ -11,9 +11,11 @@ export function listHeld({ download }: ActiveSession): Schemas["HeldPackage"][] 
 
 /** Lists the packages whose summaries or facts outlive them here, so that a recall reaches those. */
 export function listCited(state: ActiveState): Schemas["HeldPackage"][] {
-  const { notices, drafts } = state.session.data;
+  const { notices, drafts, findingDrafts = [] } = state.session.data;
   const decisions = listOwnEntries(state).map(({ action, summary }) => ({ ...action, summary }));
-  const cited = new Map<string, Schemas["HeldPackage"]>();
+  const cited = new Map(
+    findingDrafts.map(({ memberId, packageId }) => [packageId, { memberId, packageId }]),
+  );
   for (const { memberId, packageId, summary } of [...decisions, ...notices, ...drafts]) {
     if (memberId && packageId && summary !== ERASED_SUMMARY) {
       cited.set(packageId, { memberId, packageId });
@@ -79,6 +81,10 @@ export function eraseMember(state: ActiveState, recalled: Schemas["Recall"]): vo
     if (erasesSummaries && (notice.isRead || !reportsIdentityChange(notice))) {
       notice.summary = ERASED_SUMMARY;
     }
+  }
+  if (erasesSummaries) {
+    const { data } = state.session;
+    data.findingDrafts = data.findingDrafts?.filter((draft) => !isAffected(draft));
   }
   for (const draft of erasesSummaries ? drafts.filter(isAffected) : []) {
     Object.assign(draft, { summary: ERASED_SUMMARY, version: 0 });

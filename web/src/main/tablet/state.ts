@@ -55,6 +55,13 @@ export interface ClinicianData {
   /** Read notices of which the cluster has not been told. */
   unsentReads: Schemas["NoticeKey"][];
   drafts: Draft[];
+  /** The unsaved fields of the forms for findings, by member. */
+  findingDrafts?: {
+    memberId: string;
+    packageId: string;
+    identityVersion: number;
+    values: Record<string, string>;
+  }[];
   /** The screen that was last opened, and on which local day. Without a member, it is the history. */
   selection?: { day: string; memberId?: string; visitId?: string };
 }

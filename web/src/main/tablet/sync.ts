@@ -143,6 +143,7 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
       cited: listCited(state),
       packages: isLast ? "all" : "none",
       clinicianNotices: true,
+      chart: true,
       noticesAfter: session.data.noticesAfter ?? FIRST_TIME,
     },
     isLast

@@ -164,6 +164,7 @@ export function openSession(
       data.notices.push(...stored.notices);
       data.unsentReads.push(...stored.unsentReads);
       data.drafts.push(...stored.drafts);
+      data.findingDrafts = [...(data.findingDrafts ?? []), ...(stored.findingDrafts ?? [])];
       dataKeys.push(dataKey);
       state.vaults = state.vaults.filter((other) => other !== vault);
     }

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -65,6 +66,7 @@ final class FindingFiling {
               + snapshot.getMember(targetId).getMergedInto()
               + "'");
     }
+    checkTarget(targetId);
     if (finding.verdict().getReason() == Verdict.Reason.APPLIED) {
       endDispute(holderIds, targetId);
     } else if (!targetId.isEmpty() && finding.action().getKind() == Action.Kind.OBSERVE) {
@@ -97,6 +99,23 @@ final class FindingFiling {
                 .addFacts(
                     RoutedFacts.encodeHolderFacts(
                         holder, ChartBlock.newBuilder().addAllFacts(facts).build(), environment)));
+  }
+
+  /**
+   * A mistyped id must not put a finding in a stranger's chart. A lost package shows no lineage.
+   */
+  private void checkTarget(String targetId) {
+    if (targetId.isEmpty() || finding.verdict().getReason() == Verdict.Reason.UNKNOWN_PACKAGE) {
+      return;
+    }
+    long issuedAt = PackageIds.parseSystemTime(finding.action().getPackageId());
+    Set<String> relatedIds =
+        new FactHolders(snapshot, issuedAt)
+            .listHolders(finding.getMemberId(), issuedAt, snapshot.asOf());
+    if (!relatedIds.contains(targetId)) {
+      throw new LedgerException(
+          LedgerException.Code.INVALID_REQUEST, "fileUnder must be one of " + relatedIds);
+    }
   }
 
   private void endDispute(Set<String> holderIds, String targetId) {

@@ -1,0 +1,243 @@
+import type { ComponentChildren } from "preact";
+import { type ChartGroup, findSubject } from "../shared/chart";
+import { Badge, Form, Panel, Time } from "../shared/components";
+import { formatFactName, formatFinding } from "../shared/format";
+import {
+  encodeSubstance,
+  INGREDIENTS,
+  type Observation,
+  parseVitals,
+  type Recorder,
+  VITAL_SIGNS,
+} from "./findings";
+
+/** A name of this many UTF-16 units stays below the server's limit of 256 bytes for a code. */
+const MAX_NAME_LENGTH = 80;
+
+function bindInput({ draft, saveDraft }: Recorder, name: string, defaultValue = "") {
+  return {
+    name,
+    value: draft[name] ?? defaultValue,
+    onInput: ({ target }: Event) => saveDraft({ [name]: (target as HTMLInputElement).value }),
+  };
+}
+
+export function VitalsForm({ recorder }: { recorder: Recorder }) {
+  const draftNames = VITAL_SIGNS.flatMap(({ codes: [code = ""] }) => [code, `${code} unit`]);
+  return (
+    <Panel title="Record vitals">
+      <Form
+        layout="stack"
+        onSubmit={({ getText }) => recorder.recordFindings(parseVitals(getText), draftNames)}
+      >
+        <div class="vitals">
+          {VITAL_SIGNS.map(({ display, codes: [code = ""], units }) => (
+            <div class="measure" key={code}>
+              <label>
+                {display}
+                <input
+                  inputMode="decimal"
+                  autocomplete="off"
+                  maxLength={8}
+                  {...bindInput(recorder, code)}
+                />
+              </label>
+              {units.length > 1 ? (
+                <select
+                  aria-label={`Unit of ${display.toLowerCase()}`}
+                  {...bindInput(recorder, `${code} unit`, units[0]?.names[0])}
+                >
+                  {units.map(({ names }) => (
+                    <option key={names} value={names[0]}>
+                      {names.at(-1)}
+                    </option>
+                  ))}
+                </select>
+              ) : (
+                <span class="muted">{units[0]?.names.at(-1)}</span>
+              )}
+            </div>
+          ))}
+        </div>
+        <div>
+          <button type="submit" class="primary">
+            Save vitals
+          </button>
+        </div>
+      </Form>
+    </Panel>
+  );
+}
+
+function SubstanceField({
+  recorder,
+  name,
+  children,
+}: {
+  recorder: Recorder;
+  name: string;
+  children: ComponentChildren;
+}) {
+  return (
+    <>
+      <label class="fill">
+        {children}
+        <input
+          list="ingredients"
+          autocomplete="off"
+          required
+          maxLength={MAX_NAME_LENGTH}
+          {...bindInput(recorder, name)}
+        />
+      </label>
+      <datalist id="ingredients">
+        {[...INGREDIENTS.keys()].map((ingredient) => (
+          <option key={ingredient} value={ingredient} />
+        ))}
+      </datalist>
+    </>
+  );
+}
+
+export function AllergyForm({ recorder }: { recorder: Recorder }) {
+  return (
+    <Panel title="Record an allergy">
+      <Form
+        onSubmit={({ getText, getAll }) =>
+          recorder.recordFindings(
+            [
+              {
+                type: "allergy",
+                ...encodeSubstance(getText("allergen")),
+                qualifiers: getAll("qualifiers"),
+              },
+            ],
+            ["allergen"],
+          )
+        }
+      >
+        <SubstanceField recorder={recorder} name="allergen">
+          Allergic to
+        </SubstanceField>
+        <label class="choice">
+          <input type="checkbox" name="qualifiers" value="nonDrug" />
+          Not a drug
+        </label>
+        <button type="submit" class="primary">
+          Save allergy
+        </button>
+      </Form>
+    </Panel>
+  );
+}
+
+export function DrugForm({ recorder }: { recorder: Recorder }) {
+  return (
+    <Panel title="Add a drug that is not listed">
+      <Form
+        onSubmit={({ getText }) =>
+          recorder.recordFindings(
+            [
+              {
+                type: "medicationStatement",
+                ...encodeSubstance(getText("drug")),
+                directions: getText("directions") || undefined,
+              },
+            ],
+            ["drug", "directions"],
+          )
+        }
+      >
+        <SubstanceField recorder={recorder} name="drug">
+          Drug name
+        </SubstanceField>
+        <label class="fill">
+          How it is taken (optional)
+          <input autocomplete="off" maxLength={500} {...bindInput(recorder, "directions")} />
+        </label>
+        <button type="submit" class="primary">
+          Save drug
+        </button>
+      </Form>
+    </Panel>
+  );
+}
+
+/** Records whether the member takes the drug. The other button replaces that answer. */
+export function DrugAnswer({ group, recorder }: { group: ChartGroup; recorder: Recorder }) {
+  const subject = findSubject(group);
+  const answer = recorder.findings.findLast(
+    ({ observation: { type, system, code } }) =>
+      type === "medicationStatement" &&
+      group.some((item) => item.system === system && item.code === code),
+  );
+  const isAnswer = (negated: boolean) => !!answer && !!answer.observation.negated === negated;
+
+  async function saveAnswer(negated: boolean) {
+    if (isAnswer(negated)) {
+      return;
+    }
+    if (answer) {
+      await recorder.retractFinding(answer);
+    }
+    const { system = "", code = "" } = subject;
+    await recorder.recordFindings([
+      {
+        type: "medicationStatement",
+        system,
+        code,
+        display: formatFactName(subject),
+        otherCodings: subject.otherCodings,
+        qualifiers: subject.qualifiers?.filter((name) => name === "topical" || name === "mixture"),
+        negated,
+      },
+    ]);
+  }
+
+  return (
+    <Form onSubmit={({ getText }) => saveAnswer(getText("negated") === "true")}>
+      {[false, true].map((negated) => (
+        <button
+          key={negated}
+          type="submit"
+          name="negated"
+          value={String(negated)}
+          aria-pressed={isAnswer(negated)}
+        >
+          {negated ? "Stopped" : "Taking"}
+        </button>
+      ))}
+    </Form>
+  );
+}
+
+export function OwnFindings({ type, recorder }: { type: Observation["type"]; recorder: Recorder }) {
+  const findings = recorder.findings.filter(({ observation }) => observation.type === type);
+  return findings.length === 0 ? null : (
+    <Panel title="Your recent findings">
+      <ul class="facts">
+        {findings.map((finding) => (
+          <li class="row" key={JSON.stringify(finding.observation)}>
+            <span class="fill">
+              {formatFinding(finding.observation)}
+              <small>
+                <Time value={finding.observation.validFrom ?? ""} />
+              </small>
+            </span>
+            <Badge tone={finding.isUnsent ? "info" : "success"}>
+              {finding.isUnsent ? "Waiting to sync" : "Saved"}
+            </Badge>
+            <Form
+              onSubmit={() =>
+                confirm(`Retract “${formatFinding(finding.observation)}” as a mistake?`) &&
+                recorder.retractFinding(finding)
+              }
+            >
+              <button type="submit">Retract</button>
+            </Form>
+          </li>
+        ))}
+      </ul>
+    </Panel>
+  );
+}

@@ -1,0 +1,155 @@
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import {
+  ChartPanel,
+  explainGaps,
+  findSubject,
+  listGroups,
+  type SectionName,
+} from "../shared/chart";
+import { Notice } from "../shared/components";
+import { formatFactName } from "../shared/format";
+import type { Schemas } from "../shared/schemas";
+import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
+import { AllergyForm, DrugAnswer, DrugForm, OwnFindings, VitalsForm } from "./FindingForms";
+import type { OwnFinding } from "./findings";
+import type { OutboxEntry } from "./outbox";
+import type { MemberPackage } from "./packages";
+import { useRecorder } from "./recorder";
+import type { ActiveSession } from "./state";
+
+const TAB_NAMES = ["Advice", "Medications", "Vitals", "Allergies", "History"] as const;
+
+/** An older answer about a drug is that of an earlier visit, and is no mistake if it has changed. */
+const VISIT_DURATION_MS = 4 * 3_600_000;
+
+interface Props {
+  payload: MemberPackage;
+  session: ActiveSession;
+  ownEntries: OutboxEntry[];
+  clock: ClockReading;
+  lastDownload: ClockReference;
+  onQueued(): void;
+  /** The advice. */
+  children: ComponentChildren;
+}
+
+function AllergyLine({
+  section,
+  aging,
+  findings,
+}: {
+  section: Schemas["ChartSection"];
+  aging: string | null;
+  findings: OwnFinding[];
+}) {
+  const recorded = findings
+    .map(({ observation }) => observation)
+    .filter(({ type, negated }) => type === "allergy" && !negated);
+  const names = [
+    ...new Set([...listGroups(section).map(findSubject), ...recorded].map(formatFactName)),
+  ];
+  const hasGaps = !!explainGaps(section, aging);
+  return names.length > 0 ? (
+    <p class="allergy-line critical">
+      <strong>Allergic to {names.join("; ")}</strong>
+      {hasGaps && " (there may be more)"}
+    </p>
+  ) : (
+    <p class={`allergy-line ${hasGaps ? "warning" : "neutral"}`}>
+      {hasGaps ? "Allergies are unknown" : "No allergy is recorded"}
+    </p>
+  );
+}
+
+/** The parts of one member's visit. A package of an earlier release has only advice. */
+export function VisitTabs({
+  payload,
+  session,
+  ownEntries,
+  clock,
+  lastDownload,
+  onQueued,
+  children,
+}: Props) {
+  const [tab, setTab] = useState<(typeof TAB_NAMES)[number]>("Advice");
+  const recorder = useRecorder(
+    payload,
+    session,
+    ownEntries,
+    () => estimateSystemTime(lastDownload, Date.now()),
+    onQueued,
+  );
+  const { chart } = payload;
+  if (!chart) {
+    return <>{children}</>;
+  }
+  const getPanelProps = (name: SectionName) => ({
+    name,
+    section: chart[name],
+    aging: explainAging(chart[name], payload, clock),
+  });
+  const answers = recorder.findings.filter(
+    ({ observation }) =>
+      Date.parse(observation.validFrom ?? "") > clock.systemTimeMs - VISIT_DURATION_MS,
+  );
+  return (
+    <>
+      <AllergyLine {...getPanelProps("allergies")} findings={recorder.findings} />
+      <div class="tabs" role="tablist">
+        {TAB_NAMES.map((name) => (
+          <button
+            key={name}
+            type="button"
+            role="tab"
+            aria-selected={name === tab}
+            onClick={() => setTab(name)}
+          >
+            {name}
+            {name === "Advice" && ` (${payload.recommendations.length})`}
+          </button>
+        ))}
+      </div>
+      <div class="stack" role="tabpanel">
+        {tab === "Advice" && recorder.findings.some(({ isUnsent }) => isUnsent) && (
+          <Notice tone="warning">
+            The rules have not seen your unsent findings. Sync to have them checked.
+          </Notice>
+        )}
+        {tab === "Advice" && children}
+        {tab === "Medications" && (
+          <>
+            <ChartPanel
+              {...getPanelProps("medications")}
+              renderControls={(group) => (
+                <DrugAnswer group={group} recorder={{ ...recorder, findings: answers }} />
+              )}
+            />
+            <DrugForm recorder={recorder} />
+            <OwnFindings type="medicationStatement" recorder={recorder} />
+          </>
+        )}
+        {tab === "Vitals" && (
+          <>
+            <VitalsForm recorder={recorder} />
+            <OwnFindings type="vital" recorder={recorder} />
+            <ChartPanel {...getPanelProps("vitals")} />
+          </>
+        )}
+        {tab === "Allergies" && (
+          <>
+            <ChartPanel {...getPanelProps("allergies")} />
+            <AllergyForm recorder={recorder} />
+            <OwnFindings type="allergy" recorder={recorder} />
+          </>
+        )}
+        {tab === "History" && (
+          <>
+            <ChartPanel {...getPanelProps("conditions")} />
+            <ChartPanel {...getPanelProps("results")} />
+          </>
+        )}
+      </div>
+    </>
+  );
+}
