@@ -17,11 +17,10 @@ final class CaseloadCache {
   /** As visits leave the window, a list that was cut has space for later ones. */
   private static final long CUT_LIFETIME_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-  private static final int CACHE_BYTES = 64 << 20;
   private static final int STRIPE_COUNT = 16;
   private static final int SLOT_COUNT = 1 << 16;
 
-  private final ByteCache caseloads = new ByteCache(CACHE_BYTES, STRIPE_COUNT);
+  private final ByteCache caseloads = new ByteCache(CacheSizes.CASELOAD_BYTES, STRIPE_COUNT);
   private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);
 
   /** Returns null unless the cached visits are those as of {@code asOf}. */

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private static final byte[] SIGNING_KEYS_KEY = Keys.encode("signingKeys");
   private static final byte[] STORAGE_SECRET_KEY = Keys.encode("secret");
-  private static final int CACHE_BYTES = 32 << 20;
 
   private final KeyValueReader reader;
   private final VersionedTable<Credential> credentials;
@@ -32,7 +31,7 @@ public final class Credentials {
   Credentials(KeyValueReader reader) {
     this.reader = reader;
     credentials = VersionedTable.of(reader, Table.CREDENTIALS, Credential.parser());
-    cache = new HistoryCache<>(credentials, CACHE_BYTES);
+    cache = new HistoryCache<>(credentials, CacheSizes.CREDENTIAL_BYTES);
     signingKeys = VersionedTable.of(reader, Table.SETTINGS, SigningKeys.parser());
     signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
   }

@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Members, the identifiers linked to them, and the changes to those links. */
 public final class Directory {
-  /** Holds three days of visited members. */
-  private static final int MEMBER_CACHE_BYTES = 128 << 20;
 
   /** A member as it was from {@code systemTime} until its next change. */
   public record MemberVersion(long systemTime, Member member) {}
@@ -49,7 +47,7 @@ public final class Directory {
 
   Directory(KeyValueReader reader) {
     members = VersionedTable.of(reader, Table.MEMBERS, Member.parser());
-    memberCache = new HistoryCache<>(members, MEMBER_CACHE_BYTES);
+    memberCache = new HistoryCache<>(members, CacheSizes.MEMBER_BYTES);
     links = new Links(reader);
     sourcePatients = new SourcePatients(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
@@ -102,6 +100,10 @@ public final class Directory {
   /** Speeds up the next {@link #getMember} of each id. */
   public void prefetchMembers(Collection<String> memberIds) {
     memberCache.prefetchKeys(Collections2.transform(memberIds, Keys::encode));
+  }
+
+  boolean areMembersCached(List<String> memberIds) {
+    return memberCache.containsAll(memberIds.stream().map(Keys::encode).toList());
   }
 
   /** Lists members whose id starts with {@code prefix}, in id order after {@code afterId}. */

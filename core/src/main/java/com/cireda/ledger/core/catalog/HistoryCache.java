@@ -4,6 +4,7 @@ import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.CacheCounter;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,13 @@ final class HistoryCache<V> {
         ? null
         : new VersionedTable<>(stored.reader(), stored.table(), decoder)
             .decodeValue(key, history, asOf);
+  }
+
+  boolean containsAll(List<byte[]> keys) {
+    histories.prefetchKeys(keys);
+    return keys.stream()
+        .map(key -> histories.get(key, true))
+        .allMatch(history -> history != null && history.length > 0);
   }
 
   void prefetchKeys(Collection<byte[]> keys) {

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -46,9 +48,11 @@ public final class Schedule {
       SequencedMap<String, List<Visit>> visitsByMember, OptionalLong omittedFrom) {}
 
   private static final int MAX_CHANGED_CLINICIAN_COUNT = 100_000;
+  private static final long AFFINITY_MICROS = TimeUnit.DAYS.toMicros(4);
 
   private final CaseloadCache caseloads = new CaseloadCache();
   private final Set<String> changedClinicianIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> syncTimesByClinician = new ConcurrentHashMap<>();
   private final Directory directory;
   private final VersionedTable<Visit> visitsById;
   private final VersionedTable<Visit> visitsByClinician;
@@ -57,10 +61,11 @@ public final class Schedule {
 
   Schedule(KeyValueReader reader, Directory directory) {
     this.directory = directory;
-    visitedMembers = new VisitedMemberFilter(reader);
+
     visitsById = VersionedTable.of(reader, Table.VISITS, Visit.parser());
     visitsByClinician = VersionedTable.of(reader, Table.CLINICIAN_VISITS, Visit.parser());
     visitsByMember = VersionedTable.of(reader, Table.MEMBER_VISITS, Visit.parser());
+    visitedMembers = new VisitedMemberFilter(visitsByClinician);
   }
 
   public @Nullable Visit getVisit(String visitId, long asOf) {
@@ -103,6 +108,39 @@ public final class Schedule {
    */
   public boolean mayHaveChangedSince(String clinicianId, long systemTime) {
     return caseloads.getChangeTime(clinicianId) > systemTime;
+  }
+
+  /** Records in memory that a device of the clinician syncs through this node. */
+  public void recordSync(String clinicianId, long systemTime) {
+    syncTimesByClinician.put(clinicianId, systemTime);
+  }
+
+  /** Whether a device of the clinician has synced through this node in the last few days. */
+  public boolean hasRecentSync(String clinicianId, long systemTime) {
+    return systemTime - syncTimesByClinician.getOrDefault(clinicianId, 0L) < AFFINITY_MICROS;
+  }
+
+  /** Whether the clinician's sync window and its members can be read without the store. */
+  public boolean isCaseloadCached(String clinicianId, long asOf) {
+    Caseload cached = caseloads.findCaseload(clinicianId, asOf);
+    return cached != null
+        && directory.areMembersCached(Lists.transform(cached.getVisitsList(), Visit::getMemberId));
+  }
+
+  /** Makes {@link #isCaseloadCached} true. */
+  public void cacheCaseload(String clinicianId, long asOf) {
+    var _ = readSyncWindow(clinicianId, asOf);
+    listVisitedIds(clinicianId, asOf).forEach(memberId -> directory.getMember(memberId, asOf));
+  }
+
+  /**
+   * Lists the members of the visits around {@code asOf}. It follows no merge, and adds to no cache.
+   */
+  public List<String> listVisitedIds(String clinicianId, long asOf) {
+    Caseload cached = caseloads.findCaseload(clinicianId, asOf);
+    return Lists.transform(
+        (cached == null ? readCaseload(clinicianId, asOf) : cached).getVisitsList(),
+        Visit::getMemberId);
   }
 
   /** Returns the clinicians whose visits have changed since the last call, up to a limit. */
@@ -177,9 +215,9 @@ public final class Schedule {
     return rowCount;
   }
 
-  /** Reads no store, and has false positives. */
+  /** Reads the store only once a day, and has false positives. */
   public boolean mayHaveVisit(String memberId, long asOf) {
-    return visitedMembers.mayHaveVisit(memberId, asOf - LOOK_BACK_MICROS);
+    return visitedMembers.mayHaveVisit(memberId, asOf);
   }
 
   /** Returns the member's recomputation priority: its next visit, or {@code Long.MAX_VALUE}. */

@@ -8,12 +8,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The members without a probable match, so that their repeated syncs read no store. */
 final class UnmatchedMemberCache {
-  private static final int MAX_MEMBER_COUNT = 200_000;
+
   private static final int SLOT_COUNT = 1 << 16;
   private static final int DATE_LENGTH = "1950-01-02".length();
 
   private final Cache<String, Long> checkTimes =
-      CacheBuilder.newBuilder().maximumSize(MAX_MEMBER_COUNT).build();
+      CacheBuilder.newBuilder().maximumSize(CacheSizes.MEMBER_COUNT).build();
 
   /** By the hash of a member id or birth date, the time of the last change that can add a match. */
   private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);

@@ -69,13 +69,15 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
   /** Streams the versions of {@code key} up to {@code asOf}, newest first and on demand. */
   Stream<Version<V>> streamVersions(byte[] key, long asOf) {
     byte[] stored = reader.get(table, key);
-    return stored == null
-        ? Stream.empty()
-        : Stream.iterate(
-                Optional.ofNullable(decodeVersion(key, stored, asOf)),
-                Optional::isPresent,
-                later -> later.map(version -> decodeVersion(key, stored, version.systemTime() - 1)))
-            .map(Optional::orElseThrow);
+    return stored == null ? Stream.empty() : streamVersions(key, stored, asOf);
+  }
+
+  Stream<Version<V>> streamVersions(byte[] key, byte[] stored, long asOf) {
+    return Stream.iterate(
+            Optional.ofNullable(decodeVersion(key, stored, asOf)),
+            Optional::isPresent,
+            later -> later.map(version -> decodeVersion(key, stored, version.systemTime() - 1)))
+        .map(Optional::orElseThrow);
   }
 
   private @Nullable Version<V> decodeVersion(byte[] key, byte[] stored, long asOf) {

@@ -1,59 +1,99 @@
 package com.cireda.ledger.core.catalog;
 
-import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A Bloom filter of the members that have a visit, which saves most lookups a seek. It reads the
- * stored visits on first use. Thread-safe.
+ * A Bloom filter of the members that have a current or future visit, which saves most lookups a
+ * seek. Once a day, one caller builds it again, and skips each clinician's past visits.
+ * Thread-safe.
  */
 final class VisitedMemberFilter {
   private static final int BIT_COUNT = 1 << 24;
-  private static final int SCAN_ROW_COUNT = 1024;
+  private static final long LIFETIME_MICROS = TimeUnit.DAYS.toMicros(1);
 
-  private final KeyValueReader reader;
-  private final BitSet bits = new BitSet();
-  private volatile boolean isLoaded;
+  private final VersionedTable<Visit> visitsByClinician;
 
-  VisitedMemberFilter(KeyValueReader reader) {
-    this.reader = reader;
+  private final AtomicBoolean isLoading = new AtomicBoolean();
+  private BitSet bits = new BitSet();
+
+  /** Those added since the last load started, of which the latest may be unpublished. */
+  private BitSet addedBits = new BitSet();
+
+  private volatile long loadedAsOf = Long.MAX_VALUE;
+
+  VisitedMemberFilter(VersionedTable<Visit> visitsByClinician) {
+    this.visitsByClinician = visitsByClinician;
   }
 
   synchronized void addMember(String memberId) {
-    bits.set(Keys.getSlot(memberId.hashCode(), BIT_COUNT));
+    bits.set(findBit(memberId));
+    addedBits.set(findBit(memberId));
   }
 
-  /** {@code earliestStart} must not decrease between calls. */
-  boolean mayHaveVisit(String memberId, long earliestStart) {
-    if (!isLoaded) {
-      loadMembers(earliestStart);
-      isLoaded = true;
+  boolean mayHaveVisit(String memberId, long asOf) {
+    if ((loadedAsOf == Long.MAX_VALUE || asOf - loadedAsOf > LIFETIME_MICROS)
+        && isLoading.compareAndSet(false, true)) {
+      try {
+        loadMembers(asOf);
+      } finally {
+        isLoading.set(false);
+      }
     }
     synchronized (this) {
-      return bits.get(Keys.getSlot(memberId.hashCode(), BIT_COUNT));
+      return asOf < loadedAsOf || bits.get(findBit(memberId));
     }
   }
 
-  private void loadMembers(long earliestStart) {
-    List<Row> rows = reader.scan(Table.MEMBER_VISITS, Keys.FIRST, Keys.LAST, SCAN_ROW_COUNT, false);
-    while (!rows.isEmpty()) {
-      for (Row row : rows) {
-        byte[] key = row.key();
-        int idLength = 1;
-        while (key[idLength - 1] != 0) {
-          idLength++;
-        }
-        if (Keys.decodeNumber(Arrays.copyOfRange(key, idLength, key.length)) >= earliestStart) {
-          addMember(Keys.decodeId(Arrays.copyOf(key, idLength)));
-        }
-      }
-      byte[] next = Keys.getSuccessor(rows.getLast().key());
-      rows = reader.scan(Table.MEMBER_VISITS, next, Keys.LAST, SCAN_ROW_COUNT, false);
+  private void loadMembers(long asOf) {
+    BitSet loaded;
+    synchronized (this) {
+      loaded = addedBits;
+      addedBits = new BitSet();
     }
+
+    for (byte[] prefix = findClinicianKey(Keys.FIRST);
+        prefix != null;
+        prefix = findClinicianKey(Keys.getPrefixEnd(prefix))) {
+      for (Row row :
+          visitsByClinician.scanRows(
+              Keys.append(prefix, asOf - Schedule.LOOK_BACK_MICROS), Keys.getPrefixEnd(prefix))) {
+        visitsByClinician
+            .streamVersions(row.key(), row.value(), Long.MAX_VALUE)
+            .map(version -> version.value())
+            .filter(Objects::nonNull)
+            .forEach(visit -> loaded.set(findBit(visit.getMemberId())));
+      }
+    }
+    synchronized (this) {
+      loaded.or(addedBits);
+      bits = loaded;
+      loadedAsOf = asOf;
+    }
+  }
+
+  /** Returns the encoded id of the first clinician with a row at or after {@code from}. */
+  private byte @Nullable [] findClinicianKey(byte[] from) {
+    List<Row> rows =
+        visitsByClinician.reader().scan(Table.CLINICIAN_VISITS, from, Keys.LAST, 1, false);
+    if (rows.isEmpty()) {
+      return null;
+    }
+    byte[] key = rows.getFirst().key();
+    return Arrays.copyOf(key, Bytes.indexOf(key, (byte) 0) + 1);
+  }
+
+  private static int findBit(String memberId) {
+    return Keys.getSlot(memberId.hashCode(), BIT_COUNT);
   }
 }

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.summary.ChartSummarizer;
 import com.cireda.ledger.core.view.ChartSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** Walks the devices, and reads the versions that each one's next sync would carry. */
 public final class StandingVersions {
   private final Transactions transactions;
+  private final boolean includesAllDevices;
   private String lastDeviceId = "";
   private List<String> memberIds = List.of();
 
-  public StandingVersions(Cluster cluster) {
+  /** Unless it {@code includesAllDevices}, one that syncs through other nodes has no versions. */
+  public StandingVersions(Cluster cluster, boolean includesAllDevices) {
+    this.includesAllDevices = includesAllDevices;
     transactions = new Transactions(cluster, null);
   }
 
@@ -37,6 +41,13 @@ public final class StandingVersions {
       return null;
     }
     lastDeviceId = devices.getFirst().getId();
+    if (!includesAllDevices
+        && !snapshot
+            .catalog()
+            .getSchedule()
+            .hasRecentSync(devices.getFirst().getClinicianId(), snapshot.asOf())) {
+      return Collections.emptyIterator();
+    }
     memberIds =
         List.copyOf(
             snapshot

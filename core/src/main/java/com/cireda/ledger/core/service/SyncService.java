@@ -2,7 +2,9 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.LostIntervals;
+import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -215,9 +217,30 @@ public final class SyncService {
   private CompletableFuture<SyncReply> startSync(
       SyncPlan plan, RenderedVersions rendered, Executor eventLoop) {
     Executor workers = cluster.createRequestExecutor();
-    return commitPlan(plan, workers)
+    return cacheCaseload(plan, workers, eventLoop)
+        .thenCompose(_ -> commitPlan(plan, workers))
         .thenComposeAsync(
             commit -> assembleReply(plan, commit, rendered, eventLoop, workers), eventLoop);
+  }
+
+  /** Reads on a worker what the plan and the reply would otherwise read on {@code eventLoop}. */
+  private CompletableFuture<?> cacheCaseload(SyncPlan plan, Executor workers, Executor eventLoop) {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    Schedule schedule = snapshot.catalog().getSchedule();
+    Credential device =
+        snapshot
+            .catalog()
+            .getCredentials()
+            .get(Credential.Kind.DEVICE, plan.getDeviceId(), snapshot.asOf());
+    if (device != null && plan.getRequest().includePackages()) {
+      schedule.recordSync(device.getClinicianId(), snapshot.asOf());
+      if (!schedule.isCaseloadCached(device.getClinicianId(), snapshot.asOf())) {
+        return CompletableFuture.runAsync(
+                () -> schedule.cacheCaseload(device.getClinicianId(), snapshot.asOf()), workers)
+            .thenRunAsync(() -> {}, eventLoop);
+      }
+    }
+    return CompletableFuture.completedFuture(true);
   }
 
   /** The plan authenticates its device itself. */

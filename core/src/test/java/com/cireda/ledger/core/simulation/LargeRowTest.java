@@ -121,7 +121,7 @@ class LargeRowTest {
   @Test
   void loaderStreamsEventsWithLargeActions() {
     saveLargeActions();
-    assertThat(new StandingVersions(measured).readNextDevice(_ -> true))
+    assertThat(new StandingVersions(measured, true).readNextDevice(_ -> true))
         .toIterable()
         .hasSize(MEMBER_COUNT);
   }
@@ -130,7 +130,7 @@ class LargeRowTest {
   void loaderStreamsLargeVersions() {
     enlargeEvidence();
     syncDevice(List.of(), List.of());
-    assertThat(new StandingVersions(measured).readNextDevice(_ -> true))
+    assertThat(new StandingVersions(measured, true).readNextDevice(_ -> true))
         .toIterable()
         .hasSize(MEMBER_COUNT);
   }

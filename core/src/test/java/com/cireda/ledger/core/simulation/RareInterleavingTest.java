@@ -124,7 +124,7 @@ class RareInterleavingTest {
     downloadPackage(device);
     ledger.getAccess().putDevice(ROOT, "second", "clinician");
     downloadPackage(device);
-    var versions = new StandingVersions(gateway);
+    var versions = new StandingVersions(gateway, true);
     assertThat(versions.readNextDevice(_ -> true))
         .toIterable()
         .map(version -> version.getRuleId())

@@ -1,17 +1,21 @@
 package com.cireda.ledger.server.sync;
 
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ahead what syncs need: every device's credential and caseload, and its members' profiles,
- * probable matches and heads. Also fills the index of links and the filter of merged ids. For one
+ * Reads ahead what syncs need: every device's credential, and the heads of the visited members of
+ * this node's replicas. Caseloads, profiles and probable matches are loaded for all devices if they
+ * fit, and otherwise for those that sync through this node. Also fills the index of links. For one
  * thread.
  */
 public final class CacheLoader {
@@ -24,6 +28,8 @@ public final class CacheLoader {
   private final BooleanSupplier hasSpareCapacity;
   private List<PartitionReplica> sweptReplicas = List.of();
   private long sweepStartNanos;
+  private long sweptVisitCount;
+  private boolean exceedsCaches;
 
   /** Null between sweeps. */
   private @Nullable String lastDeviceId;
@@ -48,6 +54,7 @@ public final class CacheLoader {
         || System.nanoTime() - sweepStartNanos > SWEEP_INTERVAL.toNanos()) {
       sweepStartNanos = System.nanoTime();
       lastDeviceId = "";
+      sweptVisitCount = 0;
     }
     sweptReplicas = caughtUp;
     if (lastDeviceId != null) {
@@ -56,20 +63,35 @@ public final class CacheLoader {
           catalog.getCredentials().listDevices("", lastDeviceId, systemTime, DEVICES_PER_STEP);
       for (Credential device : devices) {
         var _ = catalog.getCredentials().get(device.getKind(), device.getId(), systemTime);
-        loadCaseload(catalog, device.getClinicianId());
+        sweptVisitCount += loadCaseload(catalog, device.getClinicianId());
       }
+      exceedsCaches =
+          sweptVisitCount > CacheSizes.MEMBER_COUNT || (exceedsCaches && !devices.isEmpty());
       lastDeviceId = devices.isEmpty() ? null : devices.getLast().getId();
     }
   }
 
-  private void loadCaseload(Catalog catalog, String clinicianId) {
+  /** Returns the number of its members. */
+  private int loadCaseload(Catalog catalog, String clinicianId) {
     long systemTime = catalog.getPosition().systemTime();
-    for (String memberId : catalog.getSchedule().listCaseload(clinicianId, systemTime).keySet()) {
-      catalog.getProbableMatches().prefetchMatches(memberId, systemTime);
+    Schedule schedule = catalog.getSchedule();
+    boolean loadsProfiles = !exceedsCaches || schedule.hasRecentSync(clinicianId, systemTime);
+    if (loadsProfiles) {
+      schedule.cacheCaseload(clinicianId, systemTime);
+    }
+    Collection<String> memberIds =
+        loadsProfiles
+            ? schedule.listCaseload(clinicianId, systemTime).keySet()
+            : schedule.listVisitedIds(clinicianId, systemTime);
+    for (String memberId : memberIds) {
+      if (loadsProfiles) {
+        catalog.getProbableMatches().prefetchMatches(memberId, systemTime);
+      }
       PartitionReplica replica = replicas.findPartition(catalog.getPartition(memberId));
       if (replica != null && replica.isCaughtUp()) {
         replica.getPartition().loadHead(memberId, replica.getProgress().systemTime());
       }
     }
+    return memberIds.size();
   }
 }

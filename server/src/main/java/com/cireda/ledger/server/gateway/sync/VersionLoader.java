@@ -23,7 +23,7 @@ public final class VersionLoader implements AutoCloseable {
   /** Limits the sweeps to 2% of one thread. */
   private static final int REST_FACTOR = 50;
 
-  /** In a larger cluster most reads are remote, and most devices use other gateways. */
+  /** In a larger cluster most reads are remote, so only this gateway's own devices are loaded. */
   private static final int MAX_NODE_COUNT = 3;
 
   private final VersionCache cache;
@@ -57,8 +57,10 @@ public final class VersionLoader implements AutoCloseable {
   private Duration sweepDevices() throws InterruptedException {
     long workNanos = 0;
     try {
-      if (runtime.isReady() && runtime.getStatus().nodes().size() <= MAX_NODE_COUNT) {
-        var versions = new StandingVersions(runtime.getCluster());
+      if (runtime.isReady()) {
+        var versions =
+            new StandingVersions(
+                runtime.getCluster(), runtime.getStatus().nodes().size() <= MAX_NODE_COUNT);
         for (boolean hasNext = true; hasNext && waitUntilQuiet(); ) {
           long startNanos = System.nanoTime();
           try {

@@ -1,0 +1,113 @@
+package com.cireda.ledger.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.Schedule;
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The catalog's reads after a start do not depend on its history. */
+class AgedCatalogTest {
+  private static final long DAY = TimeUnit.DAYS.toMicros(1);
+  private static final long NOW = 20_000 * DAY;
+
+  private final InMemoryStore store = new InMemoryStore();
+  private long readRowCount;
+
+  @Test
+  void findingVisitedMembersSkipsPastVisits() {
+    Catalog first = openCatalog(NOW - 1);
+    applyVisits(
+        first,
+        NOW,
+        IntStream.rangeClosed(-3650, 3).mapToObj(AgedCatalogTest::createVisit).toList());
+    Schedule restarted = openCatalog(NOW).getSchedule();
+    readRowCount = 0;
+
+    assertThat(IntStream.rangeClosed(-5, 5).filter(day -> restarted.mayHaveVisit("m" + day, NOW)))
+        .containsExactly(0, 1, 2, 3);
+    assertThat(readRowCount).isLessThan(20);
+    assertThat(restarted.findNextVisitStart("m-5", NOW - 6 * DAY)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void theFilterDropsPastVisitsButEarlierReadsFindThem() {
+    Catalog catalog = openCatalog(NOW - 1);
+    Schedule schedule = catalog.getSchedule();
+    for (int day = 0; day < 10; day += 2) {
+      applyVisits(catalog, NOW + day * DAY, List.of(createVisit(day + 1)));
+      assertThat(schedule.mayHaveVisit("m" + (day + 1), NOW + day * DAY)).isTrue();
+    }
+
+    assertThat(schedule.mayHaveVisit("m1", NOW + 8 * DAY)).isFalse();
+    assertThat(schedule.findNextVisitStart("m1", NOW)).isEqualTo(NOW + DAY);
+  }
+
+  @Test
+  void aCachedCaseloadReadsNoRow() {
+    applyVisits(openCatalog(NOW - 1), NOW, List.of(createVisit(0), createVisit(2)));
+    Catalog catalog = openCatalog(NOW);
+    Schedule schedule = catalog.getSchedule();
+    assertThat(schedule.listVisitedIds("c0", NOW)).containsExactly("m0", "m2");
+    assertThat(schedule.isCaseloadCached("c0", NOW)).isFalse();
+
+    schedule.cacheCaseload("c0", NOW);
+    readRowCount = 0;
+
+    assertThat(schedule.isCaseloadCached("c0", NOW)).isTrue();
+    assertThat(schedule.listCaseload("c0", NOW).keySet())
+        .map(id -> catalog.getDirectory().getMember(id, NOW))
+        .hasSize(2)
+        .doesNotContainNull();
+    assertThat(readRowCount).isZero();
+  }
+
+  private static Visit createVisit(int day) {
+    return Visit.newBuilder()
+        .setVisitId("v" + day)
+        .setClinicianId("c" + (day & 1))
+        .setMemberId("m" + day)
+        .setStart(NOW + day * DAY)
+        .build();
+  }
+
+  private void applyVisits(Catalog catalog, long systemTime, List<Visit> visits) {
+    var change = CatalogChange.newBuilder().addAllVisits(visits);
+    visits.forEach(visit -> change.addMembersBuilder().setMemberId(visit.getMemberId()));
+    catalog.applyChange(systemTime, change.build(), store);
+    var position = new Position(catalog.getPosition().index() + 1, systemTime);
+    store.commit();
+    catalog.advancePosition(position);
+  }
+
+  private Catalog openCatalog(long systemTime) {
+    var reader =
+        new KeyValueReader() {
+          @Override
+          public byte[] get(Table table, byte[] key) {
+            readRowCount++;
+            return store.get(table, key);
+          }
+
+          @Override
+          public List<Row> scan(
+              Table table, byte[] from, byte[] to, ScanLimit limit, boolean reverse) {
+            List<Row> rows = store.scan(table, from, to, limit, reverse);
+            readRowCount += rows.size();
+            return rows;
+          }
+        };
+    return new Catalog(reader, new Position(1, systemTime), 1, RuleBundles::compile);
+  }
+}
