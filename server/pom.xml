@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>${fastcsv.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.cireda.ledger</groupId>
       <artifactId>cireda-protocol</artifactId>
       <version>${project.version}</version>

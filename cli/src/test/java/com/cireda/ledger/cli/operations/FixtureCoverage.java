@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.core.model.AbridgedEvent;
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
@@ -11,6 +12,8 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartTail;
 import com.cireda.ledger.core.model.CodeTableSet;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.DecisionCounts;
 import com.cireda.ledger.core.model.Dependency;
 import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.DeviceSync;
@@ -43,6 +46,7 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.model.Subscription;
 import com.cireda.ledger.core.model.UnclassifiedCodes;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.Withdrawal;
@@ -240,6 +244,10 @@ final class FixtureCoverage {
       case UNLINKED_CHARTS, DISTINCT_PATIENTS, OPEN_REVIEW_ROWS, CLOSED_REVIEW_ROWS, LIST_INDEXES ->
           List.of();
       case MATCH_CANDIDATES -> parseMessage(Identifier.parser(), value);
+      case FEED -> parseMessage(Decision.parser(), value);
+      case WORKLIST -> List.of();
+      case SUBSCRIPTIONS -> parseMessage(Subscription.parser(), value);
+      case DECISION_COUNTS -> parseMessage(DecisionCounts.parser(), value);
       case EARLIER_CHARTS -> List.of();
       case REFUSAL_COUNTS -> parseMessage(RefusalCount.parser(), value);
       case INDEX_BUILDS -> parseMessage(IndexBuild.parser(), value);

@@ -224,6 +224,16 @@ final class Evaluator {
     Evaluation evaluation =
         state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
+    if (!state.getIsInFeed()
+        && state.getRecommendationsCount() > 0
+        && context.writer() instanceof FeedIndexer feed) {
+      state.setIsInFeed(true).getRecommendationsList().stream()
+          .filter(item ->
+              !item.hasWithdrawal()
+                  && result.getVersionsList().stream()
+                      .noneMatch(issued -> issued.getRuleId().equals(item.getRuleId())))
+          .forEach(item -> feed.putStanding(memberId, item));
+    }
     scanner.recordEvaluation(memberId, evaluation);
     pending.recordEvaluation(memberId, evaluation);
     if (context.environment().engineVersion() > 1 && context.reviews().hasUndermined(memberId)) {

@@ -330,6 +330,7 @@ final class FindingApplication {
         if (before.getDecision().getDeviceId().equals(device)) {
           int version = item.getVersion();
           item.clear().mergeFrom(before).setVersion(version);
+          ((FeedIndexer) context.writer()).putStanding(memberId, item.build());
         }
       } else if (earlier != null) {
         next.addContinuations(earlier);

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.ResolvedAction;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.model.RowWrite;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -98,6 +99,10 @@ public final class Partition {
     if (slice.hasAccessReview()) {
       context.reviews().addItems(slice.getAccessReview());
     }
+    if (!slice.getChangeId().isEmpty() && context.writer() instanceof FeedIndexer feed) {
+      feed.putKey(FeedKey.Kind.IDENTITY_CHANGE, slice.getChangeId());
+    }
+    slice.getRowWritesList().forEach(write -> applyRowWrite(write, writer));
     if (slice.hasAudit()) {
       AuditRecord audit = slice.getAudit().toBuilder().setSystemTime(systemTime).build();
       writer.put(Table.AUDIT, Keys.encode(systemTime), audit.toByteArray());
@@ -107,7 +112,7 @@ public final class Partition {
     slice
         .getListIndexKeysList()
         .forEach(key -> ListIndex.putKey(key.toByteArray(), context.environment(), writer));
-    context.reviews().writeReviews(systemTime, catalog, writer);
+    context.reviews().writeReviews(systemTime, catalog, context.writer());
     writer.loadReplacedVersions(context);
     return syncRows;
   }
@@ -122,7 +127,7 @@ public final class Partition {
     ApplyContext context = createContext(catalog, systemTime, writer);
     List<byte[]> syncRows =
         new SyncApplication(store, evaluator, catalog, context, slice).applyFromHeads();
-    context.reviews().writeReviews(systemTime, catalog, writer);
+    context.reviews().writeReviews(systemTime, catalog, context.writer());
     return syncRows == null ? null : chartWatches.addChangeRow(syncRows, slice, systemTime);
   }
 
@@ -149,7 +154,10 @@ public final class Partition {
   private ApplyContext createContext(Catalog catalog, long systemTime, KeyValueWriter writer) {
     Environment environment = catalog.getEnvironments().get(systemTime);
     return new ApplyContext(
-        systemTime, environment, writer, new ReviewCollector(reader, environment));
+        systemTime,
+        environment,
+        environment.engineVersion() >= 4 ? new FeedIndexer(writer, systemTime) : writer,
+        new ReviewCollector(reader, environment));
   }
 
   public RecentRows getRecentRows() {
@@ -174,6 +182,15 @@ public final class Partition {
     store
         .getHeads()
         .recordFacts(Keys.encode(group.getHolder()), context.systemTime(), becamePending);
+  }
+
+  private static void applyRowWrite(RowWrite write, KeyValueWriter writer) {
+    Table table = Table.valueOf(write.getTarget().name());
+    if (write.hasValue()) {
+      writer.put(table, write.getKey().toByteArray(), write.getValue().toByteArray());
+    } else {
+      writer.delete(table, write.getKey().toByteArray());
+    }
   }
 
   /** The first resolution stands, so a resend changes nothing. */

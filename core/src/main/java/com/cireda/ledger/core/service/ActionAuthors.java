@@ -6,12 +6,12 @@ import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.view.ActionView;
 
 /** Derives the clinicians of one device's actions, which state no author. */
-record ActionAuthors(Snapshot snapshot, Assignments assignments) {
+public record ActionAuthors(Snapshot snapshot, Assignments assignments) {
   ActionAuthors(Snapshot snapshot, String deviceId) {
     this(snapshot, snapshot.getAssignments(deviceId));
   }
 
-  ActionView addClinician(ActionView action) {
+  public ActionView addClinician(ActionView action) {
     return action.withClinicianId(findClinicianId(action));
   }
 

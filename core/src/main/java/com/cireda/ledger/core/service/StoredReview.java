@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One item of a row of the review table, with its resolution as of a snapshot. */
-record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resolution) {
+public record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resolution) {
   /** See {@link ReviewView#formatId} and {@link ReviewView#withUpdate}. */
   private static final Pattern REVIEW_ID =
       Pattern.compile(
@@ -40,18 +40,18 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
   }
 
   /** Returns the member that a valid {@code reviewId} names. */
-  static String parseMemberId(String reviewId) {
+  public static String parseMemberId(String reviewId) {
     String encoded = REVIEW_ID.matcher(reviewId).results().findFirst().orElseThrow().group(3);
     return new String(Base64.getUrlDecoder().decode(encoded), StandardCharsets.UTF_8);
   }
 
-  static Read.Get planRowRead(Snapshot snapshot, String memberId, long systemTime) {
+  public static Read.Get planRowRead(Snapshot snapshot, String memberId, long systemTime) {
     byte[] key = Keys.append(Keys.encode(systemTime), memberId);
     return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
   }
 
   /** For the id of a duplicate, which a notice may have, returns the review that it updated. */
-  static StoredReview readById(Snapshot snapshot, String reviewId) {
+  public static StoredReview readById(Snapshot snapshot, String reviewId) {
     Matcher id = REVIEW_ID.matcher(reviewId);
     if (id.matches()) {
       String memberId = parseMemberId(reviewId);

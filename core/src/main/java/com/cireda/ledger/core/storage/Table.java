@@ -34,6 +34,14 @@ public enum Table {
   EARLIER_CHARTS(107),
   /** Partitions and catalog: source to its {@code RefusalCount}. */
   REFUSAL_COUNTS(108),
+  /** A {@code FeedKey} to the {@code Decision} that an announced version already has, if any. */
+  FEED(120),
+  /** A list number and the {@code FeedKey} of a version that may stand, with no value. */
+  WORKLIST(121),
+  /** Subscription id to {@code Subscription}. */
+  SUBSCRIPTIONS(122),
+  /** System time to {@code DecisionCounts}. */
+  DECISION_COUNTS(123),
   /** Settings of a state machine. */
   SETTINGS(13),
   /** Member and system time to {@code InheritedActions}. */

@@ -136,6 +136,11 @@ public record IdentityPlan(
     }
     addUpdate(snapshot, sourceUpdate.build(), List.of(), proposal);
     addUpdate(snapshot, targetUpdate.addImports(source).build(), moved, proposal);
+    if (snapshot.getEnvironment().engineVersion() >= 4) {
+      proposal
+          .editSlice(snapshot.catalog().getPartition(from.getMemberId()))
+          .setChangeId(change.getChangeId());
+    }
     proposal.editCatalog().setIdentityChange(change).addAllSourcePatients(patients);
     patients.forEach(
         patient -> proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier())));

@@ -35,6 +35,11 @@ final class Queries {
     return readPage(request, MAX_PAGE_LIMIT);
   }
 
+  /** For a list whose items each take several reads. */
+  static PageRequest getSmallPage(Request request) {
+    return readPage(request, DEFAULT_PAGE_LIMIT / 10);
+  }
+
   private static PageRequest readPage(Request request, int defaultLimit) {
     return new PageRequest(
         findAsOf(request),

@@ -148,17 +148,6 @@ public final class ReviewRoutes {
 
   private static void writeResolution(JsonWriter json, @Nullable ReviewResolution saved)
       throws IOException {
-    json.putObjectOrNull(
-        "resolution",
-        saved,
-        (_, resolution) -> {
-          json.put("actor", resolution.getUserId());
-          json.put("note", resolution.getNote());
-          json.putIfNotEmpty("fileUnder", resolution.getFileUnder());
-          if (resolution.getDiscard()) {
-            json.put("discard", true);
-          }
-          json.putSystemTime("systemTime", resolution.getSystemTime());
-        });
+    json.putObjectOrNull("resolution", saved, ExplanationJson::writeResolution);
   }
 }

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.FactChange;
@@ -59,5 +60,16 @@ public final class ExplanationJson {
     if (fact != null) {
       json.putObjectOrNull(name, fact, FactJson::writeFact);
     }
+  }
+
+  public static void writeResolution(JsonWriter json, ReviewResolution resolution)
+      throws IOException {
+    json.put("actor", resolution.getUserId());
+    json.put("note", resolution.getNote());
+    json.putIfNotEmpty("fileUnder", resolution.getFileUnder());
+    if (resolution.getDiscard()) {
+      json.put("discard", true);
+    }
+    json.putSystemTime("systemTime", resolution.getSystemTime());
   }
 }

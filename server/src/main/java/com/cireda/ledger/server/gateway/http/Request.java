@@ -43,15 +43,25 @@ public final class Request {
 
   /** The parameters that only some lists accept, with the last path segment of each such list. */
   private static final Map<String, List<String>> LISTS_BY_QUERY_NAME =
-      Map.of(
-          "actor", List.of("audit"),
-          "clinicianId", List.of("devices", "visits", "packages"),
-          "history", List.of("facts"),
-          "holdsWatermark", List.of("quarantine"),
-          "order", List.of("audit", "packages"),
-          "since", List.of("visits", "audit", "packages"),
-          "until", List.of("visits", "audit", "packages"),
-          "validAt", List.of("facts"));
+      Map.ofEntries(
+          Map.entry("actor", List.of("audit")),
+          Map.entry("after", List.of("events")),
+          Map.entry("clinicianId", List.of("devices", "visits", "packages")),
+          Map.entry("delivered", List.of("recommendations")),
+          Map.entry("disposition", List.of("recommendations")),
+          Map.entry("format", List.of("decisions")),
+          Map.entry("history", List.of("facts")),
+          Map.entry("holdsWatermark", List.of("quarantine")),
+          Map.entry("order", List.of("audit", "packages")),
+          Map.entry("period", List.of("decisions")),
+          Map.entry("severity", List.of("recommendations")),
+          Map.entry("since", List.of("visits", "audit", "packages", "events")),
+          Map.entry("sourceId", List.of("events")),
+          Map.entry("timeZone", List.of("decisions")),
+          Map.entry("to", List.of("decisions")),
+          Map.entry("types", List.of("events")),
+          Map.entry("until", List.of("visits", "audit", "packages")),
+          Map.entry("validAt", List.of("facts")));
 
   private final HttpMethod method;
   private final String path;

@@ -1,12 +1,15 @@
 package com.cireda.ledger.server.gateway.json;
 
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /** Validates the strings that clients send. Sizes are in bytes of UTF-8. */
 public final class Texts {
   public static final int MAX_IDENTIFIER_BYTES = 128;
   public static final int MAX_LABEL_BYTES = 1024;
   public static final int MAX_NOTE_BYTES = 16 * 1024;
+
+  private static final Pattern MARKDOWN_SYNTAX = Pattern.compile("\\p{Punct}");
 
   private Texts() {}
 
@@ -79,5 +82,10 @@ public final class Texts {
       index += Character.charCount(codePoint);
     }
     return value;
+  }
+
+  /** Returns one line of Markdown that shows {@code text} literally. */
+  public static String escapeMarkdown(String text) {
+    return MARKDOWN_SYNTAX.matcher(text.replaceAll("\\s+", " ")).replaceAll("\\\\$0");
   }
 }

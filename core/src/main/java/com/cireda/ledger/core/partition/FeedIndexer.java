@@ -1,0 +1,85 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Severity;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.WireReader;
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+
+/** Passes on an entry's writes, and indexes those that give events, so that none can be missed. */
+public record FeedIndexer(KeyValueWriter writer, long systemTime) implements KeyValueWriter {
+  /** The first byte of a key in the worklist is this, or a {@code Severity} number. */
+  public static final int UNDELIVERED_CRITICAL_LIST = 9;
+
+  private static final byte[] NO_VALUE = new byte[0];
+
+  @Override
+  public void put(Table table, byte[] key, byte[] value) {
+    writer.put(table, key, value);
+    switch (table) {
+      case DEVICE_SYNCS -> {
+        if (WireReader.findVarint(ByteSpan.of(value), DeviceSync.FIRST_SEQUENCE_FIELD_NUMBER)
+            != 0) {
+          putKey(FeedKey.Kind.SYNC, decodeFirstId(key));
+        }
+      }
+      case VERSIONS ->
+          putIssue(
+              FeedKey.decodeVersionId(key),
+              (int)
+                  WireReader.findVarint(
+                      ByteSpan.of(value), RecommendationVersion.SEVERITY_FIELD_NUMBER),
+              NO_VALUE);
+      case WITHDRAWALS ->
+          writer.put(
+              Table.FEED,
+              FeedKey.ofVersion(systemTime, FeedKey.decodeVersionId(key), FeedKey.WITHDRAWN)
+                  .encode(),
+              NO_VALUE);
+      case REVIEW_RESOLUTIONS -> putKey(FeedKey.Kind.RESOLUTION, Keys.decodeId(key));
+      // The key starts with the member under which an action was undermined.
+      case ACTION_REVIEWS -> putKey(FeedKey.Kind.REVIEWS, decodeFirstId(key));
+      default -> {}
+    }
+  }
+
+  @Override
+  public void append(Table table, byte[] key, byte[] suffix) {
+    writer.append(table, key, suffix);
+  }
+
+  @Override
+  public void delete(Table table, byte[] key) {
+    writer.delete(table, key);
+  }
+
+  void putKey(FeedKey.Kind kind, String id) {
+    writer.put(Table.FEED, FeedKey.of(systemTime, kind, id).encode(), NO_VALUE);
+  }
+
+  /** Announces a version that may already have a decision. */
+  void putStanding(String memberId, RecommendationState state) {
+    putIssue(
+        VersionId.of(memberId, state), state.getSeverityValue(), state.getDecision().toByteArray());
+  }
+
+  private void putIssue(VersionId id, int severity, byte[] decision) {
+    byte[] key = FeedKey.ofVersion(systemTime, id, severity).encode();
+    writer.put(Table.FEED, key, decision);
+    writer.put(Table.WORKLIST, Bytes.concat(new byte[] {(byte) severity}, key), NO_VALUE);
+    if (severity == Severity.CRITICAL_VALUE) {
+      writer.put(
+          Table.WORKLIST, Bytes.concat(new byte[] {UNDELIVERED_CRITICAL_LIST}, key), NO_VALUE);
+    }
+  }
+
+  private static String decodeFirstId(byte[] key) {
+    return Keys.decodeId(Arrays.copyOf(key, Bytes.indexOf(key, (byte) 0) + 1));
+  }
+}

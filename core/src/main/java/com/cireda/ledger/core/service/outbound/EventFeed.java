@@ -1,0 +1,177 @@
+package com.cireda.ledger.core.service.outbound;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.FeedKey;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Pager;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.FeedEvent;
+import com.cireda.ledger.core.view.ReviewView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every event in the order of the log. A page reads all partitions at one log index, so no event
+ * can appear later behind a cursor.
+ */
+public final class EventFeed {
+  private static final int ROWS_PER_PARTITION = 16;
+
+  /**
+   * Bounds a request whose types pass few events. Its page may be empty, but its cursor advances.
+   */
+  private static final int MAX_ROUND_COUNT = 100;
+
+  /** {@code sourceId} names the source whose patient ids the consumer uses, or is empty. */
+  public record Query(FeedCursor after, Set<FeedEvent.Type> types, String sourceId, int limit) {}
+
+  /**
+   * An event, with what its consumer's source adds.
+   *
+   * @param accepted the version that the event's action accepted, without its evidence
+   */
+  public record Item(
+      FeedEvent event,
+      FeedCursor cursor,
+      List<String> patientIds,
+      @Nullable RecommendationVersion accepted) {}
+
+  /** {@code cursor} follows the items, and the other types' events that were skipped. */
+  public record EventPage(long asOf, List<Item> items, FeedCursor cursor, boolean hasMore) {}
+
+  private final Transactions transactions;
+
+  public EventFeed(Cluster cluster) {
+    transactions = new Transactions(cluster, null);
+  }
+
+  public EventPage listEvents(Principal user, OptionalLong asOf, Query query) {
+    Snapshot snapshot = transactions.beginRead(user, asOf);
+    Snapshot latest = transactions.getLocalSnapshot();
+    var _ = Transactions.rewindToRequested(latest, "the cursor at", query.after().getSystemTime());
+    if (query.after().getSystemTime() > latest.asOf() + 1) {
+      throw FeedCursor.createError();
+    }
+    if (!query.sourceId().isEmpty()) {
+      snapshot.getSource(query.sourceId());
+    }
+    EventPage page = readPage(snapshot, query);
+    auditPage(user, "listEvents", page);
+    return page;
+  }
+
+  /** Reads for a webhook, with neither a barrier nor an audit record. */
+  public EventPage readLocalPage(Query query) {
+    return readPage(transactions.getLocalSnapshot(), query);
+  }
+
+  public void auditPage(Principal reader, String operation, EventPage page) {
+    transactions.auditMembers(
+        reader, operation, page.items().stream().map(item -> item.event().memberId()));
+  }
+
+  private static EventPage readPage(Snapshot snapshot, Query query) {
+    Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.FEED);
+    ScanLimit limit = ScanLimit.ofPage(query.limit());
+    var items = new ArrayList<Item>();
+    long byteCount = 0;
+    FeedCursor cursor = query.after();
+    boolean hasMore = Arrays.compareUnsigned(cursor.key(), pager.to()) < 0;
+    for (int round = 0; hasMore && round < MAX_ROUND_COUNT; round++) {
+      var rows = new ArrayList<Row>();
+      hasMore = !Arrays.equals(pager.scanRows(cursor.key(), ROWS_PER_PARTITION, rows), pager.to());
+      List<Row> selected =
+          rows.stream()
+              .filter(row ->
+                  !Collections.disjoint(
+                      query.types(), FeedRows.listPossibleTypes(FeedKey.decode(row.key()))))
+              .toList();
+      Iterator<List<FeedEvent>> expanded = new FeedRows(snapshot).expandRows(selected);
+      for (Row row : selected) {
+        List<FeedEvent> events = expanded.next();
+        for (int index = Arrays.equals(row.key(), cursor.key()) ? cursor.skipCount() : 0;
+            index < events.size();
+            index++) {
+          FeedEvent event = events.get(index);
+          if (limit.isReachedBy(items.size(), byteCount)) {
+            return new EventPage(snapshot.asOf(), items, new FeedCursor(row.key(), index), true);
+          }
+          if (query.types().contains(event.type())) {
+            items.add(
+                createItem(
+                    snapshot, event, new FeedCursor(row.key(), index + 1), query.sourceId()));
+            byteCount += countBytes(event);
+          }
+        }
+      }
+      // It stays at the last row, so that a restore loses it only together with an event.
+      cursor = rows.isEmpty() ? cursor : new FeedCursor(Keys.getSuccessor(rows.getLast().key()), 0);
+    }
+    return new EventPage(snapshot.asOf(), items, cursor, hasMore);
+  }
+
+  /**
+   * All events of an action have the patient ids of its own time, so a correction finds its task.
+   */
+  private static Item createItem(
+      Snapshot snapshot, FeedEvent event, FeedCursor cursor, String sourceId) {
+    if (sourceId.isEmpty()) {
+      return new Item(event, cursor, List.of(), null);
+    }
+    ActionView action = event.findAction();
+    Member member =
+        snapshot
+            .rewindTo(action == null ? event.systemTime() : action.systemTime())
+            .findMember(event.memberId());
+    List<String> patientIds =
+        Optional.ofNullable(member).stream()
+            .flatMap(found -> found.getIdentifiersList().stream())
+            .filter(identifier -> identifier.getSourceId().equals(sourceId))
+            .map(Identifier::getPatientId)
+            .toList();
+    boolean isAccepted =
+        action != null
+            && action.action().getKind() == Action.Kind.ACCEPT
+            && (event.type() == FeedEvent.Type.ACTION_APPLIED
+                || event.type() == FeedEvent.Type.ACTION_UNDERMINED);
+    return new Item(
+        event,
+        cursor,
+        patientIds,
+        action != null && isAccepted
+            ? Recommendations.removeEvidence(
+                snapshot.streamVersions(List.of(action.getCitedVersionId())).next())
+            : null);
+  }
+
+  /** Counts the parts that can be large. */
+  private static int countBytes(FeedEvent event) {
+    return switch (event.content()) {
+      case FeedEvent.Changed(IdentityChange change) -> change.getSerializedSize();
+      case FeedEvent.Decided decided -> decided.action().action().getSerializedSize();
+      case FeedEvent.Reviewed(ReviewView review) ->
+          review.action().action().getSerializedSize()
+              + (review.resolution() == null ? 0 : review.resolution().getSerializedSize());
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,217 @@
+package com.cireda.ledger.core.service.outbound;
+
+import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.FeedKey;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.service.ActionAuthors;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.StoredReview;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.FeedEvent;
+import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Derives the events of the feed's rows from the history that they name. */
+record FeedRows(Snapshot snapshot) {
+  /** Returns the events of each of {@code rows}, which are read on demand. */
+  Iterator<List<FeedEvent>> expandRows(List<Row> rows) {
+    Iterator<List<Row>> answers =
+        snapshot.streamRows(
+            rows.stream()
+                .map(row -> planRead(FeedKey.decode(row.key())))
+                .flatMap(Optional::stream)
+                .toList());
+    return Iterators.transform(
+        rows.iterator(),
+        row -> {
+          FeedKey key = FeedKey.decode(row.key());
+          String idPrefix =
+              Long.toHexString(key.systemTime())
+                  + '-'
+                  + Hashing.sha256().hashBytes(row.key()).toString().substring(0, 16)
+                  + '-';
+          var events = new ArrayList<FeedEvent>();
+          visitEvents(
+              key,
+              row.value(),
+              () -> answers.next().getFirst().value(),
+              (type, memberId, content) ->
+                  events.add(
+                      new FeedEvent(
+                          idPrefix + events.size(), key.systemTime(), type, memberId, content)));
+          return events;
+        });
+  }
+
+  static Set<FeedEvent.Type> listPossibleTypes(FeedKey key) {
+    return switch (key.kind()) {
+      case IDENTITY_CHANGE -> Set.of(FeedEvent.Type.IDENTITY_CHANGED);
+      case RECOMMENDATION ->
+          Set.of(
+              key.isIssue()
+                  ? FeedEvent.Type.RECOMMENDATION_ISSUED
+                  : FeedEvent.Type.RECOMMENDATION_WITHDRAWN);
+      case SYNC -> EnumSet.range(FeedEvent.Type.ACTION_APPLIED, FeedEvent.Type.ACTION_REJECTED);
+      case REVIEWS -> Set.of(FeedEvent.Type.ACTION_UNDERMINED);
+      case RESOLUTION -> Set.of(FeedEvent.Type.REVIEW_RESOLVED);
+    };
+  }
+
+  private interface Visitor {
+    void visitEvent(FeedEvent.Type type, String memberId, FeedEvent.Content content);
+  }
+
+  private Optional<Read> planRead(FeedKey key) {
+    String id = key.id();
+    return switch (key.kind()) {
+      case IDENTITY_CHANGE -> Optional.empty();
+      case RECOMMENDATION ->
+          planGet(
+              id,
+              key.isIssue() ? Table.VERSIONS : Table.WITHDRAWALS,
+              key.toVersionId().encodeKey());
+      case SYNC -> planGet(id, Table.DEVICE_SYNCS, Keys.encode(id, key.systemTime()));
+      case REVIEWS -> Optional.of(StoredReview.planRowRead(snapshot, id, key.systemTime()));
+      case RESOLUTION ->
+          planGet(StoredReview.parseMemberId(id), Table.REVIEW_RESOLUTIONS, Keys.encode(id));
+    };
+  }
+
+  private Optional<Read> planGet(String ownerId, Table table, byte[] key) {
+    return Optional.of(new Read.Get(snapshot.catalog().getPartition(ownerId), table, key));
+  }
+
+  private void visitEvents(FeedKey key, byte[] decision, Supplier<byte[]> stored, Visitor visitor) {
+    switch (key.kind()) {
+      case IDENTITY_CHANGE -> {
+        IdentityChange change =
+            Objects.requireNonNull(
+                snapshot.catalog().getDirectory().getChange(key.id(), key.systemTime()));
+        visitor.visitEvent(
+            FeedEvent.Type.IDENTITY_CHANGED,
+            change.getFromMemberId(),
+            new FeedEvent.Changed(change));
+      }
+      case RECOMMENDATION ->
+          visitor.visitEvent(
+              Iterables.getOnlyElement(listPossibleTypes(key)),
+              key.id(),
+              key.isIssue()
+                  ? new FeedEvent.Issued(
+                      Recommendations.removeEvidence(
+                              Messages.parse(RecommendationVersion.parser(), stored.get()))
+                          .toBuilder()
+                          .clearWatermarks()
+                          .build(),
+                      decision.length == 0 ? null : Messages.parse(Decision.parser(), decision))
+                  : new FeedEvent.Withdrawn(
+                      key.toVersionId(), Messages.parse(Withdrawal.parser(), stored.get())));
+      case SYNC ->
+          readActions(Messages.parse(DeviceSync.parser(), stored.get()))
+              .forEach(decided ->
+                  visitor.visitEvent(
+                      getType(decided.action().verdict()),
+                      decided.action().getMemberId(),
+                      decided));
+      case REVIEWS -> {
+        ReviewItems row = Messages.parse(ReviewItems.parser(), stored.get());
+        Stream.concat(
+                IntStream.range(0, row.getItemsCount())
+                    .mapToObj(index -> ReviewView.of(row, index, null)),
+                row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
+            .filter(ReviewView::isUndermined)
+            .forEach(review -> visitReview(FeedEvent.Type.ACTION_UNDERMINED, review, visitor));
+      }
+      case RESOLUTION -> {
+        String reviewId = Messages.parse(ReviewResolution.parser(), stored.get()).getReviewId();
+        StoredReview review = StoredReview.readById(snapshot.rewindTo(key.systemTime()), reviewId);
+        if (review.row().getItems(review.index()).hasAction()) {
+          visitReview(
+              FeedEvent.Type.REVIEW_RESOLVED,
+              ReviewView.of(review.row(), review.index(), review.resolution()),
+              visitor);
+        }
+      }
+    }
+  }
+
+  private void visitReview(FeedEvent.Type type, ReviewView review, Visitor visitor) {
+    ActionView action =
+        new ActionAuthors(snapshot, snapshot.getAssignments(review.action().deviceId()))
+            .addClinician(review.action());
+    visitor.visitEvent(
+        type, action.getMemberId(), new FeedEvent.Reviewed(review.withAction(action)));
+  }
+
+  private List<FeedEvent.Decided> readActions(DeviceSync sync) {
+    Iterator<List<Row>> answers =
+        snapshot.streamRows(
+            sync.getActionMemberIdsList().stream()
+                .map(memberId -> snapshot.planEventRead(memberId, sync.getSystemTime()))
+                .toList());
+    var actions = new ArrayList<FeedEvent.Decided>();
+    for (String memberId : sync.getActionMemberIdsList()) {
+      MemberEvent event = FlatEvent.parseMessage(answers.next().getFirst().value());
+      snapshot
+          .listActions(memberId, event)
+          .forEach(action ->
+              actions.add(
+                  new FeedEvent.Decided(action, findAppliedVersion(action, event.getState()))));
+    }
+    actions.sort(Comparator.comparingLong(decided -> decided.action().action().getSequence()));
+    return actions;
+  }
+
+  /** A decision can apply to a later version than it cites, if the device's findings made that. */
+  private static int findAppliedVersion(ActionView action, MemberState state) {
+    if (getType(action.verdict()) != FeedEvent.Type.ACTION_APPLIED
+        || action.action().hasObservation()) {
+      return 0;
+    }
+    RecommendationState after =
+        state.getRecommendations(
+            Recommendations.findIndex(state, action.getCitedVersionId().ruleId()));
+    return after.getDecision().getSystemTime() == action.systemTime()
+        ? after.getVersion()
+        : action.action().getRecommendationVersion();
+  }
+
+  private static FeedEvent.Type getType(Verdict verdict) {
+    return switch (verdict.getReason()) {
+      case APPLIED -> FeedEvent.Type.ACTION_APPLIED;
+      case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, UNKNOWN_OBSERVATION, INVALID, UNRECOGNIZED ->
+          FeedEvent.Type.ACTION_REJECTED;
+      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE ->
+          FeedEvent.Type.ACTION_CONFLICT;
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package com.cireda.ledger.core.service.outbound;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.SectionPager;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.AsOf;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.MapMaker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One page of a member's whole record. The versions and actions include those of merged members.
+ *
+ * @param facts every revision
+ */
+public record MemberExport(
+    Member member,
+    List<Visit> visits,
+    List<Fact> facts,
+    Set<Fact> effectiveFacts,
+    List<RecommendationVersion> versions,
+    Set<VersionId> standingIds,
+    List<ActionView> actions) {
+  public static AsOf<MemberExport> readPage(
+      Cluster cluster, Principal user, String memberId, PageRequest page) {
+    Snapshot snapshot =
+        new Transactions(cluster, null)
+            .beginMemberRead(user, page.asOf(), "exportMember", memberId);
+    Member member = snapshot.getMember(memberId);
+    var pager = new SectionPager(page);
+    // Weak keys, because the pager skips the facts of earlier pages.
+    Set<Fact> effectiveFacts = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    List<Fact> facts =
+        snapshot.readWholeChart(
+            memberId,
+            chart ->
+                pager.collectFacts(start ->
+                    new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
+                        .iterateParts(
+                            snapshot.asOf(),
+                            start,
+                            record -> {
+                              effectiveFacts.addAll(record.listEffective());
+                              return Iterables.filter(
+                                  record.getRevisions(), Timeline::isObservation);
+                            })));
+    var versions = new ArrayList<RecommendationVersion>();
+    var actions = new ArrayList<ActionView>();
+    for (Member merged :
+        snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf())) {
+      String id = merged.getMemberId();
+      versions.addAll(pager.collectVersions(snapshot, id, Keys.encode(id), _ -> true));
+      actions.addAll(
+          pager.collectEvents(snapshot, id, 0, event -> snapshot.listActions(id, event)));
+    }
+    return pager.toPage(
+        snapshot,
+        new MemberExport(
+            member,
+            page.cursor().isEmpty()
+                ? snapshot.catalog().getSchedule().listMemberVisits(member, snapshot.asOf())
+                : List.of(),
+            facts,
+            effectiveFacts,
+            versions,
+            Set.copyOf(AdviceAssembler.listStandingIds(memberId, snapshot.readState(memberId))),
+            actions));
+  }
+}

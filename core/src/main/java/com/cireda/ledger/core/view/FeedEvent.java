@@ -1,0 +1,56 @@
+package com.cireda.ledger.core.view;
+
+import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.VersionId;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** One event of the feed. Its id and content never change. */
+public record FeedEvent(
+    String eventId, long systemTime, Type type, String memberId, Content content) {
+  /** A type's name in the API is in lower case, with a dot. */
+  public enum Type {
+    IDENTITY_CHANGED,
+    RECOMMENDATION_ISSUED,
+    RECOMMENDATION_WITHDRAWN,
+    ACTION_APPLIED,
+    ACTION_CONFLICT,
+    ACTION_REJECTED,
+    ACTION_UNDERMINED,
+    REVIEW_RESOLVED;
+
+    public String formatName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '.');
+    }
+  }
+
+  /** What happened. */
+  public sealed interface Content {}
+
+  /** A merge or split. */
+  public record Changed(IdentityChange change) implements Content {}
+
+  /** {@code decision} is one that survived a finding, or that precedes the feed. */
+  public record Issued(RecommendationVersion version, @Nullable Decision decision)
+      implements Content {}
+
+  /** The end of a recommendation. */
+  public record Withdrawn(VersionId id, Withdrawal withdrawal) implements Content {}
+
+  /** {@code appliedVersion} is the version that has an applied decision, and otherwise zero. */
+  public record Decided(ActionView action, int appliedVersion) implements Content {}
+
+  /** An action whose review was opened, updated or resolved. */
+  public record Reviewed(ReviewView review) implements Content {}
+
+  public @Nullable ActionView findAction() {
+    return switch (content) {
+      case Decided decided -> decided.action();
+      case Reviewed(ReviewView review) -> review.action();
+      default -> null;
+    };
+  }
+}

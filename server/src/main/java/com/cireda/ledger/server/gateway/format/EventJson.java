@@ -1,0 +1,107 @@
+package com.cireda.ledger.server.gateway.format;
+
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.outbound.EventFeed;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.FeedEvent;
+import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.server.gateway.json.Texts;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Writes the events of the feed and of webhooks. */
+public final class EventJson {
+  private EventJson() {}
+
+  /** No name stands for all types. */
+  public static Set<FeedEvent.Type> parseTypes(List<String> names) {
+    Set<FeedEvent.Type> types = EnumSet.allOf(FeedEvent.Type.class);
+    names.forEach(name ->
+        Texts.checkChoice(
+            name, types.stream().map(FeedEvent.Type::formatName).toArray(String[]::new)));
+    types.removeIf(type -> !names.isEmpty() && !names.contains(type.formatName()));
+    return types;
+  }
+
+  public static void writeEvent(JsonWriter json, EventFeed.Item item, String sourceId)
+      throws IOException {
+    FeedEvent event = item.event();
+    json.put("eventId", event.eventId());
+    json.put("type", event.type().formatName());
+    json.putSystemTime("systemTime", event.systemTime());
+    json.put("memberId", event.memberId());
+    if (!sourceId.isEmpty()) {
+      json.putStrings("patientIds", item.patientIds());
+    }
+    switch (event.content()) {
+      case FeedEvent.Changed(IdentityChange change) -> {
+        json.put("changeId", change.getChangeId());
+        json.putObjectOrNull("change", change, IdentityJson::writeChange);
+      }
+      case FeedEvent.Issued issued -> {
+        writeVersionId(json, VersionId.of(issued.version()));
+        json.put("severity", issued.version().getSeverity());
+        json.put("summary", issued.version().getSummary());
+        if (issued.decision() != null) {
+          json.putObjectOrNull("decision", issued.decision(), ActionJson::writeDecision);
+        }
+      }
+      case FeedEvent.Withdrawn(VersionId id, Withdrawal withdrawal) -> {
+        writeVersionId(json, id);
+        json.putEnums("withdrawalCauses", withdrawal.getCausesList());
+      }
+      case FeedEvent.Decided(ActionView action, int appliedVersion) ->
+          writeAction(json, action, appliedVersion);
+      case FeedEvent.Reviewed(ReviewView review) -> writeReview(json, review);
+    }
+    RecommendationVersion accepted = item.accepted();
+    if (accepted != null) {
+      json.putObject("task", _ -> TaskJson.writeTask(json, item, accepted, sourceId));
+    }
+  }
+
+  /** A sequence alone can be used again after a restore. */
+  static String formatActionId(ActionView action) {
+    return Long.toHexString(action.systemTime()) + '-' + action.action().getSequence();
+  }
+
+  private static void writeReview(JsonWriter json, ReviewView review) throws IOException {
+    writeAction(json, review.action(), 0);
+    json.put("reviewId", review.reviewId());
+    json.put("cause", review.cause());
+    if (review.omittedCount() > 0) {
+      json.put("omittedCount", review.omittedCount());
+    }
+    if (review.resolution() != null) {
+      json.putObjectOrNull("resolution", review.resolution(), ExplanationJson::writeResolution);
+    }
+  }
+
+  private static void writeAction(JsonWriter json, ActionView action, int appliedVersion)
+      throws IOException {
+    VersionId cited = action.getCitedVersionId();
+    if (!cited.ruleId().isEmpty()) {
+      writeVersionId(
+          json,
+          new VersionId(
+              cited.memberId(), cited.ruleId(), Math.max(cited.version(), appliedVersion)));
+    }
+    json.put("actionId", formatActionId(action));
+    json.put("deviceId", action.deviceId());
+    json.put("sequence", action.action().getSequence());
+    json.putObjectOrNull("action", action, VerdictJson::writeAction);
+  }
+
+  private static void writeVersionId(JsonWriter json, VersionId id) throws IOException {
+    json.put("recommendationId", Recommendations.formatId(id.memberId(), id.ruleId()));
+    json.put("ruleId", id.ruleId());
+    json.put("version", id.version());
+  }
+}

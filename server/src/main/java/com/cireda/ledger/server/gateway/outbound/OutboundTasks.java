@@ -1,0 +1,139 @@
+package com.cireda.ledger.server.gateway.outbound;
+
+import com.cireda.ledger.core.model.Subscription;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.outbound.DecisionReport;
+import com.cireda.ledger.core.service.outbound.Subscriptions;
+import com.cireda.ledger.core.service.outbound.Worklist;
+import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.store.StoreException;
+import com.google.common.collect.Maps;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.net.http.HttpClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * The work that follows the event feed. The log's leader does it; a second node only repeats it.
+ */
+public final class OutboundTasks implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OutboundTasks.class);
+  private static final int SLOW_TASK_INTERVAL_SECONDS = 10;
+
+  private record RunningSender(Future<?> task, Gauge lag) {}
+
+  private final NodeRuntime runtime;
+  private final Cluster cluster;
+  private final MeterRegistry meters;
+  private final Worklist worklist;
+  private final ScheduledExecutorService scheduler =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("outbound-", 0).daemon().factory());
+  private final ExecutorService senderThreads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<String, RunningSender> sendersById = new HashMap<>();
+  private volatile boolean isLeader;
+  private volatile double undeliveredSeconds = Double.NaN;
+  private long stepCount;
+  private boolean hasUncountedActions;
+
+  public OutboundTasks(NodeRuntime runtime, MeterRegistry meters) {
+    this.runtime = runtime;
+    cluster = runtime.getCluster();
+    this.meters = meters;
+    worklist = new Worklist(cluster);
+    Gauge.builder(
+            "cireda.undelivered.critical.age.seconds",
+            () -> isLeader ? undeliveredSeconds : Double.NaN)
+        .register(meters);
+    repeatEverySecond(this::reconcileSenders);
+    repeatEverySecond(this::maintainIndexes);
+  }
+
+  @Override
+  public void close() {
+    scheduler.shutdownNow();
+    scheduler.close();
+    senderThreads.shutdownNow();
+    senderThreads.close();
+  }
+
+  private void repeatEverySecond(Runnable task) {
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            () -> {
+              try {
+                task.run();
+              } catch (LedgerException | StoreException e) {
+                LOG.debug("An outbound task will retry: {}", e.toString());
+              } catch (RuntimeException e) {
+                LOG.atLevel(scheduler.isShutdown() ? Level.DEBUG : Level.WARN)
+                    .setCause(e)
+                    .log("An outbound task failed");
+              }
+            },
+            1,
+            1,
+            TimeUnit.SECONDS);
+  }
+
+  private void maintainIndexes() {
+    if (isLeader) {
+      boolean runsSlowTasks = stepCount++ % SLOW_TASK_INTERVAL_SECONDS == 0;
+      worklist.pruneNextKeys();
+      hasUncountedActions =
+          (runsSlowTasks || hasUncountedActions) && new DecisionReport(cluster).storeNextTotals();
+      if (runsSlowTasks) {
+        undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
+      }
+    }
+  }
+
+  private void reconcileSenders() {
+    NodeStatus status = runtime.getStatus();
+    isLeader = status.ready() && status.nodeId().equals(status.leaderId());
+    List<String> ids =
+        isLeader
+            ? new Subscriptions(cluster, null)
+                .listLocalSubscriptions().stream().map(Subscription::getSubscriptionId).toList()
+            : List.of();
+    Map<String, RunningSender> ended = Maps.filterKeys(sendersById, id -> !ids.contains(id));
+    for (RunningSender sender : ended.values()) {
+      sender.task().cancel(true);
+      meters.remove(sender.lag());
+    }
+    ended.clear();
+    ids.forEach(id -> sendersById.computeIfAbsent(id, this::startSender));
+  }
+
+  private RunningSender startSender(String subscriptionId) {
+    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    var sender = new WebhookSender(client, cluster, subscriptionId);
+    Future<?> task =
+        senderThreads.submit(() -> {
+          try {
+            sender.deliverUntilInterrupted();
+          } catch (InterruptedException _) {
+            client.shutdownNow();
+          }
+        });
+    return new RunningSender(
+        task,
+        Gauge.builder(
+                "cireda.subscription.lag.seconds",
+                () -> sender.measureLagSeconds(cluster.getCatalog().getPosition().systemTime()))
+            .tag("subscription", subscriptionId)
+            .register(meters));
+  }
+}

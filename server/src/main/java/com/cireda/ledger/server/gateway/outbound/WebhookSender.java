@@ -1,0 +1,168 @@
+package com.cireda.ledger.server.gateway.outbound;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.cireda.ledger.core.model.Subscription;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.outbound.EventFeed;
+import com.cireda.ledger.core.service.outbound.FeedCursor;
+import com.cireda.ledger.core.service.outbound.Subscriptions;
+import com.cireda.ledger.server.gateway.format.EventJson;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers one subscription's events in order, each at least once, as Standard Webhooks. A failed
+ * event is retried without limit, and none is skipped.
+ */
+final class WebhookSender {
+  private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
+
+  /** How long deliveries continue before the cursor is saved and the subscription is read again. */
+  private static final Duration BATCH_DURATION = Duration.ofSeconds(1);
+
+  private static final int PAGE_SIZE = 200;
+
+  private final HttpClient client;
+  private final EventFeed feed;
+  private final Subscriptions subscriptions;
+  private final String subscriptionId;
+
+  /** The system time of the oldest event that the receiver has not accepted, or zero. */
+  private volatile long pendingSince;
+
+  private String lastAuditedEventId = "";
+
+  WebhookSender(HttpClient client, Cluster cluster, String subscriptionId) {
+    this.client = client;
+    feed = new EventFeed(cluster);
+    subscriptions = new Subscriptions(cluster, null);
+    this.subscriptionId = subscriptionId;
+  }
+
+  double measureLagSeconds(long systemTime) {
+    long since = pendingSince;
+    return since == 0 ? 0 : (systemTime - since) / 1e6;
+  }
+
+  void deliverUntilInterrupted() throws InterruptedException {
+    for (Duration delay = Duration.ZERO; ; Thread.sleep(delay)) {
+      try {
+        delay =
+            deliverBatch(delay.compareTo(POLL_INTERVAL) > 0 ? 1 : PAGE_SIZE)
+                ? Duration.ZERO
+                : POLL_INTERVAL;
+      } catch (IOException | RuntimeException e) {
+        delay =
+            Comparators.min(Comparators.max(delay, POLL_INTERVAL).multipliedBy(2), MAX_RETRY_DELAY);
+        LOG.warn("Subscription {} will be retried in {}: {}", subscriptionId, delay, e.toString());
+      }
+    }
+  }
+
+  /** Returns whether further events may be waiting. */
+  private boolean deliverBatch(int limit) throws IOException, InterruptedException {
+    Subscription subscription =
+        subscriptions.listLocalSubscriptions().stream()
+            .filter(item -> item.getSubscriptionId().equals(subscriptionId))
+            .findFirst()
+            .orElse(null);
+    if (subscription == null) {
+      return false;
+    }
+    FeedCursor cursor = FeedCursor.parse(subscription.getCursor());
+    EventFeed.EventPage page =
+        feed.readLocalPage(
+            new EventFeed.Query(
+                cursor,
+                EventJson.parseTypes(subscription.getTypesList()),
+                subscription.getSourceId(),
+                limit));
+    if (!page.items().isEmpty()
+        && !page.items().getLast().event().eventId().equals(lastAuditedEventId)) {
+      feed.auditPage(Principal.ROOT, "deliverEvents:" + subscriptionId, page);
+      lastAuditedEventId = page.items().getLast().event().eventId();
+    }
+    long deadlineNanos = System.nanoTime() + BATCH_DURATION.toNanos();
+    try {
+      for (EventFeed.Item item : page.items()) {
+        pendingSince = item.event().systemTime();
+        if (System.nanoTime() - deadlineNanos > 0) {
+          return true;
+        }
+        sendEvent(subscription, item);
+        cursor = item.cursor();
+      }
+      pendingSince = page.hasMore() ? pendingSince : 0;
+      cursor = page.cursor();
+      return page.hasMore();
+    } finally {
+      if (!cursor.format().equals(subscription.getCursor())) {
+        subscriptions.advanceCursor(subscription, cursor);
+      }
+    }
+  }
+
+  private void sendEvent(Subscription subscription, EventFeed.Item item)
+      throws IOException, InterruptedException {
+    var output = new OutputBuffer(1024);
+    JsonWriter.writeDocument(
+        output,
+        json -> {
+          json.put("type", item.event().type().formatName());
+          json.putSystemTime("timestamp", item.event().systemTime());
+          json.putObject("data", _ -> EventJson.writeEvent(json, item, subscription.getSourceId()));
+        });
+    byte[] body = output.toByteArray();
+    String eventId = item.event().eventId();
+    String timestamp = Long.toString(Instant.now().getEpochSecond());
+    byte[] signature =
+        Hashing.hmacSha256(subscription.getSecret().toByteArray())
+            .newHasher()
+            .putString(eventId + '.' + timestamp + '.', UTF_8)
+            .putBytes(body)
+            .hash()
+            .asBytes();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(subscription.getUrl()))
+            .header("Content-Type", "application/json")
+            .header("webhook-id", eventId)
+            .header("webhook-timestamp", timestamp)
+            .header("webhook-signature", "v1," + Base64.getEncoder().encodeToString(signature))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    // A request's own timeout would not cover a body that never ends.
+    Future<HttpResponse<Void>> response =
+        client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    try {
+      int status = response.get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).statusCode();
+      if (status / 100 != 2) {
+        throw new IOException("the receiver answered with status " + status);
+      }
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(e);
+    } finally {
+      response.cancel(true);
+    }
+  }
+}
