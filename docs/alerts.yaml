@@ -1,5 +1,31 @@
-# Example Prometheus alerting rules. Every node reports these values, hence max.
+# Prometheus alerting rules for a job named cireda. Every node reports the feeds, hence max.
 groups:
+  - name: cireda-availability
+    rules:
+      - alert: CiredaClusterDown
+        expr: absent(cireda_ready{job="cireda"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node is ready"}
+      - alert: CiredaNodeDown
+        expr: up{job="cireda"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: CiredaNodeNotReady
+        expr: cireda_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is not ready; its status says why"}
+      - alert: CiredaNodeUnreachable
+        expr: max(cireda_unreachable_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A node cannot reach {{ $value }} of its peers"}
+      - alert: CiredaCertificateExpiring
+        expr: cireda_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.file }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"}
   - name: cireda-feeds
     rules:
       - alert: CiredaSourceSilent

@@ -111,6 +111,7 @@ describe("the console", { concurrency: 3 }, () => {
       browser,
     );
     await tablet.clock.setFixedTime(Date.now() + HOUR_MS);
+    await tablet.reload();
     await dismissRecommendation(card);
     await waitForText(card, "Last dismissed");
     await sendEgfr(2, 74);

@@ -3245,6 +3245,7 @@ components:
         source: {$ref: "#/components/schemas/CdsSource"}
         suggestions: {type: array, items: {$ref: "#/components/schemas/CdsSuggestion"}}
         selectionBehavior: {enum: [at-most-one]}
+        overrideReasons: {type: array, items: {type: object, properties: {system: {type: string}, code: {type: string}, display: {type: string}}}}
     CdsSource:
       type: object
       required: [label]

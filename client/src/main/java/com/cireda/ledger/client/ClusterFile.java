@@ -33,7 +33,8 @@ public record ClusterFile(String caFile, String adminToken, List<Node> nodes) {
 
   /** Returns default options for this cluster's gateways, in the order of {@code nodes}. */
   public TransportOptions toTransportOptions() {
-    return TransportOptions.of(nodes.stream().map(Node::url).toList(), Path.of(caFile));
+    return TransportOptions.of(
+        nodes.stream().map(Node::url).toList(), caFile.isEmpty() ? null : Path.of(caFile));
   }
 
   @Override

@@ -32,6 +32,10 @@ public record TestCertificate(Path certFile, Path keyFile) {
   }
 
   public static TestCertificate create(Path directory) throws IOException {
+    return create(directory, Duration.ofDays(90));
+  }
+
+  public static TestCertificate create(Path directory, Duration validity) throws IOException {
     TestCertificate files = locateFiles(Files.createDirectories(directory));
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
@@ -44,7 +48,7 @@ public record TestCertificate(Path certFile, Path keyFile) {
                   name,
                   BigInteger.ONE,
                   Date.from(now.minusSeconds(60)),
-                  Date.from(now.plus(Duration.ofDays(1))),
+                  Date.from(now.plus(validity)),
                   name,
                   keys.getPublic())
               .addExtension(

@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -24,8 +24,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
 
-  @Option(names = "--dir", required = true, paramLabel = "D", description = "Cluster directory.")
-  private Path path;
+  @Mixin private ClusterOption cluster;
 
   @Option(
       names = "--node",
@@ -39,7 +38,7 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String backupPath = Request.formatPath("/v1/admin/backups/%s", name);
-    try (var client = OperatorClient.connectTo(path, nodeId == null ? findReadyMember() : nodeId)) {
+    try (var client = connectToNode()) {
       JsonNode backup = client.sendRequest("PUT", backupPath);
       if (backup.required("state").asText().equals("complete")) {
         command
@@ -64,8 +63,20 @@ final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
+  private OperatorClient connectToNode() throws IOException {
+    Path directory = cluster.findDirectory();
+    if (directory != null) {
+      return OperatorClient.connectTo(directory, nodeId == null ? findReadyMember() : nodeId);
+    }
+    if (nodeId != null || cluster.readConnection().nodes().size() > 1) {
+      throw new IllegalArgumentException(
+          "--url must name the one node that writes the backup, without --node");
+    }
+    return cluster.connectToAll();
+  }
+
   private String findReadyMember() throws IOException {
-    try (var client = OperatorClient.connectExcept(path, List.of())) {
+    try (var client = cluster.connectToAll()) {
       OperatorClient.Status status = client.fetchStatus();
       return status.nodes().stream()
           .filter(NodeStatus.Member::ready)

@@ -4,6 +4,7 @@ import static com.cireda.ledger.cli.cluster.ClusterDefinition.TLS_FILES;
 
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.io.rpc.CertificateFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.backup.Restore;
 import com.cireda.ledger.server.config.NodeAddress;
@@ -16,6 +17,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,8 @@ import java.util.stream.Stream;
  * clients, and one self-contained directory per node that can be copied to that node's machine.
  */
 record ClusterDirectory(Path root) {
+  private static final Duration RENEWAL_PERIOD = Duration.ofDays(90);
+
   /** Opens {@code path}, creating it if necessary. */
   static ClusterDirectory create(Path path) throws IOException {
     return new ClusterDirectory(PrivateFiles.createDirectories(path).toRealPath());
@@ -51,6 +56,12 @@ record ClusterDirectory(Path root) {
 
   Path getCaFile() {
     return root.resolve(TLS_FILES.caFile());
+  }
+
+  /** Returns the authorities that this machine's commands trust. */
+  Path getClientCaFile() {
+    Path operatorFile = root.resolve("https-ca.pem");
+    return Files.exists(operatorFile) ? operatorFile : getCaFile();
   }
 
   Path getConnectionFile() {
@@ -206,7 +217,7 @@ record ClusterDirectory(Path root) {
 
   /**
    * Rewrites the configuration of {@code node}, and issues its certificate unless it has one with
-   * every public name.
+   * every public name and over 90 days left.
    */
   void writeNodeFiles(ClusterDefinition definition, NodeAddress node)
       throws IOException, GeneralSecurityException {
@@ -217,6 +228,7 @@ record ClusterDirectory(Path root) {
     List<String> publicNames = definition.listPublicNames();
     if (Files.notExists(certificateFile)
         || Files.notExists(keyFile)
+        || CertificateFiles.readExpiry(certificateFile).isBefore(Instant.now().plus(RENEWAL_PERIOD))
         || (!publicNames.isEmpty()
             && !CertificateAuthority.coversHosts(certificateFile, publicNames))) {
       List<String> hosts = Stream.concat(Stream.of(node.host()), publicNames.stream()).toList();
@@ -241,7 +253,7 @@ record ClusterDirectory(Path root) {
               getDataDirectory(node.id()).toString()));
     }
     PrivateFiles.writeJson(
-        getConnectionFile(), new ClusterFile(getCaFile().toString(), adminToken, entries));
+        getConnectionFile(), new ClusterFile(getClientCaFile().toString(), adminToken, entries));
   }
 
   /** Writing the definition's secrets over replaced ones would make ended tokens valid again. */

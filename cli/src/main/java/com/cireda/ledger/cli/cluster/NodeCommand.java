@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.cli.common.ShutdownHook;
 import com.cireda.ledger.server.node.Node;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -20,8 +21,9 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     ClassArchive.scheduleCreation();
     Node node = Node.start(ClusterDirectory.readCurrentConfig(configFile));
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-    node.awaitTermination();
+    try (var _ = new ShutdownHook(node::close)) {
+      node.awaitTermination();
+    }
     return 0;
   }
 }

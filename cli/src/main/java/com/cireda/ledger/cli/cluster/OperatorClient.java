@@ -17,7 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Sends an operator's requests with the admin token of a cluster directory. */
+/** Sends an operator's requests. */
 public final class OperatorClient implements AutoCloseable {
   record Status(
       String nodeId,
@@ -45,7 +45,7 @@ public final class OperatorClient implements AutoCloseable {
   private final Transport transport;
   private final String adminToken;
 
-  private OperatorClient(ClusterFile file, Predicate<String> isGateway) {
+  OperatorClient(ClusterFile file, Predicate<String> isGateway) {
     TransportOptions options = file.toTransportOptions();
     var gateways =
         file.nodes().stream().filter(node -> isGateway.test(node.id())).map(ClusterFile.Node::url);

@@ -1,16 +1,14 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.client.ClusterFile;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -23,8 +21,7 @@ import picocli.CommandLine.Spec;
 public final class SignInLinkCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
-  @Option(names = "--dir", required = true, paramLabel = "D", description = "Cluster directory.")
-  private Path directory;
+  @Mixin private ClusterOption cluster;
 
   @ArgGroup(multiplicity = "1")
   private Subject subject = new Subject();
@@ -49,12 +46,12 @@ public final class SignInLinkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     URI base =
-        Objects.requireNonNullElse(origin, ClusterFile.read(directory).nodes().getFirst().url());
+        Objects.requireNonNullElse(origin, cluster.readConnection().nodes().getFirst().url());
     Map<String, String> body =
         subject.userId == null
             ? Map.of("kind", "device", "id", subject.deviceId)
             : Map.of("kind", "user", "id", subject.userId);
-    try (var client = OperatorClient.connectExcept(directory, List.of())) {
+    try (var client = cluster.connectToAll()) {
       String link = client.sendRequest("POST", "/v1/sign-in-codes", body).required("link").asText();
       command.commandLine().getOut().println(base.resolve(link));
     }

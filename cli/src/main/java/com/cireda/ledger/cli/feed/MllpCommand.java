@@ -1,12 +1,12 @@
 package com.cireda.ledger.cli.feed;
 
+import com.cireda.ledger.cli.common.ShutdownHook;
 import com.cireda.ledger.feeds.hl7.MllpServer;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SessionClient;
 import com.cireda.ledger.feeds.load.TextLoader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
@@ -52,16 +52,16 @@ public final class MllpCommand implements Callable<Integer> {
           newSource.requireMatch(session);
           var loader = new TextLoader(session, options);
           try (var server =
-              new MllpServer(
-                  new InetSocketAddress(bindAddress, port),
-                  source.resolveSpoolDirectory(session),
-                  (frame, delivery) ->
-                      loader.commitFrame(
-                          frame,
-                          delivery,
-                          counts -> counts.formatNotes().forEach(messages::println)),
-                  new SessionClient(session))) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server), "shutdown"));
+                  new MllpServer(
+                      new InetSocketAddress(bindAddress, port),
+                      source.resolveSpoolDirectory(session),
+                      (frame, delivery) ->
+                          loader.commitFrame(
+                              frame,
+                              delivery,
+                              counts -> counts.formatNotes().forEach(messages::println)),
+                      new SessionClient(session));
+              var _ = new ShutdownHook(server::close)) {
             spec.commandLine()
                 .getOut()
                 .println(
@@ -73,13 +73,5 @@ public final class MllpCommand implements Callable<Integer> {
           }
           return 0;
         });
-  }
-
-  private static void closeServer(MllpServer server) {
-    try {
-      server.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.feed;
 
+import com.cireda.ledger.cli.common.ConnectionOptions;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.ApiException;
@@ -7,46 +8,20 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.feeds.load.SourceSession;
+import com.cireda.ledger.io.file.SecretFiles;
 import java.io.IOException;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Names a cluster and one of its sources. */
-final class SourceOptions {
+final class SourceOptions extends ConnectionOptions {
   /** Long enough that a bulk write waiting for admission is not sent twice. */
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
-
-  private static final String TOKEN_VARIABLE = "CIREDA_TOKEN";
-
-  @Option(
-      names = "--dir",
-      paramLabel = "D",
-      description = "The cluster's directory, which has the admin token.")
-  private @Nullable Path directory;
-
-  @Option(
-      names = "--url",
-      paramLabel = "URL",
-      split = ",",
-      description = "Instead of --dir: one or more nodes, called with the source's token.")
-  private List<URI> urls = List.of();
-
-  @Option(
-      names = "--token-file",
-      paramLabel = "F",
-      description =
-          "With --url: a file with the source's token (default: the variable "
-              + TOKEN_VARIABLE
-              + ").")
-  private @Nullable Path tokenFile;
 
   @Option(
       names = "--steward-token-file",
@@ -54,13 +29,6 @@ final class SourceOptions {
       description =
           "With --url: a file with a steward's token, to enrol, confirm a patient or resolve an item.")
   private @Nullable Path stewardTokenFile;
-
-  @Option(
-      names = "--ca-file",
-      paramLabel = "F",
-      description =
-          "With --url: the cluster's CA certificate (default: the JDK's trusted authorities).")
-  private @Nullable Path caFile;
 
   @Option(
       names = "--state-dir",
@@ -134,7 +102,7 @@ final class SourceOptions {
                 transport,
                 sourceId,
                 readToken(),
-                stewardTokenFile == null ? null : Files.readString(stewardTokenFile).strip()));
+                stewardTokenFile == null ? null : SecretFiles.readSecret(stewardTokenFile)));
       }
       var admin = new AdminClient(transport, cluster.adminToken());
       configurer.accept(admin);
@@ -144,20 +112,5 @@ final class SourceOptions {
     } catch (ApiException | UnavailableException e) {
       throw new IOException(e.getMessage(), e);
     }
-  }
-
-  private void requireOneCluster() {
-    if ((directory == null) == urls.isEmpty()) {
-      throw new IllegalArgumentException("pass either --dir or --url");
-    }
-  }
-
-  private String readToken() throws IOException {
-    String token = tokenFile == null ? System.getenv(TOKEN_VARIABLE) : Files.readString(tokenFile);
-    if (token == null || token.isBlank()) {
-      throw new IllegalArgumentException(
-          "--url needs the source's token in --token-file or " + TOKEN_VARIABLE);
-    }
-    return token.strip();
   }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.rules;
 
+import com.cireda.ledger.cli.cluster.ClusterOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

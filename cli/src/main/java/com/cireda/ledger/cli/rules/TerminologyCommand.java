@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.rules;
 
+import com.cireda.ledger.cli.cluster.ClusterOption;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

@@ -495,6 +495,9 @@ final class FixtureWorkload {
     for (String role : List.of("auditor", "steward", "admin")) {
       client.recordAnswer("/v1/status", admin.registerUser(role, role), null, 200, "/nodeId");
     }
+    admin.post(
+        "/v1/users",
+        Map.of("userId", "scheduler", "role", "scheduler", "expiresAt", "2100-01-01T00:00:00Z"));
     String revokedToken = admin.registerUser("former", "auditor");
     admin.post("/v1/credentials/revocations", Map.of("kind", "user", "id", "former"));
     client.recordAnswer("/v1/sources", revokedToken, null, 401, "/code");

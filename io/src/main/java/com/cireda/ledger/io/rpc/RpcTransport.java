@@ -1,5 +1,6 @@
 package com.cireda.ledger.io.rpc;
 
+import com.cireda.ledger.io.file.ReloadedValue;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -19,13 +20,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,13 +37,11 @@ public final class RpcTransport implements AutoCloseable {
   private static final int IO_THREAD_COUNT = 2;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 3_000;
-  private static final String TLS_PROTOCOL = "TLSv1.3";
 
   private final String clusterName;
   private final String nodeId;
   private final InetAddress bindAddress;
-  private final SslContext serverTls;
-  private final SslContext clientTls;
+  private final ReloadedValue<MutualTls> contexts;
   private final EventLoopGroup eventLoops;
   private final HostResolver resolver;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -68,21 +63,7 @@ public final class RpcTransport implements AutoCloseable {
     bindAddress = InetAddress.getByName(bindHost);
     this.clusterName = clusterName;
     this.nodeId = nodeId;
-    File certificate = tls.certFile().toFile();
-    File privateKey = tls.keyFile().toFile();
-    File authority = tls.caFile().toFile();
-    serverTls =
-        SslContextBuilder.forServer(certificate, privateKey)
-            .trustManager(authority)
-            .clientAuth(ClientAuth.REQUIRE)
-            .protocols(TLS_PROTOCOL)
-            .build();
-    clientTls =
-        SslContextBuilder.forClient()
-            .keyManager(certificate, privateKey)
-            .trustManager(authority)
-            .protocols(TLS_PROTOCOL)
-            .build();
+    contexts = MutualTls.watchFiles(tls);
     eventLoops = createEventLoops(IO_THREAD_COUNT, "rpc-io");
   }
 
@@ -121,7 +102,7 @@ public final class RpcTransport implements AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            serverTls.newHandler(channel.alloc()),
+                            contexts.get().server().newHandler(channel.alloc()),
                             new FlushConsolidationHandler(256, true),
                             Frames.createDecoder(),
                             new RpcServerHandler(
@@ -202,13 +183,15 @@ public final class RpcTransport implements AutoCloseable {
 
   @Override
   public void close() {
+    contexts.close();
     // Without a quiet period, an event loop can end without closing its channels.
     channels.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
     var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   private SslHandler createClientTlsHandler(Channel channel, Peer peer) {
-    SslHandler handler = clientTls.newHandler(channel.alloc(), peer.host(), peer.port());
+    SslHandler handler =
+        contexts.get().client().newHandler(channel.alloc(), peer.host(), peer.port());
     SSLParameters parameters = handler.engine().getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     handler.engine().setSSLParameters(parameters);

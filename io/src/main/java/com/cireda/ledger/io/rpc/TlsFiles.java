@@ -1,5 +1,7 @@
 package com.cireda.ledger.io.rpc;
 
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 
 /**
@@ -14,6 +16,17 @@ public record TlsFiles(Path caFile, Path certFile, Path keyFile) {
     if (caFile == null || certFile == null || keyFile == null) {
       throw new IllegalArgumentException("tls requires caFile, certFile and keyFile");
     }
+  }
+
+  /**
+   * Returns the identity for clients: https-cert.pem and https-key.pem, if they are beside {@code
+   * certFile}.
+   */
+  public TlsFiles selectHttpsFiles() {
+    Path httpsCertFile = certFile.resolveSibling("https-cert.pem");
+    return Files.exists(httpsCertFile, LinkOption.NOFOLLOW_LINKS)
+        ? new TlsFiles(caFile, httpsCertFile, certFile.resolveSibling("https-key.pem"))
+        : this;
   }
 
   public TlsFiles resolveAgainst(Path directory) {

@@ -1,15 +1,19 @@
 package com.cireda.ledger.server.config;
 
+import com.cireda.ledger.io.file.SecretFiles;
 import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +137,9 @@ public record NodeConfig(
     try {
       ObjectNode fields =
           readDefaults().setAll(MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class));
+      readSecretFile(fields, "clusterSecret", directory);
+      readSecretFile(fields, "adminToken", directory);
+      limitDefaultBudget(fields);
       NodeConfig parsed = MAPPER.treeToValue(fields, NodeConfig.class);
       if (parsed.logDir != null) {
         parsed = parsed.withSetting("logDir", directory.resolve(parsed.logDir));
@@ -183,6 +190,31 @@ public record NodeConfig(
   @Override
   public String toString() {
     return "NodeConfig[node=" + node + ", dataDir=" + dataDir + "]";
+  }
+
+  /** Replaces the field {@code name + "File"} with the field {@code name}. */
+  private static void readSecretFile(ObjectNode fields, String name, Path directory)
+      throws IOException {
+    JsonNode file = fields.remove(name + "File");
+    if (file != null) {
+      if (fields.has(name)) {
+        throw new IOException(
+            "Invalid node configuration: it has both %s and %sFile".formatted(name, name));
+      }
+      fields.put(name, SecretFiles.readSecret(directory.resolve(file.asText())));
+    }
+  }
+
+  /** Keeps the default within a quarter of the memory of the machine, or of a cgroup's limit. */
+  private static void limitDefaultBudget(ObjectNode fields) throws IOException {
+    JsonNode budget = fields.get("memoryBudgetMiB");
+    if (budget.equals(readDefaults().get("memoryBudgetMiB"))) {
+      long totalMiB =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              >> 20;
+      fields.put(
+          "memoryBudgetMiB", Math.clamp(totalMiB / 4, MIN_MEMORY_BUDGET_MIB, budget.asInt()));
+    }
   }
 
   private static ObjectNode readDefaults() throws IOException {

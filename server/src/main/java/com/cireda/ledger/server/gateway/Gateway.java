@@ -5,12 +5,14 @@ import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
+import com.cireda.ledger.server.gateway.api.HealthChecks;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.gateway.sync.VersionLoader;
+import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.metrics.SyncMetrics;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -36,6 +38,7 @@ public final class Gateway implements AutoCloseable {
           Thread.ofPlatform().name("gateway-backfill-", 0).daemon().factory());
 
   private final SyncMetrics syncMetrics;
+  private final HealthChecks healthChecks = new HealthChecks();
   private final HttpsServer server;
   private final VersionLoader versionLoader;
 
@@ -51,6 +54,7 @@ public final class Gateway implements AutoCloseable {
     runtime.publishSyncWait(admission::getSyncWait);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     syncMetrics = new SyncMetrics(meters);
+    new CertificateExpiry(config.tls()).registerMeters(meters);
     NodeMetrics.registerMeters(meters, runtime, admission);
     VersionCache versionCache = new VersionCache(runtime::getCacheGeneration);
     server =
@@ -58,10 +62,10 @@ public final class Gateway implements AutoCloseable {
             new HttpsServer.Binding(
                 config.bindHost(),
                 config.node().httpPort(),
-                config.tls().certFile(),
-                config.tls().keyFile()),
+                config.tls().selectHttpsFiles().certFile(),
+                config.tls().selectHttpsFiles().keyFile()),
             RoutingTable.createRoutes(
-                config, runtime, ledger, versionCache, tokens, meters, admission),
+                config, runtime, ledger, versionCache, tokens, meters, admission, healthChecks),
             new ExchangeContext(
                 tokens,
                 new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
@@ -82,6 +86,7 @@ public final class Gateway implements AutoCloseable {
 
   @Override
   public void close() {
+    healthChecks.announceShutdown();
     versionLoader.close();
     server.close();
     syncMetrics.close();

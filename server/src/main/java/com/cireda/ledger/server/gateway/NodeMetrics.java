@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -28,6 +29,9 @@ final class NodeMetrics {
     FunctionCounter.builder("cireda.store.read.rows", runtime, _ -> Store.countReadRows())
         .register(meters);
     new FileDescriptorMetrics().bindTo(meters);
+    new UptimeMetrics().bindTo(meters);
+    FunctionCounter.builder("cireda.replica.divergences", runtime, NodeRuntime::getDivergenceCount)
+        .register(meters);
 
     // The status reads storage and the endpoint is public, so a scrape may reuse a recent one.
     Cache<Boolean, NodeStatus> statusCache =

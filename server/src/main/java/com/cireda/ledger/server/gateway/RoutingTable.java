@@ -9,6 +9,7 @@ import com.cireda.ledger.server.gateway.api.AuditRoutes;
 import com.cireda.ledger.server.gateway.api.DependencyRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
 import com.cireda.ledger.server.gateway.api.FingerprintRoutes;
+import com.cireda.ledger.server.gateway.api.HealthChecks;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.ListenerSessionRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
@@ -32,6 +33,7 @@ import com.cireda.ledger.server.gateway.cds.CdsHooksRoutes;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
+import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -49,7 +51,8 @@ final class RoutingTable {
       VersionCache versionCache,
       Tokens tokens,
       PrometheusMeterRegistry meters,
-      Admission admission)
+      Admission admission,
+      HealthChecks healthChecks)
       throws IOException {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
     var confirmation = new CallerConfirmation(ledger.getAccess(), runtime);
@@ -77,7 +80,15 @@ final class RoutingTable {
             new RuleRoutes(ledger).getRoutes(),
             new TerminologyRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),
-            confirmation.wrapRoutes(new NodeRoutes(ledger, runtime, meters, admission).getRoutes()),
+            confirmation.wrapRoutes(
+                new NodeRoutes(
+                        ledger,
+                        runtime,
+                        meters,
+                        admission,
+                        healthChecks,
+                        new CertificateExpiry(config.tls()))
+                    .getRoutes()),
             confirmation.wrapRoutes(new OperationsRoutes(runtime).getRoutes()),
             confirmation.wrapRoutes(new FingerprintRoutes(config.resolveHistoryId()).getRoutes()),
             new WebRoutes().getRoutes())

@@ -24,7 +24,7 @@ public final class SyncMetrics implements AutoCloseable {
   /** {@code meters} must have no meter yet. */
   public SyncMetrics(MeterRegistry meters) {
     this.meters = meters;
-    meters.config().meterFilter(new PauseBuckets());
+    meters.config().meterFilter(new PauseBuckets()).meterFilter(new MetricDescriptions());
     collections.bindTo(meters);
     FunctionCounter.builder(
             "cireda.allocated.bytes",

@@ -89,7 +89,11 @@ public final class AccessService {
         credential,
         snapshot -> {
           Source existing = snapshot.getEnvironment().sources().get(source.getSourceId());
-          if (existing != null && existing.getKind() != source.getKind()) {
+          boolean hasKind = source.getKind() != Source.Kind.KIND_UNSPECIFIED;
+          if (existing == null && !hasKind) {
+            throw new LedgerException(Code.INVALID_REQUEST, "kind is required for a new source");
+          }
+          if (existing != null && hasKind && existing.getKind() != source.getKind()) {
             throw new LedgerException(
                 Code.SOURCE_KIND_FIXED,
                 "source '" + source.getSourceId() + "' has kind " + existing.getKind());

@@ -12,6 +12,7 @@ import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -24,13 +25,22 @@ public final class NodeRoutes {
   private final NodeRuntime runtime;
   private final PrometheusMeterRegistry meters;
   private final Admission admission;
+  private final HealthChecks healthChecks;
+  private final CertificateExpiry certificates;
 
   public NodeRoutes(
-      Ledger ledger, NodeRuntime runtime, PrometheusMeterRegistry meters, Admission admission) {
+      Ledger ledger,
+      NodeRuntime runtime,
+      PrometheusMeterRegistry meters,
+      Admission admission,
+      HealthChecks healthChecks,
+      CertificateExpiry certificates) {
     this.ledger = ledger;
     this.runtime = runtime;
     this.meters = meters;
     this.admission = admission;
+    this.healthChecks = healthChecks;
+    this.certificates = certificates;
   }
 
   public List<Route> getRoutes() {
@@ -43,6 +53,7 @@ public final class NodeRoutes {
   }
 
   private Reply getReadiness() {
+    healthChecks.recordCheck();
     if (admission.isBehindPeers()) {
       throw Problem.OVERLOADED.toException(
           "Syncs wait much longer on this node than on the others");
@@ -79,6 +90,7 @@ public final class NodeRoutes {
 
   private List<String> listWarnings(NodeStatus status) {
     var warnings = new ArrayList<>(status.listWarnings());
+    warnings.addAll(certificates.listWarnings());
     if (status.ready() && ledger.getRules().needsUpgrade()) {
       warnings.add("the active rules (format 1) miss most drug codes: run `cireda rules upgrade`");
     } else if (status.ready() && ledger.getRules().hasInheritedRules()) {

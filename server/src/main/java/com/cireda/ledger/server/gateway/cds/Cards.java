@@ -212,6 +212,8 @@ final class Cards {
       json.put("uuid", uuid);
       json.put("selectionBehavior", "at-most-one");
       json.putObjects(
+          "overrideReasons", List.of(OverrideReason.values()), OverrideReason::writeCoding);
+      json.putObjects(
           "suggestions",
           List.of("Accept"),
           (_, label) -> {

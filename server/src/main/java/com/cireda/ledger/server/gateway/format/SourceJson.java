@@ -27,6 +27,8 @@ public final class SourceJson {
 
   private static final Map<Integer, String> OPTIONAL_NAMES_BY_FIELD_NUMBER =
       Map.of(
+          Source.KIND_FIELD_NUMBER,
+          "kind",
           Source.MAX_LAG_MICROS_FIELD_NUMBER,
           "maxLag",
           Source.SCOPE_FIELD_NUMBER,
@@ -56,7 +58,7 @@ public final class SourceJson {
   }
 
   private static Source readSource(JsonFields fields, String sourceId) {
-    Source.Kind kind = fields.get("kind", KINDS::parse);
+    Source.Kind kind = fields.find("kind", KINDS::parse).orElse(Source.Kind.KIND_UNSPECIFIED);
     Duration maxLag = fields.find("maxLag", Times::parseDuration).orElse(getDefaultMaxLag(kind));
     Optional<String> timeZone = fields.find("timeZone", SourceJson::checkTimeZone);
     return Source.newBuilder()

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
+import com.cireda.ledger.io.file.ReloadedValue;
 import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import io.micrometer.core.instrument.Gauge;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** Serves a routing table over HTTP/1.1 and TLS. journal/gateway.md has the measurements. */
@@ -48,7 +50,11 @@ public final class HttpsServer implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
 
-  private final SslContext tls;
+  private final ReloadedValue<SslContext> tls;
+
+  /** Includes the replaced ones, which an event loop may be about to use. */
+  private final List<SslContext> tlsContexts = new CopyOnWriteArrayList<>();
+
   private final EventLoopGroup eventLoops;
   private final List<Channel> listeners = new ArrayList<>();
   private final ConnectionLimiter connections = new ConnectionLimiter(MAX_CONNECTION_COUNT);
@@ -59,7 +65,13 @@ public final class HttpsServer implements AutoCloseable {
 
   /** Returns once the port accepts connections. */
   public HttpsServer(Binding binding, List<Route> routes, ExchangeContext node) throws IOException {
-    tls = ServerTls.createContext(binding.certFile(), binding.keyFile());
+    ReloadedValue.Loader<SslContext> loader =
+        () -> {
+          SslContext context = ServerTls.createContext(binding.certFile(), binding.keyFile());
+          tlsContexts.add(context);
+          return context;
+        };
+    tls = new ReloadedValue<>(List.of(binding.certFile(), binding.keyFile()), loader, loader);
     services =
         new Connection.Services(
             node, new Router(routes, node.meters()), new ReplyEncoder(), connections);
@@ -92,7 +104,8 @@ public final class HttpsServer implements AutoCloseable {
     connections.drainConnections(SHUTDOWN_TIMEOUT);
     connections.abortAllConnections();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    ReferenceCountUtil.release(tls);
+    tls.close();
+    tlsContexts.forEach(ReferenceCountUtil::release);
   }
 
   private void openListeners(InetSocketAddress address) throws IOException {
@@ -151,7 +164,7 @@ public final class HttpsServer implements AutoCloseable {
   }
 
   private void addHandlers(Channel channel) {
-    SslHandler tlsHandler = tls.newHandler(channel.alloc());
+    SslHandler tlsHandler = tls.get().newHandler(channel.alloc());
     // The connection limit, not a timer per connection, protects against idle clients.
     tlsHandler.setHandshakeTimeoutMillis(0);
     var connection = new Connection(channel, services);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.oidc;
 
+import com.cireda.ledger.io.file.SecretFiles;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import com.nimbusds.jose.JOSEException;
@@ -42,7 +43,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
@@ -196,7 +196,7 @@ public final class IdentityProvider {
     String name = settings.clientSecretFile();
     return name == null
         ? Optional.empty()
-        : Optional.of(new Secret(Files.readString(settingsFile.resolveSibling(name)).strip()));
+        : Optional.of(new Secret(SecretFiles.readSecret(settingsFile.resolveSibling(name))));
   }
 
   private Discovery getDiscovery() {
