@@ -36,7 +36,9 @@ devices:
   latestVisitHours: 71
 
 syncs:
-  client: java                # java, java_json or plain
+  client: java                # java, incremental, java_json or plain
+  chart: false                # Whether packages have the member's chart.
+  online: false               # Devices keep a long poll open, and also sync when it reports news.
   perSecond: 300
   capacityShare: 0            # If perSecond is 0, the rate is this multiple of search.capacity.
   seconds: 20
@@ -44,6 +46,7 @@ syncs:
   actionCount: 200
   sharedMemberWeight: 0.5     # Actions on a shared member, relative to an exclusive one.
   heldVersionShare: 0         # Of the versions that a device has, those that it asks to omit.
+                              # For an incremental client, the share of packages that it offers.
   # Resuming TLS sessions keeps the hybrid key exchange, and saves a gateway 0.06 ms a sync
   # (journal/gateway.md). Off, because a node's restart ends its sessions. Turn it on to model a day without one.
   resumesTls: false
@@ -63,6 +66,7 @@ syncs:
 link:                         # Per connection; 0 is unlimited.
   megabitsPerSecond: 0
   roundTripMillis: 0
+  classes: {}                 # Links that are emulated packet by packet; see field.yaml.
 
 clientFaults:
   lostReplyShare: 0           # The reply is discarded and the request resent.

@@ -87,7 +87,10 @@ class PoorLinkTest {
     queueDecisions(200, 100);
     ignoresNextRequest.set(true);
     drainQueue(options);
-    assertThat(attempts.getFirst().number()).isGreaterThan(1);
+    assertThat(attempts)
+        .filteredOn(attempt -> attempt.reply() != null)
+        .singleElement()
+        .matches(attempt -> attempt.number() > 1);
     assertThat(attempts).noneMatch(attempt -> attempt.failure() instanceof TimeoutException);
   }
 

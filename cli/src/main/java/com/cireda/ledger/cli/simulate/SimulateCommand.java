@@ -1,7 +1,9 @@
 package com.cireda.ledger.cli.simulate;
 
+import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.simulator.measure.SimulationReport;
 import com.cireda.ledger.simulator.measure.Slice;
+import com.cireda.ledger.simulator.network.NetworkNamespace;
 import com.cireda.ledger.simulator.run.Simulation;
 import com.cireda.ledger.simulator.run.SimulationOptions;
 import com.cireda.ledger.simulator.run.SimulationOptions.Step;
@@ -117,6 +119,11 @@ public final class SimulateCommand implements Callable<Integer> {
             steps,
             new Slice(shardIndex, shardCount),
             startAt);
+    if (!options.scenario().link().classes().isEmpty() && !NetworkNamespace.isEntered()) {
+      return NetworkNamespace.runInside(
+          JavaProcesses.createBuilder(
+              List.of(), command.commandLine().getParseResult().originalArgs()));
+    }
     if (reportFile != null) {
       // Fails now instead of after the run.
       Files.createDirectories(reportFile.toAbsolutePath().resolveSibling(""));

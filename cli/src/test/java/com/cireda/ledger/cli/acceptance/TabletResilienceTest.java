@@ -85,6 +85,10 @@ class TabletResilienceTest {
     String reversed = new StringBuilder(text).reverse().toString();
     queueDecisions(online, 1, new Decision("dismiss", text, reversed, null));
     queueDecisions(online, 199);
+    // Renewals alone would fit the download limit below.
+    for (int index = 1; index < memberIds.length; index++) {
+      ledger.sendFacts("lab", ledger.createFacts("p" + index).createEgfr(2, 20));
+    }
     List<MemberPackage> packages = online.getPackages().stream().map(PackageView::payload).toList();
 
     URI gateway = ledger.getClusterFile().nodes().getFirst().url();

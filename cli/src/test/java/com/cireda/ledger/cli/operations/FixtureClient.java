@@ -12,6 +12,8 @@ import com.cireda.ledger.client.api.SignedPackage;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +21,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,6 +100,13 @@ final class FixtureClient {
     return new DeviceClient(transport, deviceId, tokensById.get(deviceId))
         .sendSync(request)
         .parseBody(SyncReply.class);
+  }
+
+  Tablet createTablet(String deviceId) {
+    return new Tablet(
+        new DeviceClient(transport, deviceId, tokensById.get(deviceId)),
+        new MemoryTabletStorage(),
+        InstantSource.system());
   }
 
   void sendUpload(String deviceId, List<Action> actions) {

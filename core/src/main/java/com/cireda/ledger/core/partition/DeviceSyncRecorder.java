@@ -86,6 +86,9 @@ final class DeviceSyncRecorder {
             .setListsTime(Longs.fromByteArray(lists));
       }
       row = record.build().toByteArray();
+      if (record.getListsTime() != 0 && record.getFirstSequence() == 0) {
+        IdleSyncCounter.addRecord(deviceKey.length + Long.BYTES + row.length);
+      }
     }
     store.getHeads().putDeviceHead(deviceKey, encodeHead(cursor, lists));
     context.writer().put(Table.DEVICE_SYNCS, Keys.append(deviceKey, context.systemTime()), row);

@@ -111,6 +111,15 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
     return texts;
   }
 
+  /** Returns the sum of a metric without labels over the nodes that answer. */
+  public long sumMetric(String name) {
+    return readFromNodes("/metrics", STATUS_TIMEOUT).values().stream()
+        .flatMap(reply -> new String(reply.decodeBody(), StandardCharsets.UTF_8).lines())
+        .filter(line -> line.startsWith(name + " "))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
+        .sum();
+  }
+
   /** Returns the replies with status 200, by node id. */
   private Map<String, Reply> readFromNodes(String path, Duration timeout) {
     Map<String, CompletableFuture<Optional<Reply>>> futures = new LinkedHashMap<>();

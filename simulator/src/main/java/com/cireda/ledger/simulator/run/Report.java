@@ -77,6 +77,10 @@ public final class Report implements SimulationReport {
     if (recovery != null) {
       json.putPOJO("recovery", recovery);
     }
+    scenario.link().classes().forEach(this::writeLink);
+    if (scenario.syncs().online()) {
+      writeOnline(json.putObject("online"));
+    }
     writeVerdicts(json.putObject("verdicts"));
     writePackages(json.putObject("packages"));
     writeFeeds();
@@ -162,6 +166,39 @@ public final class Report implements SimulationReport {
         .put("requestBytesPerSync", computeRatio(measurement.getCount("sync.requestBytes"), count))
         .put("replyBytesPerSync", computeRatio(measurement.getCount("sync.replyBytes"), count))
         .put("dispatchLagP99Ms", Waits.of(measurement.getSamples("dispatchLag")).p99Ms());
+  }
+
+  private void writeLink(String name, Scenario.LinkClass linkClass) {
+    List<Measurement.Sample> samples = measurement.getSamples("link." + name);
+    ObjectNode link = json.withObjectProperty("links").putObject(name);
+    writeWaits(link, samples);
+    measurement
+        .selectCounters("link." + name)
+        .forEach((field, total) -> link.put(field, computeRatio(total, samples.size())));
+    link.put(
+        "minimumMs",
+        Math.round(
+            linkClass.computeMinimumMillis(
+                link.path("requestBytes").asDouble(), link.path("replyBytes").asDouble())));
+  }
+
+  private void writeOnline(ObjectNode online) {
+    long idleCount = measurement.getCount("idle.count");
+    Waits alerts = Waits.of(measurement.getSamples("alert"));
+    online
+        .put(
+            "idleShare",
+            computeRatio(idleCount, measurement.getSamples(SimulatedDevice.SYNC_SERIES).size()))
+        .put("idleRequestBytes", computeRatio(measurement.getCount("idle.requestBytes"), idleCount))
+        .put("idleReplyBytes", computeRatio(measurement.getCount("idle.replyBytes"), idleCount))
+        .put(
+            "idleStoredBytes",
+            computeRatio(
+                measurement.getCount("idle.stored.bytes"),
+                measurement.getCount("idle.stored.records")))
+        .put("alertCount", alerts.count())
+        .put("alertP50Ms", alerts.p50Ms())
+        .put("alertP99Ms", alerts.p99Ms());
   }
 
   private void writeVerdicts(ObjectNode verdicts) {

@@ -32,6 +32,13 @@ public record Scenario(
 
   public Scenario {
     Checks.requirePositive("watermarkIntervalSeconds", watermarkIntervalSeconds);
+    if (!link.classes().isEmpty() && syncs.workerCount() != 1) {
+      throw new IllegalArgumentException(
+          "link.classes needs syncs.workerCount 1, not " + syncs.workerCount());
+    }
+    if (syncs.online() && syncs.client() != Client.INCREMENTAL) {
+      throw new IllegalArgumentException("syncs.online needs syncs.client incremental");
+    }
   }
 
   public boolean needsProxy() {
@@ -73,6 +80,8 @@ public record Scenario(
   public record Syncs(
       Client client,
       boolean resumesTls,
+      boolean chart,
+      boolean online,
       double perSecond,
       double capacityShare,
       double seconds,
@@ -118,6 +127,8 @@ public record Scenario(
   public enum Client {
     /** The Java client: hedging and the compact representation. */
     JAVA,
+    /** The same with incremental syncs, as tablets make them. */
+    INCREMENTAL,
     /** The Java client's hedging with uncompressed JSON, which every release accepts. */
     JAVA_JSON,
     /** JSON through a load balancer, without hedging. */
@@ -138,8 +149,42 @@ public record Scenario(
     BURST
   }
 
+  /**
+   * A link that is emulated packet by packet.
+   *
+   * @param share of the tablets
+   * @param dropSeconds the age at which a connection is reset, or 0
+   * @param extraMemberCount members that are added to each tablet's caseload before the timed part
+   */
+  public record LinkClass(
+      double share,
+      double roundTripMillis,
+      double downKilobitsPerSecond,
+      double upKilobitsPerSecond,
+      double lossShare,
+      double dropSeconds,
+      int extraMemberCount) {
+    private static final int HANDSHAKE_UP_BYTES = 1500;
+    private static final int HANDSHAKE_DOWN_BYTES = 1900;
+
+    public LinkClass {
+      Checks.requireShare("share", share);
+      Checks.requireShare("lossShare", lossShare);
+      Checks.requirePositive("downKilobitsPerSecond", downKilobitsPerSecond);
+      Checks.requirePositive("upKilobitsPerSecond", upKilobitsPerSecond);
+    }
+
+    /** Returns the time of three round trips, the handshake's bytes and the two bodies. */
+    public double computeMinimumMillis(double requestBytes, double replyBytes) {
+      return 3 * roundTripMillis
+          + 8 * (HANDSHAKE_UP_BYTES + requestBytes) / upKilobitsPerSecond
+          + 8 * (HANDSHAKE_DOWN_BYTES + replyBytes) / downKilobitsPerSecond;
+    }
+  }
+
   /** The tablets' network link; 0 disables a limit. */
-  public record Link(double megabitsPerSecond, double roundTripMillis) {
+  public record Link(
+      double megabitsPerSecond, double roundTripMillis, Map<String, LinkClass> classes) {
     public boolean hasLimit() {
       return megabitsPerSecond > 0 || roundTripMillis > 0;
     }

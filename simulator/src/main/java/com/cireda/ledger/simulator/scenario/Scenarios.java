@@ -44,6 +44,8 @@ public final class Scenarios {
           "overload",
           "split",
           "silent-pharmacy",
+          "field",
+          "online",
           "national",
           "enterprise",
           "decade");

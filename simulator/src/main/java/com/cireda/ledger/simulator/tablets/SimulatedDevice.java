@@ -4,9 +4,14 @@ import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactCodec;
+import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.client.transport.StreamedReply;
+import com.cireda.ledger.client.transport.UnavailableException;
+import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.simulator.checker.wire.IncrementalReplies;
 import com.cireda.ledger.simulator.checker.wire.KnownContent;
 import com.cireda.ledger.simulator.checker.wire.PackageSummary;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
@@ -15,6 +20,9 @@ import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
 import com.cireda.ledger.simulator.scenario.Scenario;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,8 +47,14 @@ public final class SimulatedDevice {
 
   private static final Duration VERDICT_POLL_INTERVAL = Duration.ofMillis(50);
 
-  private final RecordedTransport transport;
-  private final SyncClient client;
+  private RecordedTransport transport;
+  private SyncClient client;
+  private String linkName = "";
+  private final IncrementalState incremental = new IncrementalState();
+
+  /** The held packages that the next incremental sync does not offer. */
+  private Set<String> withheldIds = Set.of();
+
   private final DeviceClient encoder;
   private final String token;
   private final Scenario.Syncs settings;
@@ -59,6 +73,7 @@ public final class SimulatedDevice {
     final CompletableFuture<Attempt> finalAttempt = new CompletableFuture<>();
     final AtomicInteger attemptCount = new AtomicInteger();
     volatile boolean wasRefused;
+    volatile @Nullable Body truncatedBody;
     private final PreparedSync sync;
     private final boolean withholdsFinal;
 
@@ -80,8 +95,11 @@ public final class SimulatedDevice {
           && reply.status() == 200
           && finalAttempt.complete(attempt))) {
         Body body = RecordedTransport.getReplyBody(attempt);
-        transport.recordAttempt(
-            attempt, sync.recordedBody(), body == null ? null : expandHeldContent(sync, body));
+        Body expanded = body == null ? null : expandHeldContent(sync, body);
+        transport.recordAttempt(attempt, sync.recordedBody(), expanded);
+        if (reply == null && expanded != null) {
+          truncatedBody = expanded;
+        }
       }
       return true;
     }
@@ -108,6 +126,21 @@ public final class SimulatedDevice {
     nextSync = encodeSync(List.of());
   }
 
+  /** Sends the later syncs over the link of class {@code name}. */
+  void setLink(String name, RecordedTransport linkTransport) {
+    linkName = name;
+    transport = linkTransport;
+    client = linkTransport.getTransport()::execute;
+  }
+
+  boolean awaitNews(Duration timeout) throws InterruptedException {
+    return encoder.awaitNews(incremental.getSystemTime(), timeout);
+  }
+
+  private boolean isIncremental() {
+    return settings.client() == Scenario.Client.INCREMENTAL;
+  }
+
   boolean hasUnreadReply() {
     return replyProcessor != null;
   }
@@ -118,6 +151,13 @@ public final class SimulatedDevice {
     replyProcessor = null;
     List<Action> actions =
         actionGenerator.generateActions(packagesByMemberId.values(), actionCount);
+    if (isIncremental()) {
+      withheldIds =
+          packagesByMemberId.values().stream()
+              .map(PackageSummary::packageId)
+              .filter(_ -> random.nextDouble() >= settings.heldVersionShare())
+              .collect(Collectors.toSet());
+    }
     nextSync = encodeSync(actions);
     syncWithGap =
         actions.size() > 1 && random.nextDouble() < faults.sequenceGapShare()
@@ -141,15 +181,23 @@ public final class SimulatedDevice {
    * @return the {@link System#nanoTime} of that arrival
    */
   public long runSync(long dueNanos, double checkedShare, Meter meter) throws InterruptedException {
-    PreparedSync sync = nextSync;
     if (syncWithGap != null) {
       sendUntimed(syncWithGap);
     }
     if (random.nextDouble() < faults.lostReplyShare()) {
-      transport.recordAttempt(sendUntilDecided().finalAttempt.join(), sync.recordedBody(), null);
+      transport.recordAttempt(
+          sendUntilDecided(meter).finalAttempt.join(), nextSync.recordedBody(), null);
     }
-    AttemptRecorder recorder = sendUntilDecided();
+    AttemptRecorder recorder = sendUntilDecided(meter);
+    PreparedSync sync = nextSync;
     Attempt attempt = recorder.finalAttempt.join();
+    if (!linkName.isEmpty()) {
+      meter.addSample("link." + linkName, dueNanos, attempt.endNanos());
+      meter.addCount("link." + linkName + ".requestBytes", sync.request().getWireBody().length);
+      meter.addCount(
+          "link." + linkName + ".replyBytes",
+          Objects.requireNonNull(attempt.reply()).wireBody().length);
+    }
     meter.addSample(SYNC_SERIES, dueNanos, attempt.endNanos());
     meter.addCount("sync.refused", recorder.wasRefused ? 1 : 0);
     meter.addCount("sync.attempts", recorder.attemptCount.get());
@@ -159,10 +207,18 @@ public final class SimulatedDevice {
         () -> {
           Body body = Objects.requireNonNull(RecordedTransport.getReplyBody(attempt));
           meter.addCount("sync.replyBytes", body.bytes().length);
-          SyncReply reply = SyncReply.summarize(body);
           Body fullBody = expandHeldContent(sync, body);
+          boolean mayRenew = isIncremental() && body.format() == Body.Format.COMPACT;
+          SyncReply reply = SyncReply.summarize(mayRenew ? fullBody : body);
+          if (mayRenew) {
+            Wire.IncrementalReply wire = IncrementalReplies.parseMessage(body.decode());
+            incremental.measureReply(attempt, wire, meter);
+            incremental.applyHead(wire.getHead());
+          }
           transport.recordAttempt(
-              attempt, sync.recordedBody(), recordsPackages ? fullBody : reply.toCondensedBody());
+              attempt,
+              sync.recordedBody(),
+              recordsPackages || mayRenew ? fullBody : reply.toCondensedBody());
           applyReply(reply, meter);
         };
     if (random.nextDouble() < faults.resendShare()) {
@@ -176,7 +232,8 @@ public final class SimulatedDevice {
 
   /** Restores the versions that a reply omits, because the history may lack the earlier reply. */
   private Body expandHeldContent(PreparedSync sync, Body reply) {
-    return settings.heldVersionShare() > 0 && reply.format() == Body.Format.COMPACT
+    return (isIncremental() || settings.heldVersionShare() > 0)
+            && reply.format() == Body.Format.COMPACT
         ? Body.of(
             Body.Format.COMPACT, heldContent.expandReply(sync.request().body(), reply.decode()))
         : reply;
@@ -187,7 +244,26 @@ public final class SimulatedDevice {
         packagesByMemberId.values().stream()
             .map(summary -> new SyncRequest.Held(summary.memberId(), summary.packageId()))
             .toList();
-    var sync = new SyncRequest(actions, held, null);
+    var sync =
+        new SyncRequest(
+            actions,
+            held,
+            null,
+            isIncremental() ? incremental.getSystemTime() : null,
+            null,
+            List.of(),
+            /* clinicianNotices= */ false,
+            settings.chart());
+    if (isIncremental() && CompactCodec.canEncode(sync)) {
+      HeldPackages offer =
+          heldContent.createOffer(
+              held.stream()
+                  .map(SyncRequest.Held::packageId)
+                  .filter(id -> !withheldIds.contains(id))
+                  .toList());
+      return PreparedSync.of(
+          encoder.createIncrementalSyncRequest(sync, offer, incremental.createOptions()), sync);
+    }
     return PreparedSync.of(
         settings.client() == Scenario.Client.JAVA && CompactCodec.canEncode(sync)
             ? encoder.createCompactSyncRequest(
@@ -204,15 +280,36 @@ public final class SimulatedDevice {
         .withAffinityKey(deviceId);
   }
 
-  private AttemptRecorder sendUntilDecided() throws InterruptedException {
+  private AttemptRecorder sendUntilDecided(Meter meter) throws InterruptedException {
     var recorder = new AttemptRecorder(nextSync, true);
-    Request request = nextSync.request().withTag(recorder);
-    client.execute(request);
-    while (!recorder.finalAttempt.isDone()) { // Status 202: saved, but not yet decided.
-      Thread.sleep(VERDICT_POLL_INTERVAL);
-      client.execute(request);
+    while (true) {
+      Request request = nextSync.request().withTag(recorder);
+      if (isIncremental()) {
+        receiveStream(request);
+      } else {
+        client.execute(request);
+      }
+      Body truncated = recorder.truncatedBody;
+      if (recorder.finalAttempt.isDone()) {
+        return recorder;
+      } else if (truncated == null) { // Status 202, or a reply that ended before its verdicts.
+        Thread.sleep(VERDICT_POLL_INTERVAL);
+      } else {
+        incremental.applyHead(IncrementalReplies.parseMessage(truncated.decode()).getHead());
+        applyReply(SyncReply.summarize(truncated), meter);
+        nextSync = encodeSync(List.of());
+        recorder = new AttemptRecorder(nextSync, true);
+      }
     }
-    return recorder;
+  }
+
+  private void receiveStream(Request request) {
+    StreamedReply reply = transport.getTransport().openStream(request);
+    try (InputStream body = reply.body()) {
+      body.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException | UnavailableException _) {
+      // The request's recorder has what arrived.
+    }
   }
 
   /** Sends a request that the checker expects to be refused. */

@@ -4,6 +4,8 @@ import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.transport.ApiException;
+import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.simulator.cluster.ClusterObserver;
 import com.cireda.ledger.simulator.feeds.FeedWorker;
 import com.cireda.ledger.simulator.feeds.Watermarks;
 import com.cireda.ledger.simulator.measure.Meter;
@@ -27,10 +29,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts a slice of the devices, and syncs them on an open-loop schedule. */
 public final class TabletWorker implements Worker {
@@ -46,6 +50,7 @@ public final class TabletWorker implements Worker {
   private final ShapedLink link;
   private final RecordedTransport transport;
   private final SyncClient client;
+  private @Nullable EmulatedLinks emulatedLinks;
 
   /** Registers the devices, and leaves each with its packages and a queue of actions. */
   public TabletWorker(RunPlan plan, Slice slice) throws IOException, InterruptedException {
@@ -59,15 +64,16 @@ public final class TabletWorker implements Worker {
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), syncs.workerCount());
     boolean isPlain = syncs.client() == Scenario.Client.PLAIN;
     // Real tablets share neither connections nor knowledge of failed gateways.
-    transport =
-        plan.openTransport(options ->
+    UnaryOperator<TransportOptions> configuration =
+        options ->
             options
                 .withGateways(link.getGateways())
-                .withConnections(false, eventLoopCount)
+                .withConnections(syncs.online(), eventLoopCount)
                 .withFailover(Duration.ofMillis(syncs.hedgeDelayMillis()), Duration.ZERO)
                 .withTimeouts(
                     isPlain ? PlainClient.ATTEMPT_TIMEOUT : options.timeouts().attempt(),
-                    RecordedTransport.REQUEST_TIMEOUT));
+                    RecordedTransport.REQUEST_TIMEOUT);
+    transport = plan.openTransport(configuration);
     client =
         isPlain
             ? new PlainClient(
@@ -75,7 +81,53 @@ public final class TabletWorker implements Worker {
                 cluster.toTransportOptions().withGateways(link.getGateways()))
             : transport.getTransport()::execute;
     try (RecordedTransport setup = plan.openTransport(FeedWorker::configureBulk)) {
-      prepareDevices(new AdminClient(setup.getTransport(), cluster.adminToken()), slice);
+      var admin = new AdminClient(setup.getTransport(), cluster.adminToken());
+      prepareDevices(admin, slice);
+      if (!plan.scenario().link().classes().isEmpty()) {
+        emulatedLinks = new EmulatedLinks(plan, configuration);
+        for (int index : deviceIndexes) {
+          scheduleExtraVisits(
+              admin,
+              index,
+              emulatedLinks
+                  .assignClass(Objects.requireNonNull(devices.get(index)))
+                  .extraMemberCount());
+        }
+      }
+    }
+  }
+
+  private void scheduleExtraVisits(AdminClient admin, int deviceIndex, int memberCount) {
+    if (memberCount > 0) {
+      Instant start = Watermarks.readClusterTime(admin).plus(Duration.ofDays(1));
+      int visitedCount = plan.population().size().visitedMemberCount();
+      admin.scheduleVisits(
+          plan.createRandom("extraVisits", deviceIndex)
+              .ints(0, visitedCount)
+              .distinct()
+              .limit(Math.min(memberCount, visitedCount))
+              .mapToObj(member ->
+                  new Visit(
+                      "x-" + deviceIndex + "-" + member,
+                      formatClinicianId(deviceIndex),
+                      Population.formatMemberId(member),
+                      start,
+                      false))
+              .toList());
+    }
+  }
+
+  /** Keeps a long poll open until shortly before {@code endNanos}, and syncs on each signal. */
+  private void followNews(SimulatedDevice device, long endNanos, Meter meter)
+      throws InterruptedException {
+    while (syncs.online()) {
+      if (device.hasUnreadReply()) {
+        device.prepareSync(syncs.actionCount());
+      }
+      if (!device.awaitNews(Duration.ofNanos(endNanos - System.nanoTime()).minusSeconds(2))) {
+        return;
+      }
+      device.runSync(System.nanoTime(), 1, meter);
     }
   }
 
@@ -187,6 +239,17 @@ public final class TabletWorker implements Worker {
         deviceIndexes,
         deviceIndexes.size(),
         index -> runDevice(index, offsets, phase, budget, meter));
+    if (emulatedLinks != null) {
+      emulatedLinks.addCounts(meter);
+    }
+    if (syncs.online()) {
+      try (var observer = new ClusterObserver(plan.readClusterFile())) {
+        for (String unit : List.of("records", "bytes")) {
+          meter.addCount(
+              "idle.stored." + unit, observer.sumMetric("cireda_idle_sync_" + unit + "_total"));
+        }
+      }
+    }
     // Decoding a reply costs more than its sync's I/O, so it waits for the end of the timed part.
     TaskGroup.runForEach(
         devices.values().stream().filter(SimulatedDevice::hasUnreadReply).toList(),
@@ -209,6 +272,7 @@ public final class TabletWorker implements Worker {
         meter.addCount("sync.abandoned", 1);
         return;
       }
+      followNews(device, meter.toNanoTime(offsets[index]), meter);
       long dueNanos = meter.sleepUntil(offsets[index]);
       if (dueNanos - busyUntilNanos >= 0) {
         meter.addSample("dispatchLag", dueNanos, System.nanoTime());
@@ -233,6 +297,7 @@ public final class TabletWorker implements Worker {
         device.prepareSync(syncs.actionCount());
       }
     }
+    followNews(device, meter.toNanoTime(phase.seconds()), meter);
   }
 
   private void openUnscheduledVisits(int deviceIndex, SimulatedDevice device)
@@ -253,5 +318,8 @@ public final class TabletWorker implements Worker {
     }
     transport.close();
     link.close();
+    if (emulatedLinks != null) {
+      emulatedLinks.close();
+    }
   }
 }

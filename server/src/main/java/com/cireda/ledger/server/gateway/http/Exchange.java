@@ -226,8 +226,19 @@ final class Exchange implements Ticket.Task {
     recordResponse(sent.reply().status());
     if (isEnded) {
       admission.releaseTicket(ticket);
+    } else if (sent.reply().body() instanceof Reply.DeferredBody(var reply)) {
+      admission.releaseTicket(ticket);
+      connection.markIdle();
+      var _ = reply.whenCompleteAsync(this::sendDeferred, this::runOnEventLoop);
     } else {
       connection.sendReply(sent, () -> admission.recordProgress(ticket));
+    }
+  }
+
+  private void sendDeferred(Reply reply, @Nullable Throwable failure) {
+    if (!isEnded) {
+      connection.sendReply(
+          failure == null ? encodeReply(reply) : encodeFailure(failure, false), () -> {});
     }
   }
 

@@ -1,0 +1,62 @@
+package com.cireda.ledger.simulator.tablets;
+
+import com.cireda.ledger.client.compact.CompactCodec;
+import com.cireda.ledger.client.transport.Attempt;
+import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.simulator.measure.Meter;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** What a device with incremental syncs keeps of its last reply. */
+final class IncrementalState {
+  private long systemTime;
+  private long keySetTag;
+
+  Instant getSystemTime() {
+    return Micros.toInstant(systemTime);
+  }
+
+  Wire.Incremental createOptions() {
+    return Wire.Incremental.newBuilder().setKeySetTag(keySetTag).build();
+  }
+
+  void applyHead(Wire.IncrementalReply.Head head) {
+    systemTime = head.getReply().getSystemTime();
+    keySetTag = head.getKeysCount() > 0 ? head.getKeySetTag() : keySetTag;
+  }
+
+  /** Measures a complete reply, before its head is applied. */
+  void measureReply(Attempt attempt, Wire.IncrementalReply reply, Meter meter) {
+    if (reply.getPackagesCount() == 0) {
+      meter.addCount("idle.count", 1);
+      meter.addCount("idle.requestBytes", attempt.request().getWireBody().length);
+      meter.addCount("idle.replyBytes", Objects.requireNonNull(attempt.reply()).wireBody().length);
+    }
+    reply
+        .getPackagesList()
+        .forEach(part ->
+            measureAlerts(
+                attempt, reply.getHead().getReply().getSystemTime(), part.getEntries(0), meter));
+  }
+
+  /** An alert's delay is from its newest fact to the sync's commit, plus the whole exchange. */
+  private void measureAlerts(
+      Attempt attempt, long replyTime, Wire.PackageBundle.Entry entry, Meter meter) {
+    int versionCount =
+        CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload())
+            .getRecommendationsCount();
+    for (Wire.Content content : entry.getVersionsList().subList(0, versionCount)) {
+      Wire.Version version = CompactCodec.parseMessage(Wire.Version.parser(), content.getPlain());
+      long factTime =
+          version.getSupportingList().stream().mapToLong(Wire.Fact::getSystemTime).max().orElse(0);
+      long factNanos = attempt.startNanos() - TimeUnit.MICROSECONDS.toNanos(replyTime - factTime);
+      if (version.getSeverity() == Wire.Severity.CRITICAL
+          && factTime > systemTime
+          && factNanos - meter.toNanoTime(0) > 0) {
+        meter.addSample("alert", factNanos, attempt.endNanos());
+      }
+    }
+  }
+}
