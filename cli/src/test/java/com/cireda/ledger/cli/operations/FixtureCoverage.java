@@ -2,7 +2,6 @@ package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.core.model.AbridgedEvent;
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
