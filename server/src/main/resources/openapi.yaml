@@ -60,6 +60,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/devices/{deviceId}/news:
+    parameters:
+      - $ref: "#/components/parameters/deviceId"
+    post:
+      operationId: awaitNews
+      summary: Wait until the device should sync for a critical alert, a recall or a changed visit
+      security: [token: [device]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [after]
+              properties:
+                after: {$ref: "#/components/schemas/Time", description: The systemTime of the last sync with packages.}
+                waitSeconds: {type: integer, minimum: 1, maximum: 50, default: 50}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [news], properties: {news: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/clinicians/{clinicianId}/access-limit:
     parameters:
       - {name: clinicianId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}

@@ -296,6 +296,31 @@ class IncrementalSyncTest {
   }
 
   @Test
+  void connectedTabletIsToldOfAnAlertARecallAndAVisit() throws InterruptedException {
+    downloadCaseload(1);
+    String unscheduledId = ledger.enrollMemberWithAlert("q");
+    String duplicateId = ledger.enrollMember("r");
+    ledger.sendFacts("lab", ledger.createFacts("p0").createSodium(1));
+    assertThat(tablet.awaitNews(Duration.ofSeconds(1))).isFalse();
+
+    for (Runnable change :
+        List.<Runnable>of(
+            () -> ledger.sendFacts("lab", ledger.createFacts("p0").createEgfr(2, 20)),
+            () ->
+                ledger
+                    .getAdmin()
+                    .mergeMembers(
+                        new Merge(
+                            ledger.toId("merge"), duplicateId, memberIds.getFirst(), "one person")),
+            () -> ledger.scheduleVisits(deviceId, List.of(unscheduledId)))) {
+      change.run();
+      assertThat(tablet.awaitNews(Duration.ofMinutes(1))).isTrue();
+      assertThat(syncTablet()).hasSize(1);
+    }
+    assertThat(tablet.awaitNews(Duration.ofSeconds(1))).isFalse();
+  }
+
+  @Test
   void syncCarriesAnUnscheduledAccessUpToTheCliniciansLimit() {
     ledger.skipChecker(); // Its schedule does not know an access inside a sync.
     downloadCaseload(1);

@@ -16,11 +16,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,32 @@ class LoadBalancerTest {
         ledger.getCluster().killNode(leaderId);
         isNodeKilled = true;
         tablets.forEach(CompletableFuture::join);
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void waitingPollIsSignalledThroughHaproxy() throws Exception {
+    ledger.skipChecker();
+    Path executable = Executables.findOrSkipTest("haproxy");
+    TestDevice device =
+        ledger.createDevice("d", ledger.enrollMemberWithAlert("p")).downloadPackages();
+    Instant downloadTime = ledger.readTime();
+    try (var port = new ReservedPort()) {
+      URI url = URI.create("https://" + SharedCluster.PUBLIC_NAME + ":" + port.getNumber());
+      Process haproxy = startHaproxy(executable, url);
+      try (var transport =
+          new Transport(ledger.getClusterFile().toTransportOptions().withGateways(List.of(url)))) {
+        DeviceClient client = device.createClient(transport);
+        assertThat(client.fetchKeys().keys()).isNotEmpty();
+        var poll = new FutureTask<>(() -> client.awaitNews(downloadTime, Duration.ofSeconds(30)));
+        Thread.startVirtualThread(poll);
+        assertThat(client.awaitNews(downloadTime, Duration.ofSeconds(1))).isFalse();
+
+        ledger.sendFacts("lab", ledger.createFacts("p").createEgfr(2, 20));
+        assertThat(poll.get()).isTrue();
       } finally {
         haproxy.destroyForcibly().waitFor();
       }

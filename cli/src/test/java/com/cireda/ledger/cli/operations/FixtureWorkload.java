@@ -19,6 +19,7 @@ import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.api.Visit;
+import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.transport.ApiException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -87,6 +88,7 @@ final class FixtureWorkload {
     misuseDevice();
     sendFactsDuringLinkChanges();
     syncPendingMember();
+    renewPackages();
     recordCatalog();
 
     recoverSourcesAfterSilence();
@@ -555,6 +557,26 @@ final class FixtureWorkload {
       client.sendFacts("lab", facts.createEgfr("synced", revision, revision % 2 == 0 ? 40 : 60));
       client.downloadPackages("on-call", List.of());
     }
+  }
+
+  /** The last sync is committed twice, because only the gateway sees that the name has changed. */
+  private void renewPackages() {
+    client.sendAsAdmin("PUT", "/v1/clinicians/doctor/access-limit", Map.of("maxCount", 250));
+    Tablet tablet = client.createTablet("on-call");
+    for (int count = 0; count < 3; count++) {
+      tablet.sync();
+    }
+    Member member = createMember("synced");
+    admin.enrollMembers(
+        List.of(
+            new Member(
+                member.memberId(),
+                "Renamed",
+                member.birthDate(),
+                member.sex(),
+                null,
+                member.identifiers())));
+    tablet.sync();
   }
 
   /** The rules that conclude from absence fire for "recovered" only after the silence. */

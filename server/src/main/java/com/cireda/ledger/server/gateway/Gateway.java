@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway;
 
+import com.cireda.ledger.core.service.NewsDetector;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -10,6 +11,7 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
+import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.gateway.sync.VersionLoader;
 import com.cireda.ledger.server.metrics.CertificateExpiry;
@@ -40,6 +42,7 @@ public final class Gateway implements AutoCloseable {
   private final SyncMetrics syncMetrics;
   private final HealthChecks healthChecks = new HealthChecks();
   private final HttpsServer server;
+  private final NewsDispatcher news;
   private final VersionLoader versionLoader;
 
   private Gateway(NodeConfig config, NodeRuntime runtime) throws IOException {
@@ -57,6 +60,7 @@ public final class Gateway implements AutoCloseable {
     new CertificateExpiry(config.tls()).registerMeters(meters);
     NodeMetrics.registerMeters(meters, runtime, admission);
     VersionCache versionCache = new VersionCache(runtime::getCacheGeneration);
+    news = new NewsDispatcher(new NewsDetector(runtime.getCluster())::readNews, runtime::isReady);
     server =
         new HttpsServer(
             new HttpsServer.Binding(
@@ -65,7 +69,15 @@ public final class Gateway implements AutoCloseable {
                 config.tls().selectHttpsFiles().certFile(),
                 config.tls().selectHttpsFiles().keyFile()),
             RoutingTable.createRoutes(
-                config, runtime, ledger, versionCache, tokens, meters, admission, healthChecks),
+                config,
+                runtime,
+                ledger,
+                versionCache,
+                news,
+                tokens,
+                meters,
+                admission,
+                healthChecks),
             new ExchangeContext(
                 tokens,
                 new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
@@ -76,6 +88,7 @@ public final class Gateway implements AutoCloseable {
                 admission,
                 priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,
                 meters));
+    news.startTimers();
     versionLoader = new VersionLoader(versionCache, runtime);
   }
 
@@ -89,6 +102,7 @@ public final class Gateway implements AutoCloseable {
     healthChecks.announceShutdown();
     versionLoader.close();
     server.close();
+    news.close();
     syncMetrics.close();
     virtualThreads.shutdownNow();
     backfillThreads.shutdownNow();

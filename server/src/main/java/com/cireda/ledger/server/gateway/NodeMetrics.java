@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway;
 
+import com.cireda.ledger.core.partition.IdleSyncCounter;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.json.EnumNames;
@@ -29,6 +30,15 @@ final class NodeMetrics {
     FunctionCounter.builder("cireda.store.read.rows", runtime, _ -> Store.countReadRows())
         .register(meters);
     new FileDescriptorMetrics().bindTo(meters);
+    FunctionCounter.builder(
+            "cireda.idle.sync.records", runtime, _ -> (double) IdleSyncCounter.getRecordCount())
+        .description(
+            "Stored records of syncs without actions whose held packages were those of the previous sync")
+        .register(meters);
+    FunctionCounter.builder(
+            "cireda.idle.sync.bytes", runtime, _ -> (double) IdleSyncCounter.getByteCount())
+        .description("Uncompressed keys and values of those records")
+        .register(meters);
     new UptimeMetrics().bindTo(meters);
     FunctionCounter.builder("cireda.replica.divergences", runtime, NodeRuntime::getDivergenceCount)
         .register(meters);

@@ -13,6 +13,7 @@ import com.cireda.ledger.server.gateway.api.HealthChecks;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.ListenerSessionRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
+import com.cireda.ledger.server.gateway.api.NewsRoutes;
 import com.cireda.ledger.server.gateway.api.NodeRoutes;
 import com.cireda.ledger.server.gateway.api.OidcRoutes;
 import com.cireda.ledger.server.gateway.api.OperationsRoutes;
@@ -32,6 +33,7 @@ import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.cds.CdsHooksRoutes;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.runtime.NodeRuntime;
@@ -49,6 +51,7 @@ final class RoutingTable {
       NodeRuntime runtime,
       Ledger ledger,
       VersionCache versionCache,
+      NewsDispatcher news,
       Tokens tokens,
       PrometheusMeterRegistry meters,
       Admission admission,
@@ -60,6 +63,7 @@ final class RoutingTable {
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
+            new NewsRoutes(news).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
             new TabletRoutes(ledger).getRoutes(),
             new SealedActionRoutes(ledger.getTablets(), tokens, config.adminToken()).getRoutes(),

@@ -42,7 +42,7 @@ class ApiContractTest {
                 getClass().getClassLoader(), new Class<?>[] {NodeRuntime.class}, (_, _, _) -> null);
     Stream<String> routes =
         RoutingTable.createRoutes(
-                node.config, runtime, new Ledger(null), null, null, null, null, null)
+                node.config, runtime, new Ledger(null), null, null, null, null, null, null)
             .stream()
             .filter(route -> !route.path().equals("/") && !route.path().endsWith("/*"))
             .map(route ->
@@ -425,6 +425,13 @@ class ApiContractTest {
                 .json()
                 .has("payload"))
         .isFalse();
+    assertThat(
+            node.post(
+                    "/v1/devices/covering/news",
+                    otherToken,
+                    "{'after': '%s', 'waitSeconds': 1}".formatted(download.getText("/systemTime")))
+                .getText("/news"))
+        .isEqualTo("false");
     node.send("PUT", "/v1/clinicians/covering/access-limit", ADMIN, "{\"maxCount\": 250}");
     assertThat(node.get("/v1/clinicians/covering/access-limit", ADMIN).getText("/maxCount"))
         .isEqualTo("250");
