@@ -1043,6 +1043,111 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: Every event in the order of the log; 410 lostSystemTime if a restore has lost the cursor
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - {name: after, in: query, schema: {type: string}, description: "The cursor of an earlier page."}
+        - {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}, description: "Where to start without after. Defaults to the oldest event."}
+        - {name: types, in: query, schema: {type: string}, description: "Event types, separated by commas."}
+        - {name: sourceId, in: query, schema: {$ref: "#/components/schemas/Id"}, description: "Adds patientIds and task."}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subscriptions:
+    get:
+      operationId: listSubscriptions
+      summary: The receivers of webhooks
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubscriptionList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/subscriptions/{subscriptionId}:
+    parameters:
+      - {name: subscriptionId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    put:
+      operationId: putSubscription
+      summary: Create or replace one of at most 32 subscriptions
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SubscriptionRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubscriptionReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSubscription
+      summary: End a subscription
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/recommendations:
+    get:
+      operationId: listRecommendations
+      summary: The standing recommendations of all members, oldest first; 100 a page by default
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: severity, in: query, schema: {$ref: "#/components/schemas/Severity"}}
+        - {name: disposition, in: query, schema: {enum: [open, accepted, dismissed, deferred]}}
+        - {name: delivered, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/WorklistPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reports/decisions:
+    get:
+      operationId: countDecisions
+      summary: Decisions per period and rule, by the time of their sync
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - {name: period, in: query, schema: {enum: [day, week, month], default: day}}
+        - {name: from, in: query, schema: {type: string, format: date}, description: "In the first of at most 400 periods. By default there are 12."}
+        - {name: to, in: query, schema: {type: string, format: date}, description: "In the last period. Defaults to the date of asOf."}
+        - {name: timeZone, in: query, schema: {type: string, default: UTC}}
+        - {name: format, in: query, schema: {enum: [json, csv]}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DecisionReport"}}, text/csv: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{memberId}/export:
+    parameters:
+      - $ref: "#/components/parameters/memberId"
+    get:
+      operationId: exportMember
+      summary: A member's visits, revisions of facts, recommendation versions and actions
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MemberExport"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/reviews:
     get:
       operationId: listReviews
@@ -2566,6 +2671,7 @@ components:
         directions: {type: string}
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
+        otherCodings: {type: array, items: {type: object, required: [system, code], properties: {system: {type: string}, code: {type: string}, display: {type: string}}}}
         author: {type: string, description: Only in the review of a split.}
     Verdict:
       type: object
@@ -2971,6 +3077,130 @@ components:
       required: [accessCount]
       properties:
         accessCount: {type: integer, description: "The members that the device opened without a visit in 24 hours."}
+    EventType: {enum: [identity.changed, recommendation.issued, recommendation.withdrawn, action.applied, action.conflict, action.rejected, action.undermined, review.resolved]}
+    Event:
+      type: object
+      required: [eventId, type, systemTime, memberId]
+      properties:
+        eventId: {type: string}
+        type: {$ref: "#/components/schemas/EventType"}
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
+        memberId: {type: string, description: "Empty for a rejected action without a valid one."}
+        patientIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The member's ids in sourceId, as of the event's action or else the event."}
+        changeId: {$ref: "#/components/schemas/Id"}
+        change: {$ref: "#/components/schemas/IdentityChange"}
+        recommendationId: {type: string}
+        ruleId: {type: string}
+        version: {type: integer, description: "For action.applied, the version that has the decision, which the device's findings may have raised."}
+        severity: {$ref: "#/components/schemas/Severity"}
+        summary: {type: string}
+        decision: {$ref: "#/components/schemas/Decision", description: "One that the issued version already has."}
+        withdrawalCauses: {type: array, items: {$ref: "#/components/schemas/Cause"}}
+        actionId: {type: string, description: "Shared by all events of one action."}
+        deviceId: {$ref: "#/components/schemas/Id"}
+        sequence: {type: integer}
+        action: {$ref: "#/components/schemas/DecidedAction"}
+        reviewId: {type: string}
+        cause: {enum: [conflict, split, retraction, restore, sequenceReuse]}
+        omittedCount: {type: integer, description: "Earlier undermined actions that have no event."}
+        resolution: {$ref: "#/components/schemas/Resolution"}
+        task: {type: object, description: "An accepted recommendation as a FHIR R4 Task, whose id is actionId."}
+    EventPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [events, cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: string}
+    SubscriptionRequest:
+      type: object
+      required: [url]
+      properties:
+        url: {type: string, description: "An https URL, or an http URL on loopback."}
+        types: {type: array, items: {$ref: "#/components/schemas/EventType"}, description: "All if empty."}
+        sourceId: {$ref: "#/components/schemas/Id"}
+        since: {$ref: "#/components/schemas/Time", description: "Moves the cursor. Otherwise a new subscription starts now, and an existing one continues."}
+        rotateSecret: {type: boolean}
+    Subscription:
+      type: object
+      required: [subscriptionId, url, types, cursor]
+      properties:
+        subscriptionId: {$ref: "#/components/schemas/Id"}
+        url: {type: string}
+        types: {type: array, items: {$ref: "#/components/schemas/EventType"}}
+        sourceId: {$ref: "#/components/schemas/Id"}
+        cursor: {type: string, description: "Follows the events that the receiver has accepted."}
+    SubscriptionReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}, {$ref: "#/components/schemas/Subscription"}]
+      required: [secret]
+      properties:
+        secret: {type: string}
+    SubscriptionList:
+      type: object
+      required: [subscriptions]
+      properties:
+        subscriptions: {type: array, items: {$ref: "#/components/schemas/Subscription"}}
+    WorklistItem:
+      type: object
+      allOf: [{$ref: "#/components/schemas/VersionReference"}]
+      required: [memberName, disposition, delivered]
+      properties:
+        memberName: {type: string}
+        disposition: {enum: [open, accepted, dismissed, deferred]}
+        delivered: {type: boolean, description: "A device has listed a package with this version as held."}
+    WorklistPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [recommendations]
+      properties:
+        recommendations: {type: array, items: {$ref: "#/components/schemas/WorklistItem"}}
+    DecisionRow:
+      description: The last five counts are the dismissals with that overrideReason.
+      type: object
+      required: [period, ruleId, accepted, dismissed, deferred, conflicts, prescriberAware, alreadyAddressed, patientDeclined, notApplicable, wrongData]
+      properties:
+        period: {type: string, format: date}
+        ruleId: {type: string}
+        accepted: {type: integer}
+        dismissed: {type: integer}
+        deferred: {type: integer}
+        conflicts: {type: integer}
+        prescriberAware: {type: integer}
+        alreadyAddressed: {type: integer}
+        patientDeclined: {type: integer}
+        notApplicable: {type: integer}
+        wrongData: {type: integer}
+    DecisionReport:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/DecisionRow"}}
+    ExportedFact:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Fact"}]
+      required: [effective]
+      properties:
+        effective: {type: boolean}
+    ExportedVersion:
+      type: object
+      allOf: [{$ref: "#/components/schemas/VersionReference"}, {$ref: "#/components/schemas/Evidence"}]
+      required: [identityVersion, causes, standing]
+      properties:
+        identityVersion: {type: integer}
+        causes: {type: array, items: {$ref: "#/components/schemas/Cause"}}
+        standing: {type: boolean}
+    MemberExport:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [member, visits, facts, versions, actions]
+      properties:
+        member: {$ref: "#/components/schemas/Member"}
+        visits: {type: array, items: {$ref: "#/components/schemas/ScheduledVisit"}}
+        facts: {type: array, items: {$ref: "#/components/schemas/ExportedFact"}}
+        versions: {type: array, items: {$ref: "#/components/schemas/ExportedVersion"}}
+        actions: {type: array, items: {$ref: "#/components/schemas/DecidedAction"}}
     ReviewCount:
       type: object
       required: [openCount]

@@ -5,7 +5,7 @@ import type { MemberPackage } from "./packages";
 
 export { VITAL_SIGNS };
 
-export type Observation = Schemas["VisitObservation"] & Pick<Schemas["Fact"], "otherCodings">;
+export type Observation = Schemas["VisitObservation"];
 
 /** One of the clinician's findings that they have not retracted. */
 export interface OwnFinding {

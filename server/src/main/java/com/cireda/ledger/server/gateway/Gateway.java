@@ -11,6 +11,7 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
+import com.cireda.ledger.server.gateway.outbound.OutboundTasks;
 import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.gateway.sync.VersionLoader;
@@ -44,6 +45,7 @@ public final class Gateway implements AutoCloseable {
   private final HttpsServer server;
   private final NewsDispatcher news;
   private final VersionLoader versionLoader;
+  private final OutboundTasks outbound;
 
   private Gateway(NodeConfig config, NodeRuntime runtime) throws IOException {
     Ledger ledger = new Ledger(runtime.getCluster());
@@ -90,6 +92,7 @@ public final class Gateway implements AutoCloseable {
                 meters));
     news.startTimers();
     versionLoader = new VersionLoader(versionCache, runtime);
+    outbound = new OutboundTasks(runtime, meters);
   }
 
   /** Returns once the port accepts connections; the node need not be ready yet. */
@@ -100,6 +103,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     healthChecks.announceShutdown();
+    outbound.close();
     versionLoader.close();
     server.close();
     news.close();

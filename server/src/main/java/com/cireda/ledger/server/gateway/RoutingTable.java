@@ -7,6 +7,7 @@ import com.cireda.ledger.server.gateway.api.AccessLimitRoutes;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;
 import com.cireda.ledger.server.gateway.api.AuditRoutes;
 import com.cireda.ledger.server.gateway.api.DependencyRoutes;
+import com.cireda.ledger.server.gateway.api.EventRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
 import com.cireda.ledger.server.gateway.api.FingerprintRoutes;
 import com.cireda.ledger.server.gateway.api.HealthChecks;
@@ -18,6 +19,7 @@ import com.cireda.ledger.server.gateway.api.NodeRoutes;
 import com.cireda.ledger.server.gateway.api.OidcRoutes;
 import com.cireda.ledger.server.gateway.api.OperationsRoutes;
 import com.cireda.ledger.server.gateway.api.PatientRoutes;
+import com.cireda.ledger.server.gateway.api.ReportRoutes;
 import com.cireda.ledger.server.gateway.api.ReviewRoutes;
 import com.cireda.ledger.server.gateway.api.RuleRoutes;
 import com.cireda.ledger.server.gateway.api.SealedActionRoutes;
@@ -81,6 +83,8 @@ final class RoutingTable {
             new IdentityRoutes(ledger).getRoutes(),
             new PatientRoutes(ledger, tokens).getRoutes(),
             new ReviewRoutes(ledger).getRoutes(),
+            new EventRoutes(runtime.getCluster()).getRoutes(),
+            new ReportRoutes(runtime.getCluster()).getRoutes(),
             new RuleRoutes(ledger).getRoutes(),
             new TerminologyRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),

@@ -66,6 +66,7 @@ class ApiContractTest {
     JsonNode payload = checkSync();
     checkReads();
     checkReviews();
+    OutboundApiTest.callOperations(node, patient.memberId);
     checkIdentity(payload);
     checkQuarantine();
     checkPatients();

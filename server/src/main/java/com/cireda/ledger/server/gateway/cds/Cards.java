@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.gateway.cds;
 
+import static com.cireda.ledger.server.gateway.json.Texts.escapeMarkdown;
+
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -16,7 +18,6 @@ import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Cards {
   private static final int MAX_SUMMARY_LENGTH = 139;
   private static final int MAX_EVIDENCE_COUNT = 20;
-  private static final Pattern MARKDOWN_SYNTAX = Pattern.compile("\\p{Punct}");
 
   private record Card(String summary, String detail, Severity indicator, @Nullable CardId id) {}
 
@@ -195,11 +195,6 @@ final class Cards {
               .map(item -> "\n- " + escapeMarkdown(item))
               .collect(Collectors.joining("", title + ":\n", "")));
     }
-  }
-
-  /** A card's detail is Markdown, and a source's text must stay text. */
-  private static String escapeMarkdown(String text) {
-    return MARKDOWN_SYNTAX.matcher(text.replaceAll("\\s+", " ")).replaceAll("\\\\$0");
   }
 
   private static void writeCard(JsonWriter json, Card card, String subject) throws IOException {

@@ -1,0 +1,207 @@
+package com.cireda.ledger.server.gateway;
+
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.testing.Polling;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(TestNode.Resolver.class)
+class OutboundApiTest {
+  private record Delivery(String id, String timestamp, String signature, String body) {}
+
+  private final TestNode node;
+  private final String startTime;
+  private final TestPatient patient;
+  private final TestTablet tablet;
+
+  OutboundApiTest(TestNode node) {
+    this.node = node;
+    startTime = node.getSystemTime();
+    patient = new TestPatient(node, "outbound-" + UUID.randomUUID());
+    tablet = new TestTablet(node, patient);
+  }
+
+  /** Calls each operation, for {@link ApiContractTest}. */
+  static void callOperations(TestNode node, String memberId) {
+    node.send(
+        "PUT",
+        "/v1/subscriptions/contract",
+        ADMIN,
+        "{\"url\": \"" + node.config.node().toUrl() + "\"}");
+    Stream.of(
+            "subscriptions",
+            "events",
+            "recommendations",
+            "reports/decisions",
+            "members/" + memberId + "/export")
+        .forEach(path -> node.get("/v1/" + path, ADMIN));
+    node.send("DELETE", "/v1/subscriptions/contract", ADMIN, null);
+  }
+
+  @Test
+  void aCorrectionFollowsItsTaskAtAnyPageSize() {
+    acceptAndCorrect();
+    String uri = "/v1/events?sourceId=" + patient.labId + "&since=" + startTime;
+
+    List<JsonNode> events = listOwnItems(uri, "events");
+
+    assertThat(events)
+        .map(event -> event.get("type").asText())
+        .containsExactly(
+            "recommendation.issued",
+            "action.applied",
+            "recommendation.withdrawn",
+            "action.undermined",
+            "action.conflict");
+    assertThat(events.get(1).at("/task/for/identifier/value").asText()).isEqualTo(patient.memberId);
+    assertThat(events.get(3).at("/task/id")).isEqualTo(events.get(1).get("actionId"));
+    assertThat(events)
+        .map(event -> event.at("/task/status").asText())
+        .containsExactly("", "requested", "", "on-hold", "");
+    assertThat(listOwnItems(uri + "&limit=1", "events")).isEqualTo(events);
+    node.send("GET", "/v1/events?after=ffffffffffffffff-0", ADMIN, null)
+        .assertProblem(400, "invalidRequest");
+  }
+
+  @Test
+  void aWebhookIsRetriedInOrderBesideADeadReceiver() throws Exception {
+    var deliveries = new CopyOnWriteArrayList<Delivery>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext("/dead", _ -> {});
+    receiver.createContext(
+        "/flaky",
+        exchange -> {
+          var headers = exchange.getRequestHeaders();
+          deliveries.add(
+              new Delivery(
+                  headers.getFirst("webhook-id"),
+                  headers.getFirst("webhook-timestamp"),
+                  headers.getFirst("webhook-signature"),
+                  new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+          exchange.sendResponseHeaders(deliveries.size() == 2 ? 500 : 204, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      putSubscription("dead", receiver);
+      String secret = putSubscription("flaky", receiver);
+      assertThat(putSubscription("flaky", receiver)).isEqualTo(secret);
+      acceptAndCorrect();
+      new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
+          .waitUntil("four deliveries", () -> deliveries.size() >= 4);
+
+      assertThat(deliveries)
+          .map(delivery -> TestNode.parseJson(delivery.body()).at("/data/type").asText())
+          .containsExactly(
+              "action.applied", "action.undermined", "action.undermined", "action.conflict");
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(
+          new SecretKeySpec(
+              Base64.getDecoder().decode(secret.substring("whsec_".length())), mac.getAlgorithm()));
+      assertThat(deliveries)
+          .allSatisfy(delivery ->
+              assertThat(delivery.signature())
+                  .isEqualTo(
+                      "v1,"
+                          + Base64.getEncoder()
+                              .encodeToString(
+                                  mac.doFinal(
+                                      String.join(
+                                              ".",
+                                              delivery.id(),
+                                              delivery.timestamp(),
+                                              delivery.body())
+                                          .getBytes(UTF_8)))));
+      assertThat(node.get("/metrics", ADMIN).http().body())
+          .containsPattern("cireda_subscription_lag_seconds\\{subscription=\"dead\"} [0.]*[1-9]");
+    } finally {
+      Stream.of("dead", "flaky")
+          .forEach(id -> node.send("DELETE", "/v1/subscriptions/" + id, ADMIN, null));
+      receiver.stop(0);
+    }
+  }
+
+  @Test
+  void anAlertIsDeliveredOnlyOnceADeviceHoldsIt() {
+    String uri = "/v1/recommendations?severity=critical&disposition=open&delivered=false&limit=2";
+    JsonNode payload = tablet.downloadPayload();
+    String earlierUri = uri + "&asOf=" + node.getSystemTime();
+    List<JsonNode> undelivered = listOwnItems(earlierUri, "recommendations");
+    assertThat(undelivered).hasSize(1);
+
+    tablet.sendSync(
+        "{'held': [{'memberId': '%s', 'packageId': %s}]}"
+            .formatted(patient.memberId, payload.get("packageId")));
+
+    assertThat(listOwnItems(uri, "recommendations")).isEmpty();
+    assertThat(listOwnItems("/v1/recommendations?delivered=true", "recommendations")).hasSize(1);
+    assertThat(listOwnItems(earlierUri, "recommendations")).isEqualTo(undelivered);
+  }
+
+  @Test
+  void exportsHistoryAndCountsDecisions() {
+    acceptAndCorrect();
+
+    Response export = node.get("/v1/members/" + patient.memberId + "/export", ADMIN);
+
+    assertThat(export.listTexts("/facts", "effective")).containsExactly("true", "false", "true");
+    assertThat(export.listTexts("/versions", "standing")).containsExactly("false");
+    assertThat(export.listTexts("/actions", "outcome")).containsExactly("applied", "conflict");
+    assertThat(
+            node.get("/v1/reports/decisions?format=csv&period=month&timeZone=Asia/Kolkata", ADMIN)
+                .http()
+                .body())
+        .startsWith("period,ruleId,accepted,")
+        .containsPattern("-01,metformin-renal,[1-9]");
+    node.send("GET", "/v1/reports/decisions?from=2001-01-01", ADMIN, null)
+        .assertProblem(400, "invalidRequest");
+  }
+
+  private void acceptAndCorrect() {
+    JsonNode payload = tablet.downloadPayload();
+    tablet.sendAcceptance(1, payload);
+    patient.reportEgfr(2, 90);
+    tablet.downloadPayload();
+    tablet.sendAcceptance(2, payload);
+  }
+
+  /** Returns the secret. */
+  private String putSubscription(String id, HttpServer receiver) {
+    String body =
+        "{'url': 'http://127.0.0.1:%s/%s', 'types': ['action.applied', 'action.undermined', 'action.conflict']}"
+            .formatted(receiver.getAddress().getPort(), id);
+    return node.send("PUT", "/v1/subscriptions/" + id, ADMIN, body.replace('\'', '"'))
+        .getText("/secret");
+  }
+
+  private List<JsonNode> listOwnItems(String firstUri, String name) {
+    var items = new ArrayList<JsonNode>();
+    for (String uri = firstUri; !uri.isEmpty(); ) {
+      JsonNode page = node.get(uri, ADMIN).json();
+      page.get(name)
+          .valueStream()
+          .filter(item -> item.get("memberId").asText().equals(patient.memberId))
+          .forEach(items::add);
+      uri = page.path("next").asText();
+    }
+    return items;
+  }
+}
