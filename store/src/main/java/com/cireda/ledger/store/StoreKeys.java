@@ -47,7 +47,17 @@ final class StoreKeys {
 
   /** Returns the index of the zero that ends a grouped key's id, or else the key's length. */
   private static int findIdEnd(byte[] encoded) {
-    int index = GROUPED_TABLE_IDS.get(Byte.toUnsignedInt(encoded[0])) ? 1 : encoded.length;
+    if (encoded[0] == Table.DEPENDENCIES_BY_TARGET.getId()) {
+      // A target's id is unique only within its source, whose id precedes it.
+      return findZero(encoded, Math.min(findZero(encoded, 1) + 1, encoded.length));
+    }
+    return GROUPED_TABLE_IDS.get(Byte.toUnsignedInt(encoded[0]))
+        ? findZero(encoded, 1)
+        : encoded.length;
+  }
+
+  private static int findZero(byte[] encoded, int startIndex) {
+    int index = startIndex;
     while (index < encoded.length && encoded[index] != 0) {
       index++;
     }

@@ -102,6 +102,22 @@ class StoreTest {
   }
 
   @Test
+  void undrainedDependenciesAreFoundByTargetAndBySource() {
+    var writes = new WriteSet();
+    for (String key : List.of("a/x/1", "a/x/2", "a/y/1", "b/x/1")) {
+      writes.put(Table.DEPENDENCIES_BY_TARGET, Keys.encode(key.replace('/', '\0')), KEY);
+    }
+    store.commit(new Position(1, 1), writes);
+
+    assertThat(List.of(Keys.encode("a", "x"), Keys.encode("a", "z"), Keys.encode("a"), Keys.FIRST))
+        .map(prefix ->
+            store
+                .scan(Table.DEPENDENCIES_BY_TARGET, prefix, Keys.getPrefixEnd(prefix), 9, false)
+                .size())
+        .containsExactly(2, 0, 3, 4);
+  }
+
+  @Test
   void lossOfUnflushedWritesIsNoEdit() {
     for (int round = 0; round < 10; round++) {
       Path checkpoint = directory.resolve("checkpoint-" + round);

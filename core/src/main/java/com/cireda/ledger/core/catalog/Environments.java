@@ -68,6 +68,7 @@ public final class Environments {
       new ConcurrentSkipListMap<>();
 
   private final Map<String, List<String>> legacyTimeZones = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> engineStartTimes = new ConcurrentHashMap<>();
 
   private volatile Period latest;
   private volatile long invalidatedAt;
@@ -365,7 +366,7 @@ public final class Environments {
 
   /** Returns the system time of the upgrade from 0.1.0, if that release registered the source. */
   public OptionalLong findUpgradeTime(String sourceId) {
-    long time = findFirstTime(Table.ENGINE_VERSIONS, Keys.FIRST, Keys.LAST);
+    long time = findEngineStartTime(2);
     byte[] from = Keys.encode(sourceId);
     return reader.scan(Table.SOURCES, from, Keys.append(from, time), 1, false).isEmpty()
         ? OptionalLong.empty()
@@ -377,11 +378,17 @@ public final class Environments {
    * or {@link Long#MAX_VALUE} if the store has none. Requires a version of at least 2.
    */
   public long findEngineStartTime(int engineVersion) {
-    return listEngineVersions(Keys.LAST).stream()
-        .filter(row -> Keys.decodeNumber(row.value()) >= engineVersion)
-        .mapToLong(Environments::decodeTime)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+    Long known = engineStartTimes.get(engineVersion);
+    if (known != null) {
+      return known;
+    }
+    OptionalLong time =
+        listEngineVersions(Keys.LAST).stream()
+            .filter(row -> Keys.decodeNumber(row.value()) >= engineVersion)
+            .mapToLong(Environments::decodeTime)
+            .findFirst();
+    time.ifPresent(found -> engineStartTimes.put(engineVersion, found));
+    return time.orElse(Long.MAX_VALUE);
   }
 
   /**
