@@ -18,6 +18,7 @@ import com.cireda.ledger.server.gateway.sync.VersionLoader;
 import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.metrics.SyncMetrics;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -37,8 +38,7 @@ public final class Gateway implements AutoCloseable {
   // A virtual thread is never preempted, so parsing a large batch on one would hold a carrier
   // thread that syncs need. The backfill's slots bound this pool.
   private final ExecutorService backfillThreads =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("gateway-backfill-", 0).daemon().factory());
+      Executors.newCachedThreadPool(PreemptibleThreads.createLongSliceFactory("gateway-backfill-"));
 
   private final SyncMetrics syncMetrics;
   private final HealthChecks healthChecks = new HealthChecks();
