@@ -230,6 +230,7 @@ public final class Comparison implements Callable<Integer> {
     return sideName
         + switch (client) {
           case JAVA -> "";
+          case INCREMENTAL -> "Incremental";
           case JAVA_JSON -> "Json";
           case PLAIN -> "Plain";
         };
