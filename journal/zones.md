@@ -1,0 +1,29 @@
+# Zones and distance
+
+## Problem
+
+A model ran six nodes in three zones with round trips of 30 to 70 ms. Every sync exceeded the fixed 50 ms that meant overload, so bulk credit fell from 2,048 to 32 KiB and a backfill
+from 64,000 to 34,000 rows/s. An empty node chose a remote source in 4 of 6 copies, and then copied at 6.6 to 8.3 MiB/s. The leader stayed wherever it was elected.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a node knows distance | A configured table, which goes out of date. The failure detector's peak round trip, which rises with load and would hide overload | The minimum of the last 100 to 200 polls |
+| Comparing distances | Exact values: noise would send every node of a site to one source | Steps of 10 ms |
+| Moving the leader | Ratis's peer priorities, which are part of the voter configuration | A transfer after 30 s, with backoff |
+| Barriers | One in flight | One more per 10 ms of commit distance, so nothing changes within a site |
+| Dropping unsynced writes in `simulate` | FUSE or device-mapper, which need privileges | A preloaded library that logs how to undo each write until its `fsync`. It keeps renames and mapped writes |
+
+## Evidence
+
+Single runs on 4 CPUs that builds shared, at a load average near 30. The changes were measured together.
+
+| Check | Before | After |
+|---|---|---|
+| Copy of a 220 MiB catalog with 70 ms between zones, MiB/s | 6.6 to 8.3 from a remote source | 89 to 94, from the same zone in 3 of 3; 93 without delay |
+| Median sync by gateway; leader in c, 55 ms from a and 70 ms from b | | c 60 ms, a 117 ms, b 131 ms. The round trips are 55, 110 and 125 ms |
+| Six nodes: a zone killed, then a voter killed and started | No sync until a vouch | First sync after 1.6 s, and 7.6 s after the start |
+| `sites-small` at `scale` 0.01 and 10 syncs/s | | No violation with 3,073 writes dropped. Worst waits 0.8 s for the zone and 8.2 s for the restart |
+
+Not measured: the gain of pipelined chunks when only a remote source exists, and that of pipelined barriers.
