@@ -48,11 +48,26 @@ record AnswerChecks(Coverage coverage) {
       EnumSet.range(Reason.IDENTITY_CHANGED, Reason.ALREADY_DECIDED);
 
   void checkAdvice(ReferenceModel model, Advice advice, long time) {
+    assertThat(advice.member().getIdentifiersList())
+        .containsExactlyInAnyOrderElementsOf(
+            model.members.get(advice.member().getMemberId()).identifiers);
+    checkContent(model, advice, time);
+  }
+
+  /** A package's member has only the identifiers that select its sources. */
+  private void checkPackage(ReferenceModel model, Advice advice, long time) {
+    assertThat(advice.member().getIdentifiersList())
+        .containsExactlyInAnyOrderElementsOf(
+            model.members.get(advice.member().getMemberId()).identifiers.stream()
+                .filter(model.facts::hasLinkedScope)
+                .toList());
+    checkContent(model, advice, time);
+  }
+
+  private void checkContent(ReferenceModel model, Advice advice, long time) {
     MemberModel member = model.members.get(advice.member().getMemberId());
     assertThat(advice.member().getIdentityVersion()).isEqualTo(member.identityVersion);
     assertThat(advice.member().getMergedInto()).isEqualTo(member.mergedInto);
-    assertThat(advice.member().getIdentifiersList())
-        .containsExactlyInAnyOrderElementsOf(member.identifiers);
     if (member.mergedInto.isEmpty()) {
       assertThat(advice.member().getDemographics())
           .as("demographics of %s at %d", member.memberId, time)
@@ -208,7 +223,7 @@ record AnswerChecks(Coverage coverage) {
             request.includePackages()
                 ? model.listCaseload(deviceId, reply.systemTime())
                 : Set.of());
-    reply.packages().forEach(view -> checkAdvice(model, view.advice(), reply.systemTime()));
+    reply.packages().forEach(view -> checkPackage(model, view.advice(), reply.systemTime()));
     assertThat(reply.recalls())
         .map(Recall::held)
         .containsExactlyInAnyOrderElementsOf(

@@ -50,6 +50,11 @@ final class FactModel {
     sources.put(source.getSourceId(), source);
   }
 
+  boolean hasLinkedScope(Identifier identifier) {
+    Source source = sources.get(identifier.getSourceId());
+    return source != null && source.getScope() != Source.Scope.ALL;
+  }
+
   void ingestBatch(
       IngestionService.Batch batch, long time, Predicate<List<Identifier>> isOneMember) {
     String sourceId = batch.sourceId();

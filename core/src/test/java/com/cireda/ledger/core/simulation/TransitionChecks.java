@@ -9,6 +9,7 @@ import com.cireda.ledger.core.simulation.MemberModel.Content;
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What docs/rules.md requires of one rule's recommendation from one evaluation to the next. It uses
@@ -55,23 +56,23 @@ record TransitionChecks(
         && !Collections.disjoint(behindKinds, rule.neededKinds())) {
       assertThat(before).as("%s stood before a needed source was late", rule.id()).isNotNull();
       if (rule.id().equals("refill-gap")) {
+        // A correction may change the drug of a record that was already cited.
         for (String drugCode : Set.of(FactGenerator.METFORMIN, FactGenerator.SIMVASTATIN)) {
-          assertThat(!citesDrug(after, drugCode) || citesDrug(before, drugCode))
-              .as("the gap in %s preceded the late source", drugCode)
+          assertThat(
+                  !namesDrug(after.supporting().stream(), drugCode)
+                      || namesDrug(
+                          before.supporting().stream().flatMap(facts::streamRecord), drugCode))
+              .as("the gap in %s preceded the late source: %s, then %s", drugCode, before, after)
               .isTrue();
         }
       }
     }
   }
 
-  /** Considers every revision of the supporting records. */
-  private boolean citesDrug(Content content, String code) {
-    return content.supporting().stream()
-        .flatMap(facts::streamRecord)
-        .anyMatch(fact ->
-            fact.getCode().equals(code)
-                || fact.getOtherCodingsList().stream()
-                    .anyMatch(other -> other.getCode().equals(code)));
+  private static boolean namesDrug(Stream<Fact> revisions, String code) {
+    return revisions.anyMatch(fact ->
+        fact.getCode().equals(code)
+            || fact.getOtherCodingsList().stream().anyMatch(other -> other.getCode().equals(code)));
   }
 
   /** While a pharmacy is behind, only a later fill of its drug displaces a cited one. */
