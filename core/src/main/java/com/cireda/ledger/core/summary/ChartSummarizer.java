@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,6 +34,13 @@ public final class ChartSummarizer {
   private static final long FILL_GRACE_MICROS = TimeUnit.DAYS.toMicros(30);
 
   private static final String DRUG_ALLERGY_STATUS_PREFIX = "Z88";
+
+  /**
+   * Codes that name no subject: the importer's for a text, and HL7's null flavors and absent
+   * reasons.
+   */
+  private static final Set<String> PLACEHOLDER_CODES =
+      Set.of("uncoded", "oth", "unk", "ni", "unknown", "other");
 
   private final RuleBundle rules;
   private final long asOf;
@@ -116,10 +124,14 @@ public final class ChartSummarizer {
           fact.getType() == Fact.Type.MEDICATION_DISPENSE ? SectionBuilder.Role.EXPIRED_FILL : null;
     }
     if (role != null) {
+      boolean isFuture = time > asOf;
+      if (isFuture) {
+        validUntil = Math.min(validUntil, time);
+      }
       getBuilder(section)
           .addCandidate(
               formatGroupKey(fact, isDrug || section == ChartSection.ALLERGIES),
-              new SectionBuilder.Candidate(fact, role, time, isContradicted));
+              new SectionBuilder.Candidate(fact, role, time, isFuture, isContradicted));
     }
   }
 
@@ -168,9 +180,13 @@ public final class ChartSummarizer {
   /** An order's RxCUI and a fill's NDC name one drug if their ingredients are equal. */
   private String formatGroupKey(Fact fact, boolean mayBeDrug) {
     List<Integer> ingredients = mayBeDrug ? rules.listIngredients(fact) : List.of();
-    return ingredients.isEmpty()
-        ? Code.normalize(fact.getSystem(), fact.getCode()).toString()
-        : new TreeSet<>(ingredients).toString();
+    if (!ingredients.isEmpty()) {
+      return new TreeSet<>(ingredients).toString();
+    }
+    String code = Code.normalize(fact.getSystem(), fact.getCode()).toString();
+    return PLACEHOLDER_CODES.contains(fact.getCode().toLowerCase(Locale.ROOT))
+        ? code + '\0' + fact.getDisplay().toLowerCase(Locale.ROOT)
+        : code;
   }
 
   private SectionBuilder getBuilder(ChartSection section) {

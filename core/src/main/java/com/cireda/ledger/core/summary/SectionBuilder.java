@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -24,21 +25,30 @@ final class SectionBuilder {
     EXPIRED_FILL
   }
 
-  record Candidate(Fact fact, Role role, long time, boolean isContradicted) {}
+  record Candidate(Fact fact, Role role, long time, boolean isFuture, boolean isContradicted) {}
 
-  /** Within a group, only the newest candidates of a series are kept. */
-  private record SeriesKey(Role role, String sourceId, int type, String code, String directions) {
+  /**
+   * Within a group, only the newest candidates of a series are kept. Under a generic code, only the
+   * text names the substance.
+   */
+  private record SeriesKey(Role role, boolean isFuture, List<Object> content) {
     static SeriesKey of(Candidate candidate) {
       Fact fact = candidate.fact();
       return switch (candidate.role()) {
-        case MEASUREMENT, EXPIRED_FILL -> new SeriesKey(candidate.role(), "", 0, "", "");
+        case MEASUREMENT, EXPIRED_FILL ->
+            new SeriesKey(candidate.role(), candidate.isFuture(), List.of());
         case STATEMENT, NEGATION ->
             new SeriesKey(
                 candidate.role(),
-                fact.getSourceId(),
-                fact.getTypeValue(),
-                fact.getCode(),
-                fact.getDirections());
+                candidate.isFuture(),
+                List.of(
+                    fact.getSourceId(),
+                    fact.getTypeValue(),
+                    fact.getCode(),
+                    fact.getDisplay().toLowerCase(Locale.ROOT),
+                    fact.getValueText(),
+                    Set.copyOf(fact.getQualifiersList()),
+                    fact.getDirections()));
       };
     }
   }

@@ -74,6 +74,42 @@ class PackageChartTest {
     assertThat(tablet.downloadPayload().has("chart")).isFalse();
   }
 
+  /** FHIR's long texts get the code "uncoded", and 419199007 is "allergy to substance". */
+  @Test
+  void listsDifferentFactsThatShareAGenericCode() {
+    String uncoded = "'system': 'local', 'code': 'uncoded', ";
+    String generic = "'system': 'http://snomed.info/sct', 'code': '419199007', 'type': 'allergy', ";
+    patient.postRows(
+        formatRow("latex", 1, uncoded + "'type': 'allergy', 'display': 'Latex'"),
+        formatRow("penicillin", 2, uncoded + "'type': 'allergy', 'display': 'Penicillin'"),
+        formatRow("iodine", 3, generic + "'display': 'Iodine'"),
+        formatRow("sulfa", 4, generic + "'display': 'Sulfa'"),
+        formatRow("older-sulfa", 5, generic + "'display': 'SULFA'"));
+    patient.postRows(
+        IntStream.range(1, 5)
+            .mapToObj(day ->
+                formatRow(
+                    "test-" + day,
+                    day,
+                    uncoded + "'type': 'lab', 'value': 1, 'display': 'Test " + day + "'"))
+            .toArray(String[]::new));
+
+    JsonNode chart = tablet.downloadWithChart().get("chart");
+
+    assertThat(listRecordIds(chart, "allergies"))
+        .containsExactly("latex", "penicillin", "iodine", "sulfa");
+    assertThat(listRecordIds(chart, "results")).contains("test-1", "test-2", "test-3", "test-4");
+  }
+
+  @Test
+  void listsTheCurrentCourseUntilItsRenewalStarts() {
+    String order = DRUG + "'code': '308182', 'type': 'medicationOrder'";
+    patient.postRows(formatRow("course", 10, order), formatRow("renewal", -1, order));
+
+    assertThat(listRecordIds(tablet.downloadWithChart().get("chart"), "medications"))
+        .containsExactly("renewal", "course", "order");
+  }
+
   @Test
   void reflectsAnUnreadFactWithoutANewVersionAndKeepsEarlierPackages() {
     JsonNode before = tablet.downloadWithChart();
