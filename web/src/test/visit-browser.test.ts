@@ -1,8 +1,9 @@
 // Started by TabletAppVisitTest in the cli module.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, describe, type TestContext, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
-import { openCaseload } from "./caseload";
+import { openCaseload, openDecided } from "./caseload";
 import { checkLayout, launchBrowser, openConsole } from "./demo";
 import { clickButton, dumpStorage, waitForSync, waitForText } from "./pages";
 
@@ -116,6 +117,35 @@ describe("an offline visit", { concurrency: 2 }, () => {
     await waitForSync(tablet, () => clickButton(tablet, "Retract"));
     await waitForText(tablet, "Advice (1)");
     assert.deepEqual(await listFindings(id), ["308182", "not 860975", "29463-7"]);
+  });
+
+  test("is in the console's worklist, chart and exports", async (context) => {
+    const { id, sendEgfr } = await openDecided(context, browser);
+    const page = await openConsole(
+      context,
+      browser,
+      "auditor",
+      "worklist?disposition=accepted&delivered=true",
+    );
+    const downloadText = async (name: string) => {
+      const [download] = await Promise.all([
+        page.waitForEvent("download"),
+        clickButton(page, name),
+      ]);
+      return readFileSync(await download.path(), "utf8");
+    };
+    await page.locator(`a[href$="${id}"]`).waitFor();
+    await checkLayout(page, "console-worklist");
+    await page.getByRole("link", { name: "Decisions" }).click();
+    await waitForText(page, /Accepted [1-9]/);
+    await checkLayout(page, "console-decisions");
+    assert.match(await downloadText("Download CSV"), /^period,ruleId.*,metformin-renal,[1-9]/s);
+    await sendEgfr(2, 71);
+    await page.goto(page.url().replace(/#.*/, `#/members/${id}`));
+    assert.match(
+      await downloadText("Export"),
+      /"value": 24,.*"value": 71,.*Called the prescriber/s,
+    );
   });
 
   test("goes to review if the member was split and a fill corrected meanwhile", async (context) => {

@@ -12,6 +12,7 @@ import { Evidence } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { AdviceView } from "./AdviceView";
 import { ActionTable } from "./actions";
+import { DownloadButton } from "./DownloadButton";
 import { type Edit, EditAt, EditText, formatEditsPath, formatIdentifier, loadEdits } from "./edits";
 import { PackageList } from "./PackagePage";
 import { ProbableMatches } from "./ProbableMatches";
@@ -150,6 +151,17 @@ function MemberHeader({ member, isPast }: { member: Schemas["MemberReply"]; isPa
             {formatDemographics(member)} · {memberId} · identity version {member.identityVersion}
           </p>
         </div>
+        <DownloadButton
+          label="Export"
+          fileName="member.json"
+          loadText={async () =>
+            JSON.stringify(
+              await loadJoined(encodePath`/v1/members/${memberId}/export?asOf=${member.asOf}`),
+              null,
+              2,
+            )
+          }
+        />
         <a href={formatRoute("reviews", memberId)}>Reviews</a>
         {hasPermission("readAudit") && (
           <>

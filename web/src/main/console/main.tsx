@@ -5,6 +5,7 @@ import type { Schemas } from "../shared/schemas";
 import { endLinkedToken, sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { SingleSignOnButton, takeProviderRedirect } from "../shared/singleSignOn";
 import { AuditPage } from "./AuditPage";
+import { DecisionsPage } from "./DecisionsPage";
 import { DevicePage } from "./DevicePage";
 import { DevicesPage } from "./DevicesPage";
 import { deleteDrafts } from "./drafts";
@@ -30,16 +31,19 @@ import {
 import { formatZonedTime } from "./times";
 import { UsersPage } from "./UsersPage";
 import { VisitsPage } from "./VisitsPage";
+import { WorklistPage } from "./WorklistPage";
 import "./console.css";
 
 const MENU_PAGES = [
   "overview",
+  "worklist",
   "members",
   "identity",
   "patients",
   "reviews",
   "quarantine",
   "rules",
+  "decisions",
   "visits",
   "devices",
   "users",
@@ -59,6 +63,10 @@ function RoutedPage(route: Route) {
       ) : (
         <MemberSearchPage prefix={getParameter("prefix")} />
       );
+    case "worklist":
+      return <WorklistPage {...route} />;
+    case "decisions":
+      return <DecisionsPage {...route} />;
     case "split":
       return <SplitPage memberId={id} />;
     case "identity":

@@ -88,6 +88,26 @@ export function Field({ label, type = "text", ...attributes }: FieldProps) {
   );
 }
 
+export function Choice(props: {
+  name: string;
+  value: string;
+  options: string[];
+  labels?: Record<string, string>;
+}) {
+  return (
+    <label>
+      {formatLabel(props.name)}
+      <select name={props.name}>
+        {props.options.map((option) => (
+          <option key={option} value={option} selected={option === props.value}>
+            {props.labels?.[option] ?? formatLabel(option)}
+          </option>
+        ))}
+      </select>
+    </label>
+  );
+}
+
 export interface FormValues {
   /** Returns the trimmed value, or "" if the form has none. */
   getText(name: string): string;

@@ -45,7 +45,9 @@ export async function sendRequest<Reply>(
     const retryAfterSeconds = Number(response.headers.get("Retry-After")) || 0;
     throw new ApiError(response.status, problem, retryAfterSeconds * 1000);
   }
-  return response.json();
+  return response.headers.get("Content-Type")?.startsWith("text/csv")
+    ? (response.text() as Promise<Reply>)
+    : response.json();
 }
 
 /** Repeats `send`, which must be idempotent, while its node is unreachable, busy or not ready. */
