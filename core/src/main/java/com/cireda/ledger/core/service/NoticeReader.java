@@ -13,6 +13,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ReviewView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,6 +153,7 @@ final class NoticeReader {
 
   /** Streams the items and updates of {@code row} that give a notice, with its clinician. */
   static Stream<ReviewView> streamActionReviews(Snapshot snapshot, ReviewItems row) {
+    var authorsByDevice = new HashMap<String, ActionAuthors>();
     return Stream.concat(
             IntStream.range(0, row.getItemsCount())
                 .filter(index ->
@@ -161,7 +163,10 @@ final class NoticeReader {
             row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
         .map(view ->
             view.withAction(
-                new ActionAuthors(snapshot, view.action().deviceId()).addClinician(view.action())))
+                authorsByDevice
+                    .computeIfAbsent(
+                        view.action().deviceId(), id -> new ActionAuthors(snapshot, id))
+                    .addClinician(view.action())))
         .filter(view -> !view.action().clinicianId().isEmpty());
   }
 

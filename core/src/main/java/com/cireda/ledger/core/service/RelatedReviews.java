@@ -14,6 +14,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -58,6 +59,9 @@ final class RelatedReviews {
 
   /** Returns for each item the id of one that it duplicates, or null. */
   List<@Nullable String> findOriginalIds() {
+    if (reviews.stream().map(StoredReview::getItem).noneMatch(ActionReviews::isUndermined)) {
+      return Collections.<@Nullable String>nCopies(reviews.size(), null);
+    }
     List<List<Row>> references = readRows(this::planEarlierCauseReads);
     List<List<Row>> resolutions = readRows(this::planUnindexedResolutionReads);
     var originalIds = new ArrayList<@Nullable String>();

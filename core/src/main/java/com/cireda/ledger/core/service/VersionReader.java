@@ -27,6 +27,7 @@ final class VersionReader {
   /** Each key is looked up once, so an eviction cannot cause a read that was not planned. */
   private final Map<ByteSpan, Optional<byte[]>> rowsByKey = new HashMap<>();
 
+  private final Map<VersionId, RecommendationVersion> parsedVersions = new HashMap<>();
   private int heldBytes;
 
   VersionReader(Snapshot snapshot, RecentRows.Source source) {
@@ -46,7 +47,10 @@ final class VersionReader {
         ids.iterator(),
         id -> {
           byte[] row = findRow(id, id.encodeKey());
-          return row == null ? stored.next() : Messages.parse(RecommendationVersion.parser(), row);
+          return row == null
+              ? stored.next()
+              : parsedVersions.computeIfAbsent(
+                  id, _ -> Messages.parse(RecommendationVersion.parser(), row));
         });
   }
 
