@@ -95,8 +95,5 @@ That machine, when busy, had shown 5.5 ms for nearly the same code, and almost n
 
 ## Not tried
 
-- A head with a fixed layout, changed in place without creating objects. A deciding thread still allocates several KB per member.
-- [One record per sync](history-layout.md) in the node.
-- Packing a compact request without creating its 200 `Action` messages, and pushing new versions with the rows. A quarter of the syncs
-  beside the feed read a version or an explanation on a virtual thread.
-- One review row per conflicting citation instead of per action.
+One review row per conflicting citation instead of per action. Fixed heads, requests without messages, pushed versions and a record per sync
+were [built later](sync-redesigns.md).

@@ -35,3 +35,20 @@ The record per sync would save a further 0.35 ms per sync over three replicas, a
 - On 24 machines a node holds about 3 of a sync's events, so the saving shrinks where the complexity is greatest.
 
 The lazy policy costs about a quarter more disk for history, and a slower read of a latest event that is not cached.
+
+## A record per sync in the node
+
+Commit `50ec9286` builds it below the stores' reader interface, and `e6c74f6b` reverts it. A node appends a sync's events to one record in a further
+store, and each partition keeps a one-byte pointer under the event's key. It serves syncs and reads. Replica copies, backups and crash recovery were not built.
+
+Ten years of daily syncs of 16 devices, 58,400 in all, on 64 real stores of one node. Three runs side by side on a busy machine, with reads from the page cache:
+
+| | Events | Record |
+|---|---|---|
+| Storing a sync, µs of CPU | 85, 98, 104 | 124, 125, 132 |
+| KB per sync | 4.1 | 4.2 |
+| Reading a member's ten years, as a trace or a retraction does, ms | 5.0, 4.2, 5.5 | 73, 86, 68 |
+| Collecting one partition's rows for a move or a rebuild, ms | 15, 13, 14 | 172, 197, 145 |
+
+The saving that we expected needs the deferred index and a record store without merges, which this build lacks. Even free storage would save only the first
+row, 0.3 ms over three replicas, and reads would stay 15 times slower. Events stay.
