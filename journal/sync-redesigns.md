@@ -31,7 +31,8 @@ A partition that writes a visited member's evaluation keeps the new and the repl
 and another node's gets those that the sync probably needs with the events. Beside a backfill 0.3 to 1.6% of the replies still read a store, and on five nodes 1.5%.
 
 We had guessed that the reads were the cost. They were a quarter of the virtual threads' work on a reply; the rest was assembling it, which has only moved to the
-event loops. The cluster's total rose in two of three runs. The change stays for the storm, where it removes two hand-offs and the wait for a partition's queued
+event loops. The cluster's total rose by 1 to 8%. So did its apply loops, by 10%, although their work is unchanged, so part of that may be
+drift or contention for the CPU's caches. On one node, the affected threads fell by 3 to 8%. The change stays for the storm, where it removes two hand-offs and the wait for a partition's queued
 commits. **That gain was not measured.**
 
 ## Hand-offs
