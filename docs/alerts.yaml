@@ -61,3 +61,8 @@ groups:
         expr: max(cireda_divergences) > 0
         labels: {severity: critical}
         annotations: {summary: "A replica differed from its peers"}
+      - alert: CiredaArchiveBehind
+        expr: min(cireda_archive_lag_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "A restore from the archive would lose {{ $value }} s of writes"}

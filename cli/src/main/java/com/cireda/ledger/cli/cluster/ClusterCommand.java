@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       ConfigureCommand.class,
       NodesCommand.class,
       BackupCommand.class,
+      ArchiveCommand.class,
       RestoreCommand.class
     })
 public final class ClusterCommand {}

@@ -1,7 +1,11 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.server.archive.Archive;
+import com.cireda.ledger.server.archive.ArchiveRestore;
+import com.cireda.ledger.server.archive.RestorePlan;
 import com.cireda.ledger.server.backup.BackupFiles;
 import com.cireda.ledger.server.backup.BackupManifest;
 import com.cireda.ledger.server.backup.Restore;
@@ -16,10 +20,12 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,14 +38,26 @@ import picocli.CommandLine.Spec;
     name = "restore",
     sortOptions = false,
     description = {
-      "Creates a new cluster with the content of a backup, without starting it.",
+      "Creates a new cluster with the content of a backup or an archive, without starting it.",
       "With hosts it works like 'cluster configure'; without, the cluster is for this machine."
     })
 final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
-  @Option(names = "--backup", required = true, paramLabel = "B", description = "Backup directory.")
-  private Path backup;
+  private static final class Source {
+    @Option(
+        names = "--backup",
+        required = true,
+        paramLabel = "B",
+        description = "Backup directory.")
+    private @Nullable Path backup;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable ArchiveOptions archive;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Source source = new Source();
 
   @Option(names = "--dir", required = true, paramLabel = "D", description = "New directory.")
   private Path path;
@@ -47,7 +65,8 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--definition",
       paramLabel = "F",
-      description = "The old cluster's definition.json, whose settings and admin token are kept.")
+      description =
+          "The old cluster's definition.json, whose settings and admin token are kept; with --archive, also the certificate authority beside it.")
   private @Nullable Path oldDefinitionFile;
 
   @Option(
@@ -69,29 +88,69 @@ final class RestoreCommand implements Callable<Integer> {
   private List<String> hosts = new ArrayList<>();
 
   @Override
-  public Integer call() throws IOException, GeneralSecurityException {
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     if (keepsTokens && oldDefinitionFile == null) {
       throw new ParameterException(command.commandLine(), "--keep-tokens requires --definition");
     }
+    if (source.archive == null) {
+      restoreBackup(Objects.requireNonNull(source.backup));
+    } else {
+      restoreArchive(source.archive);
+    }
+    return 0;
+  }
+
+  private void restoreArchive(ArchiveOptions options)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    var existing = new ClusterDirectory(path);
+    if (!DurableFiles.exists(existing.getRestoreMarker())) {
+      requireNoCluster(existing);
+    }
+    try (Archive archive = options.openArchive(oldDefinitionFile)) {
+      RestorePlan plan = options.readPlan(archive);
+      Path target = path.toAbsolutePath().normalize();
+      Path backup =
+          Files.createTempDirectory(
+              Files.createDirectories(target.resolve("..").normalize()),
+              "." + target.getFileName() + "-replay-");
+      try {
+        ArchiveRestore.writeBackup(archive, plan, keepsTokens, backup);
+        command
+            .commandLine()
+            .getOut()
+            .println(
+                "Replayed the archive into a backup as of "
+                    + Transactions.formatTime(plan.systemTime()));
+        restoreBackup(backup);
+      } finally {
+        StoreDirectory.deleteRecursively(backup);
+      }
+    }
+  }
+
+  private void requireNoCluster(ClusterDirectory directory) throws IOException {
+    if (directory.hasDefinition()) {
+      throw new IOException(path + " already holds a cluster; restore into a new directory");
+    }
+  }
+
+  private void restoreBackup(Path backup) throws IOException, GeneralSecurityException {
     BackupManifest manifest = BackupFiles.verifyBackup(backup);
     boolean isNewDirectory = !DurableFiles.exists(path);
     ClusterDirectory directory = ClusterDirectory.create(path);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       directory.discardIncompleteRestore();
-      restoreOrDelete(directory, manifest, isNewDirectory);
+      restoreOrDelete(directory, backup, manifest, isNewDirectory);
     }
-    return 0;
   }
 
   private void restoreOrDelete(
-      ClusterDirectory directory, BackupManifest manifest, boolean isNewDirectory)
+      ClusterDirectory directory, Path backup, BackupManifest manifest, boolean isNewDirectory)
       throws IOException, GeneralSecurityException {
-    if (directory.hasDefinition()) {
-      throw new IOException(path + " already holds a cluster; restore into a new directory");
-    }
+    requireNoCluster(directory);
     List<Path> earlierFiles = DurableFiles.listFiles(path);
     try {
-      restoreCluster(directory, manifest);
+      restoreCluster(directory, backup, manifest);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       directory.discardIncompleteRestore();
       for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
@@ -103,7 +162,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreCluster(ClusterDirectory directory, BackupManifest manifest)
+  private void restoreCluster(ClusterDirectory directory, Path backup, BackupManifest manifest)
       throws IOException, GeneralSecurityException {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
@@ -115,6 +174,9 @@ final class RestoreCommand implements Callable<Integer> {
     ClusterDefinition definition = createDefinition(generated, old, manifest);
     PrivateFiles.writeText(directory.getRestoreMarker(), "");
     directory.createCluster(definition);
+    if (source.archive != null && oldDefinitionFile != null) {
+      keepAuthority(oldDefinitionFile, directory);
+    }
     PrintWriter output = command.commandLine().getOut();
     for (NodeAddress node : nodes) {
       directory.writeNodeFiles(definition, node);
@@ -140,10 +202,29 @@ final class RestoreCommand implements Callable<Integer> {
             : "Copy each node's directory to its host and run: cireda node --config node.json");
     output.println(
         keepsTokens
-            ? "Then repeat every revocation, change of role, reassignment and key rotation that was made after the backup."
+            ? "Then repeat every revocation, change of role, reassignment and key rotation that "
+                + (source.archive == null
+                    ? "was made after the backup."
+                    : "the archive lacks; all archived ones are applied.")
             : "Then register each device, source and user again, which returns its new token.");
     output.println(
         "Each source's watermark is held: have it resend what it sent after the backup, then resolve its item (see cireda quarantine).");
+  }
+
+  private void keepAuthority(Path definitionFile, ClusterDirectory directory) throws IOException {
+    List<Path> files =
+        List.of(
+            definitionFile.resolveSibling("ca.pem"), definitionFile.resolveSibling("ca-key.pem"));
+    if (!files.stream().allMatch(Files::exists)) {
+      command
+          .commandLine()
+          .getOut()
+          .println("Give clients the new ca.pem, because one of " + files + " is missing.");
+      return;
+    }
+    for (Path file : files) {
+      PrivateFiles.writeText(directory.root().resolve(file.getFileName()), Files.readString(file));
+    }
   }
 
   private static void copyFiles(Path source, String nameSuffix, ClusterDirectory directory)
@@ -166,6 +247,8 @@ final class RestoreCommand implements Callable<Integer> {
     overrides.put(ClusterDefinition.HISTORY_ID_FIELD, HistoryId.generate().value());
     overrides.put(
         ClusterDefinition.PARTITION_COUNT_FIELD, String.valueOf(manifest.partitionCount()));
+    // If archiveUrl stays the same, the new history is refused by that archive, and the status
+    // warns.
     overrides.putAll(definitionOptions.toOverrides());
     // The backup lacks later revocations, and all tokens and signing keys derive from this secret.
     String clusterSecret = (keepsTokens ? old : generated).clusterSecret();

@@ -16,7 +16,7 @@ public final class Registers {
   private Registers() {}
 
   /** Holds the device's highest acknowledged sequence. */
-  static String formatCursor(String deviceId) {
+  public static String formatCursor(String deviceId) {
     return "cursor/" + deviceId;
   }
 

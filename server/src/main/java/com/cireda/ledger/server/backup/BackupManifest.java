@@ -2,6 +2,7 @@ package com.cireda.ledger.server.backup;
 
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogState;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param historyId null in a backup of release 0.1.0
  * @param logState the log's state at the index that every store of the backup has
+ * @param lostAfter the time after which writes are lost, if that is not that of {@code logState}
  * @param fileChecksums the CRC32C of each store file by relative path; null before release 0.3.0
  * @param checksum the CRC32C of the other fields; null before release 0.3.0
  */
@@ -27,6 +29,7 @@ public record BackupManifest(
     @Nullable String historyId,
     int partitionCount,
     LogState logState,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostAfter,
     @Nullable Map<String, String> fileChecksums,
     @Nullable String checksum) {
   static final String FILE_NAME = "backup.json";
@@ -59,7 +62,7 @@ public record BackupManifest(
             () -> new IOException(directory + " is not a complete backup: it has no " + FILE_NAME));
   }
 
-  void write(Path directory) throws IOException {
+  public void write(Path directory) throws IOException {
     DurableFiles.writeAtomically(
         directory.resolve(FILE_NAME), MAPPER.writeValueAsBytes(withChecksum()));
   }
@@ -68,12 +71,13 @@ public record BackupManifest(
     byte[] content =
         MAPPER.writeValueAsBytes(
             new BackupManifest(
-                clusterId, historyId, partitionCount, logState, fileChecksums, null));
+                clusterId, historyId, partitionCount, logState, lostAfter, fileChecksums, null));
     return new BackupManifest(
         clusterId,
         historyId,
         partitionCount,
         logState,
+        lostAfter,
         fileChecksums,
         Hashing.crc32c().hashBytes(content).toString());
   }

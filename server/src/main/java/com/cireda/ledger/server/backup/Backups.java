@@ -191,6 +191,7 @@ public final class Backups implements AutoCloseable {
             config.resolveHistoryId().value(),
             config.partitionCount(),
             state,
+            null,
             BackupFiles.computeChecksums(directory, config.partitionCount()),
             null);
     manifest.write(directory);

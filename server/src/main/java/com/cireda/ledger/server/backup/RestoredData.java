@@ -5,6 +5,7 @@ import com.cireda.ledger.server.replica.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -55,7 +56,9 @@ public final class RestoredData {
     Optional<BackupManifest> manifest = BackupManifest.find(dataDirectory);
     if (manifest.isPresent()) {
       if (manifest.get().checksum() != null || DurableFiles.exists(marker)) {
-        recordRestore.accept(manifest.get().logState().systemTimeMicros());
+        recordRestore.accept(
+            Objects.requireNonNullElse(
+                manifest.get().lostAfter(), manifest.get().logState().systemTimeMicros()));
       }
       Files.deleteIfExists(marker);
       Files.delete(dataDirectory.resolve(BackupManifest.FILE_NAME));

@@ -39,8 +39,12 @@ public final class CheckpointServer {
     }
     Path path = directory.newTemporaryPath();
     replica.saveProgress();
+    long minIndex = replica.getStore().getState().position().index();
     replica.getStore().createCheckpoint(path);
-    var listing = CheckpointListing.newBuilder().setCheckpointId(path.getFileName().toString());
+    var listing =
+        CheckpointListing.newBuilder()
+            .setMinIndex(minIndex)
+            .setCheckpointId(path.getFileName().toString());
     for (Path file : StoreDirectory.listFiles(path)) {
       listing.putFileSizes(file.getFileName().toString(), Files.size(file));
     }

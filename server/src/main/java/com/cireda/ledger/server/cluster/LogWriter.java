@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Submits this node's entries to the log, and maps its failures to the core's codes. */
 public final class LogWriter {
   /** The log register that holds the topology's version. */
-  private static final String TOPOLOGY_REGISTER = "cluster:topology";
+  public static final String TOPOLOGY_REGISTER = "cluster:topology";
 
   /** The log register that holds the version of the topology that last replaced the secret. */
   private static final String SECRET_REGISTER = "cluster:secret";

@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * @param logRetentionMiB log size up to which entries are kept for replicas that are behind
  * @param copyMiBPerSecond highest rate at which this node copies checkpoints
  * @param oidcFile the settings of single sign-on, which is off without them
+ * @param archiveUrl the continuous archive, identical on all nodes; off if absent or empty
+ * @param archiveKeyFile the key that encrypts it
  * @param backupDir where this node writes the backups requested from it
  * @param preferredLeaderZone the zone whose voters lead when they can, identical on all nodes
  */
@@ -69,6 +71,8 @@ public record NodeConfig(
     int copyMiBPerSecond,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path oidcFile,
     Path backupDir,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String archiveUrl,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path archiveKeyFile,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String preferredLeaderZone) {
 
   private static final int MIN_SECRET_LENGTH = 32;
@@ -107,6 +111,14 @@ public record NodeConfig(
     requirePositive("flushIntervalMiB", flushIntervalMiB);
     requirePositive("logRetentionMiB", logRetentionMiB);
     requirePositive("copyMiBPerSecond", copyMiBPerSecond);
+    if (archiveUrl != null && !archiveUrl.isEmpty()) {
+      checkSetting(
+          archiveUrl.matches("(s3://|file:/|/).+"),
+          "archiveUrl must be an absolute path, or start with file:/ or s3://");
+      checkSetting(
+          archiveKeyFile != null && archiveKeyFile.isAbsolute(),
+          "archiveUrl needs an absolute archiveKeyFile");
+    }
   }
 
   /** Returns a configuration with the packaged default in every optional field. */

@@ -77,6 +77,9 @@ final class NodeMetrics {
             "cireda.unreachable.nodes",
             runtime::countUnreachableNodes)
         .forEach((name, value) -> Gauge.builder(name, value).register(meters));
+    Gauge.builder(
+            "cireda.archive.lag.seconds", () -> runtime.measureArchiveLag().toMillis() / 1000.0)
+        .register(meters);
     Gauge.builder("cireda.degraded.nodes", () -> status.get().listDegradedNodes().size())
         .register(meters);
 

@@ -29,6 +29,7 @@ import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.Membership;
 import com.cireda.ledger.server.cluster.PeerService;
 import com.cireda.ledger.server.cluster.ReadRouter;
+import com.cireda.ledger.server.cluster.RemoteCheckpoints;
 import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -88,6 +89,7 @@ final class NodeServices implements NodeRuntime {
   private final DigestAudit audit;
   private final RecomputeDriver recomputation;
   private final Backups backups;
+  private final NodeArchive archive;
   private final NodeHealth health;
   private final PeerAuthenticator peerAuthenticator;
   private final long logBudgetBytes;
@@ -170,7 +172,17 @@ final class NodeServices implements NodeRuntime {
 
     var exchange = resources.add(new ReportExchange(nodeId, log, replicas, reports));
     var controller = new Controller(config, log, writer, replicas, reports);
+    archive =
+        new NodeArchive(
+            config,
+            log,
+            replicas,
+            reports,
+            new RemoteCheckpoints(config, replicas, transport, reports, budget),
+            this::isDesignatedMember,
+            resources);
     var tasks = resources.add(new BackgroundTasks());
+    archive.scheduleTasks(tasks);
     tasks.schedulePeriodicTask(
         "responders",
         Duration.ofMillis(25),
@@ -238,7 +250,7 @@ final class NodeServices implements NodeRuntime {
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
         syncs
-            .drainCounts(NodeReport.newBuilder())
+            .drainCounts(archive.addProgress(NodeReport.newBuilder()))
             .setReady(health.isReady())
             .setChecksTokens(health.canCheckTokens())
             .setSecretFingerprint(secretFingerprint)
@@ -255,15 +267,19 @@ final class NodeServices implements NodeRuntime {
     return health.isReady() && syncWaitSource.get().compareTo(MAX_UNLOADED_SYNC_WAIT) < 0;
   }
 
-  /** The last ready member does it, since the first ones are the voters, and the busiest. */
   private void runOnOneMember(Runnable task) {
-    if (replicas.getTopology().members().reversed().stream()
+    if (isDesignatedMember()) {
+      task.run();
+    }
+  }
+
+  /** It is the last ready member, since the first ones are the voters, and the busiest. */
+  private boolean isDesignatedMember() {
+    return replicas.getTopology().members().reversed().stream()
         .map(Topology.Member::id)
         .filter(id -> reports.isReachable(id) && reports.getLast(id).getReady())
         .limit(1)
-        .anyMatch(config.node().id()::equals)) {
-      task.run();
-    }
+        .anyMatch(config.node().id()::equals);
   }
 
   private void finishStartup() throws IOException {
@@ -286,13 +302,15 @@ final class NodeServices implements NodeRuntime {
 
   private void truncateLog() {
     if (replicas.isCaughtUp()) {
-      log.truncateThrough(
+      long usedBytes = LogTruncation.measureUsedBytes(log.getStatus(), logBudgetBytes);
+      long index =
           LogTruncation.findTruncationIndex(
               replicas.getTopology(),
               log.getStatus().voters().stream().map(Peer::nodeId).toList(),
               reports,
-              LogTruncation.measureUsedBytes(log.getStatus(), logBudgetBytes),
-              logBudgetBytes));
+              usedBytes,
+              logBudgetBytes);
+      log.truncateThrough(archive.limitTruncationIndex(index, usedBytes, logBudgetBytes));
     }
   }
 
@@ -304,6 +322,16 @@ final class NodeServices implements NodeRuntime {
   @Override
   public Membership getMembership() {
     return membership;
+  }
+
+  @Override
+  public Duration measureArchiveLag() {
+    return archive.measureLag();
+  }
+
+  @Override
+  public List<String> listArchiveWarnings() {
+    return archive.listWarnings();
   }
 
   @Override

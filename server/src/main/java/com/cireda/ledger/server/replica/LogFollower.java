@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the entries of one tail to a catalog, if there is one, and then to a router. */
@@ -27,6 +28,15 @@ final class LogFollower implements AutoCloseable {
       @Nullable CatalogReplica catalog,
       SliceRouter router,
       String responderId) {
+    this(firstIndex -> log.openTail(firstIndex, partitions), catalog, router, responderId);
+  }
+
+  /** {@code openTail} may return a tail that starts before the requested index. */
+  LogFollower(
+      LongFunction<LogTail> openTail,
+      @Nullable CatalogReplica catalog,
+      SliceRouter router,
+      String responderId) {
     this.responderId = responderId;
     this.catalog = catalog;
     this.router = router;
@@ -34,7 +44,7 @@ final class LogFollower implements AutoCloseable {
         Math.min(
             router.getPosition().index(),
             catalog == null ? Long.MAX_VALUE : catalog.getProgress().index());
-    tail = log.openTail(index + 1, partitions);
+    tail = openTail.apply(index + 1);
   }
 
   /** Returns the index of the last entry that was passed on. */

@@ -7,6 +7,7 @@ import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Membership;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public interface NodeRuntime {
   Membership getMembership();
 
   Backups getBackups();
+
+  /** Returns zero without an archive. */
+  Duration measureArchiveLag();
+
+  List<String> listArchiveWarnings();
 
   /** Returns the status. It reads storage, so call it off the event loop. */
   NodeStatus getStatus();

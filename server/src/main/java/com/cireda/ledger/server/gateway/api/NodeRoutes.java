@@ -90,6 +90,7 @@ public final class NodeRoutes {
 
   private List<String> listWarnings(NodeStatus status) {
     var warnings = new ArrayList<>(status.listWarnings());
+    warnings.addAll(runtime.listArchiveWarnings());
     warnings.addAll(certificates.listWarnings());
     if (status.ready() && ledger.getRules().needsUpgrade()) {
       warnings.add("the active rules (format 1) miss most drug codes: run `cireda rules upgrade`");

@@ -1,0 +1,272 @@
+package com.cireda.ledger.cli.operations;
+
+import static com.cireda.ledger.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.Facts;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Member;
+import com.cireda.ledger.client.api.Merge;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.api.Split;
+import com.cireda.ledger.client.api.Visit;
+import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.server.archive.Archive;
+import com.cireda.ledger.server.archive.RestorePlan;
+import com.cireda.ledger.testing.Polling;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A cluster writes an archive and stops, and only the archive, its key and the definition are read
+ * again.
+ */
+@Order(SharedCluster.BEFORE_START)
+@Tag("slow")
+class ArchiveTest {
+  private static final Polling POLLING = new Polling(Duration.ofMillis(500), Duration.ofMinutes(2));
+
+  @TempDir Path directory;
+  private final Map<String, JsonNode> answersByPath = new HashMap<>();
+  private final MemoryTabletStorage tabletStorage = new MemoryTabletStorage();
+  private String url;
+  private String deviceToken;
+
+  @Test
+  void restoreUntilATimeKeepsAnswersAndLaterRevocations() throws IOException {
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    url = archive.toString();
+    String revokedToken;
+    String until;
+    String lostTime;
+    try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+      AdminClient admin = startOriginal(original, "n1", "n2", "n3");
+      revokedToken = admin.registerUser("auditor", "auditor");
+      // The writes happen during an outage of the archive, and another node archives them.
+      Files.move(archive, directory.resolve("unmounted"));
+      until = writeHistory(original, admin);
+      original.waitForStatus(
+          "n3",
+          status ->
+              status
+                  .required("warnings")
+                  .toString()
+                  .contains("cannot write the log to the archive"));
+      original.stopNode("n3");
+      Files.move(directory.resolve("unmounted"), archive);
+      lostTime =
+          admin
+              .post("/v1/credentials/revocations", Map.of("kind", "user", "id", "auditor"))
+              .required("systemTime")
+              .asText();
+      waitUntilRestorable(lostTime);
+      assertThat(original.readGauge("n1", "cireda_archive_lag_seconds")).isBetween(0.0, 60.0);
+    }
+
+    try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
+      AdminClient admin = restoreAndCompare(restored, "--until", until);
+      assertThatThrownBy(
+              () -> admin.get("/v1/sources?asOf=" + Instant.parse(until).plusNanos(1000)))
+          .hasMessageContaining("410 lostSystemTime");
+      assertThatThrownBy(
+              () -> new AdminClient(restored.getTransport(), revokedToken).get("/v1/sources"))
+          .hasMessageContaining("401");
+    }
+    assertDamageIsRefused(archive);
+  }
+
+  @Test
+  void restoreFromAnS3CompatibleStore() throws Exception {
+    try (var store = new S3Server(directory.resolve("s3"))) {
+      url = store.createBucket();
+      try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+        waitUntilRestorable(writeHistory(original, startOriginal(original, "n1")));
+      }
+      try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
+        restoreAndCompare(restored);
+        restored.waitForStatus(
+            "n1",
+            status -> status.required("warnings").toString().contains("set a new archiveUrl"));
+      }
+    }
+  }
+
+  /** Returns once the archive has its only checkpoint, so a restore replays all later writes. */
+  private AdminClient startOriginal(EmbeddedCluster cluster, String... nodeIds) throws IOException {
+    runCommand("cluster", "archive", "create-key", directory.resolve("key")).requireSuccess();
+    cluster.configureCluster(
+        nodeIds.length,
+        "configure",
+        "--partitions=4",
+        "--memory-budget-mib=64",
+        "--set=archiveKeyFile=" + directory.resolve("key"),
+        "--set=archiveUrl=" + url);
+    AdminClient admin = startNodes(cluster, nodeIds);
+    POLLING.waitUntil("the archive has a checkpoint", () -> verifyArchive().exitCode() == 0);
+    return admin;
+  }
+
+  /** Returns a system time after the last write. */
+  private String writeHistory(EmbeddedCluster cluster, AdminClient admin) {
+    var feed =
+        new FeedClient(cluster.getTransport(), "lab", admin.putSource("lab", Source.of("lab")));
+    for (String id : List.of("a", "b")) {
+      admin.enrollMembers(
+          List.of(
+              new Member(
+                  id, "Confidential", "1950", "female", null, List.of(new Identifier("lab", id)))));
+      var facts = new Facts(id, Instant.now());
+      feed.sendBatch(
+          ObservationBatch.of(
+              List.of(facts.createOrder(Facts.METFORMIN), facts.createEgfr(1, 24)), null));
+    }
+    deviceToken = admin.registerDevice("d", "c");
+    recordAnswers(
+        admin,
+        admin.scheduleVisits(List.of(new Visit("v", "c", "a", Instant.now(), false))).toString());
+    assertThat(uploadAction(cluster)).isEqualTo("1 applied");
+    recordAnswers(admin, admin.mergeMembers(new Merge("merge", "b", "a", "duplicate")).toString());
+    admin.splitMember(new Split("split", "a", List.of(new Identifier("lab", "b")), "b", "wrong"));
+    assertThat(uploadAction(cluster)).isEqualTo("2 applied");
+    String asOf = admin.get("/v1/sources").required("asOf").asText();
+    recordAnswers(admin, asOf);
+    return asOf;
+  }
+
+  private void recordAnswers(AdminClient admin, String asOf) {
+    for (String view :
+        List.of("a/facts", "b/facts", "a/actions", "a/recommendations", "b/recommendations")) {
+      answersByPath.computeIfAbsent("/v1/members/" + view + "?asOf=" + asOf, admin::get);
+    }
+  }
+
+  private String uploadAction(EmbeddedCluster cluster) {
+    var tablet =
+        new Tablet(
+            new DeviceClient(cluster.getTransport(), "d", deviceToken),
+            tabletStorage,
+            Instant::now);
+    assertThat(tablet.sync().failure()).isNull();
+    var shown = tablet.findPackage("a").orElseThrow().payload();
+    tablet.recordDecision(shown, shown.recommendations().getFirst(), Decision.of("accept"));
+    var result = tablet.sync().results().getFirst();
+    return result.sequence() + " " + result.outcome();
+  }
+
+  private AdminClient restoreAndCompare(EmbeddedCluster restored, Object... options)
+      throws IOException {
+    restored.configureCluster(
+        1,
+        Stream.concat(
+                Stream.of(
+                    "restore",
+                    "--archive",
+                    url,
+                    "--keep-tokens",
+                    "--definition",
+                    directory.resolve("original/definition.json")),
+                Stream.of(options))
+            .toArray());
+    AdminClient admin = startNodes(restored, "n1");
+    answersByPath.forEach(
+        (path, expected) -> assertThat(admin.get(path)).as(path).isEqualTo(expected));
+    assertThat(uploadAction(restored)).isEqualTo("3 applied");
+    assertThat(restored.getDirectory().resolve("ca.pem"))
+        .hasSameTextualContentAs(directory.resolve("original/ca.pem"));
+    return admin;
+  }
+
+  private void assertDamageIsRefused(Path archive) throws IOException {
+    List<Path> objects;
+    try (var opened = new Archive(url, directory.resolve("key"))) {
+      RestorePlan plan = RestorePlan.read(opened, OptionalLong.empty());
+      objects =
+          Streams.concat(
+                  Stream.of("head"),
+                  plan.segmentNames().stream(),
+                  plan.checkpoint().getFilesList().stream()
+                      .flatMap(file -> file.getPartNamesList().stream()))
+              .map(archive::resolve)
+              .toList();
+    }
+    for (Path object : objects) {
+      byte[] content = Files.readAllBytes(object);
+      assertThat(new String(content, StandardCharsets.ISO_8859_1)).doesNotContain("Confidential");
+      String name = archive.relativize(object).toString();
+      Files.write(object, Arrays.copyOf(content, content.length - 1));
+      assertThat(verifyArchive().errorOutput()).contains(name + " is altered");
+      Files.write(
+          object, Files.readAllBytes(objects.get(object.equals(objects.getFirst()) ? 1 : 0)));
+      assertThat(verifyArchive().errorOutput()).contains(name + " is altered");
+      Files.delete(object);
+      assertThat(
+              runCommand(
+                      "cluster",
+                      "restore",
+                      "--archive",
+                      url,
+                      "--key",
+                      directory.resolve("key"),
+                      "--dir",
+                      directory.resolve("refused"))
+                  .errorOutput())
+          .contains(name + " is missing");
+      assertThat(directory).isDirectoryNotContaining("glob:**refused*");
+      Files.write(object, content);
+    }
+    verifyArchive().requireSuccess();
+  }
+
+  private void waitUntilRestorable(String systemTime) {
+    POLLING.waitUntil(
+        "the archive reaches " + systemTime,
+        () -> verifyArchive("--until", systemTime).exitCode() == 0);
+  }
+
+  private CommandResult verifyArchive(Object... options) {
+    return runCommand(
+        Stream.concat(
+                Stream.of(
+                    "cluster",
+                    "archive",
+                    "verify",
+                    "--archive",
+                    url,
+                    "--key",
+                    directory.resolve("key")),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private static AdminClient startNodes(EmbeddedCluster cluster, String... nodeIds)
+      throws IOException {
+    cluster.startNodes(nodeIds);
+    cluster.waitUntilHealthy();
+    return new AdminClient(cluster.getTransport(), cluster.readConfig("n1").adminToken());
+  }
+}

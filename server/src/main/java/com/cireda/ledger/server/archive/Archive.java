@@ -1,0 +1,105 @@
+package com.cireda.ledger.server.archive;
+
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import com.github.luben.zstd.Zstd;
+import com.google.crypto.tink.Aead;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * An archive's encrypted objects. The head names the newest segment, and a segment names its
+ * predecessor and the parts of its checkpoint. Encryption binds each object to its name, so the
+ * head authenticates the whole archive. Thread-safe.
+ */
+public final class Archive implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final String HEAD_NAME = "head";
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private final Aead key;
+  private final ObjectStore objects;
+
+  /** Sends no request. */
+  public Archive(String url, Path keyFile) throws IOException {
+    key = ArchiveKeys.readKey(keyFile);
+    objects = ObjectStore.open(url);
+  }
+
+  /**
+   * Returns an object name that spreads {@code id}, a hash or a random text, over subdirectories.
+   */
+  static String formatName(String kind, String id) {
+    return kind + '/' + id.substring(0, 2) + '/' + id;
+  }
+
+  Optional<ArchiveHead> findHead() throws IOException {
+    Optional<byte[]> encrypted = objects.findObject(HEAD_NAME);
+    if (encrypted.isEmpty()) {
+      return Optional.empty();
+    }
+    ArchiveHead head = ArchiveHead.parseFrom(decryptObject(HEAD_NAME, encrypted.get()));
+    if (head.getFormatVersion() > FORMAT_VERSION) {
+      throw new IOException(
+          "the archive has format version %d, and this release reads %d"
+              .formatted(head.getFormatVersion(), FORMAT_VERSION));
+    }
+    return Optional.of(head);
+  }
+
+  void writeHead(ArchiveHead head) throws IOException {
+    writeObject(HEAD_NAME, head.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray());
+  }
+
+  /** Returns the new object's name. */
+  String writeSegment(ArchiveSegment segment) throws IOException {
+    String name = formatName("log", UUID.randomUUID().toString());
+    writeObject(name, Zstd.compress(segment.toByteArray(), COMPRESSION_LEVEL));
+    return name;
+  }
+
+  ArchiveSegment readSegment(String name) throws IOException {
+    byte[] compressed = readObject(name);
+    return ArchiveSegment.parseFrom(
+        Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed))));
+  }
+
+  boolean hasObject(String name) throws IOException {
+    return objects.hasObject(name);
+  }
+
+  void writeObject(String name, byte[] content) throws IOException {
+    try {
+      objects.putObject(name, key.encrypt(content, name.getBytes(StandardCharsets.UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot encrypt the archive's object " + name, e);
+    }
+  }
+
+  byte[] readObject(String name) throws IOException {
+    return decryptObject(
+        name,
+        objects
+            .findObject(name)
+            .orElseThrow(() -> new IOException("the archive's object " + name + " is missing")));
+  }
+
+  @Override
+  public void close() {
+    objects.close();
+  }
+
+  private byte[] decryptObject(String name, byte[] encrypted) throws IOException {
+    try {
+      return key.decrypt(encrypted, name.getBytes(StandardCharsets.UTF_8));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          "the archive's object " + name + " is altered, or was written with another name or key",
+          e);
+    }
+  }
+}

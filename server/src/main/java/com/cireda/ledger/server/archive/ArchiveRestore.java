@@ -1,0 +1,105 @@
+package com.cireda.ledger.server.archive;
+
+import com.cireda.ledger.log.LogState;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.backup.BackupManifest;
+import com.cireda.ledger.server.cluster.LogWriter;
+import com.cireda.ledger.server.replica.BackupReplay;
+import com.cireda.ledger.server.replica.DataDirectory;
+import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.scheduling.IdleExecutor;
+import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.store.StorageEngine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Turns a part of an archive into a backup, without a running cluster. */
+public final class ArchiveRestore {
+  private static final int DOWNLOAD_THREAD_COUNT = 8;
+  private static final long MEMORY_BUDGET_BYTES = 1L << 30;
+
+  private ArchiveRestore() {}
+
+  /**
+   * Fills the empty {@code directory}. With {@code keepsTokens}, the backup also has the plan's
+   * later access changes.
+   */
+  public static void writeBackup(
+      Archive archive, RestorePlan plan, boolean keepsTokens, Path directory)
+      throws IOException, InterruptedException {
+    ArchiveCheckpoint checkpoint = plan.checkpoint();
+    downloadFiles(archive, checkpoint, directory);
+    int partitionCount = checkpoint.getPartitionCount();
+    var tail = new ArchiveTail(archive, plan, keepsTokens ? plan.laterAccessChanges() : List.of());
+    Topology topology;
+    try (var engine =
+        new StorageEngine(
+            MEMORY_BUDGET_BYTES,
+            partitionCount,
+            new IdleExecutor("store-idle-"),
+            directory.resolve(DataDirectory.LIBRARY_DIRECTORY))) {
+      topology =
+          BackupReplay.replayOffline(tail, new StoreDirectory(directory, engine), partitionCount);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    var registers = new HashMap<>(tail.getRegisters());
+    registers.put(LogWriter.TOPOLOGY_REGISTER, topology.version());
+    var state =
+        new LogState(
+            tail.getPosition().index(),
+            tail.getPosition().systemTime(),
+            checkpoint.getClockOffsetMicros(),
+            registers);
+    new BackupManifest(
+            checkpoint.getClusterId(),
+            plan.historyId(),
+            partitionCount,
+            state,
+            plan.systemTime(),
+            Map.of(),
+            null)
+        .write(directory);
+  }
+
+  private static void downloadFiles(Archive archive, ArchiveCheckpoint checkpoint, Path directory)
+      throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newFixedThreadPool(DOWNLOAD_THREAD_COUNT)) {
+      try {
+        for (Future<Path> download :
+            checkpoint.getFilesList().stream()
+                .map(file -> threads.submit(() -> downloadFile(archive, file, directory)))
+                .toList()) {
+          download.get();
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private static Path downloadFile(
+      Archive archive, ArchiveCheckpoint.StoreFile file, Path directory) throws IOException {
+    Path path =
+        Files.createDirectories(directory.resolve(Replica.formatName(file.getStoreId())))
+            .resolve(file.getName());
+    try (var output = Files.newOutputStream(path)) {
+      for (String partName : file.getPartNamesList()) {
+        output.write(archive.readObject(partName));
+      }
+    }
+    return path;
+  }
+}

@@ -1,0 +1,49 @@
+package com.cireda.ledger.server.archive;
+
+import com.cireda.ledger.io.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
+
+/** One file per object. {@code root} is never created, so an unmounted volume is an error. */
+record DirectoryObjectStore(Path root) implements ObjectStore {
+  @Override
+  public void putObject(String name, byte[] content) throws IOException {
+    Path file = resolveFile(name);
+    Path directory = Files.createDirectories(Objects.requireNonNull(file.getParent()));
+    // Two nodes can write one name while the archiver changes.
+    Path temporary = Files.createTempFile(directory, ".", ".tmp");
+    try {
+      Files.write(temporary, content, StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    for (Path parent = directory;
+        parent != null && parent.startsWith(root);
+        parent = parent.getParent()) {
+      DurableFiles.syncPath(parent);
+    }
+  }
+
+  @Override
+  public Optional<byte[]> findObject(String name) throws IOException {
+    return hasObject(name) ? Optional.of(Files.readAllBytes(resolveFile(name))) : Optional.empty();
+  }
+
+  @Override
+  public boolean hasObject(String name) throws IOException {
+    return DurableFiles.exists(resolveFile(name));
+  }
+
+  private Path resolveFile(String name) throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException("the archive's directory " + root + " does not exist");
+    }
+    return root.resolve(name);
+  }
+}

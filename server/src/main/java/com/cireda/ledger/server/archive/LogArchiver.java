@@ -1,0 +1,123 @@
+package com.cireda.ledger.server.archive;
+
+import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.log.LogTail;
+import com.cireda.ledger.log.LogTruncatedException;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.archive.wire.ArchiveEntry;
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends the log's entries to an archive. For one thread; after a failure, open another. */
+final class LogArchiver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogArchiver.class);
+  private static final int SEGMENT_BYTES = 8 << 20;
+  private static final Duration SEGMENT_DURATION = Duration.ofSeconds(5);
+
+  private final Archive archive;
+  private final ReplicatedLog log;
+  private final Set<Integer> partitions;
+  private final List<ArchiveEntry> entries = new ArrayList<>();
+  private ArchiveHead head;
+  private LogTail tail;
+
+  /** Continues at the archive's head. */
+  LogArchiver(Archive archive, ReplicatedLog log, String historyId, int partitionCount)
+      throws IOException {
+    this.archive = archive;
+    this.log = log;
+    partitions = IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
+    head = archive.findHead().orElse(ArchiveHead.newBuilder().setHistoryId(historyId).build());
+    if (!head.getHistoryId().equals(historyId)) {
+      throw new IOException(
+          "it holds historyId %s instead of %s; set a new archiveUrl"
+              .formatted(head.getHistoryId(), historyId));
+    }
+    if (head.getLastIndex() > log.submitBarrier().join().index()) {
+      throw createForkException();
+    }
+    tail = head.getLastIndex() == 0 ? skipToEnd() : log.openTail(head.getLastIndex(), partitions);
+  }
+
+  /**
+   * Collects and writes one segment, and returns the new head. The segment gets {@code checkpoint}
+   * if that is new and the archive has all of its entries.
+   */
+  ArchiveHead appendSegment(ArchiveCheckpoint checkpoint) throws IOException, InterruptedException {
+    try {
+      collectEntries();
+    } catch (LogTruncatedException _) {
+      LOG.warn(
+          "The log was truncated after the archive's index {}, so the archive has a gap until its next checkpoint",
+          head.getLastIndex());
+      tail.close();
+      tail = skipToEnd();
+    }
+    if (entries.size() < 2) {
+      return head;
+    }
+    if (entries.getFirst().getIndex() == head.getLastIndex()
+        && entries.getFirst().getSystemTime() != head.getLastSystemTime()) {
+      throw createForkException();
+    }
+    ArchiveEntry last = entries.getLast();
+    var segment =
+        ArchiveSegment.newBuilder().setPreviousName(head.getSegmentName()).addAllEntries(entries);
+    var next =
+        head.toBuilder().setLastIndex(last.getIndex()).setLastSystemTime(last.getSystemTime());
+    if (checkpoint.getSystemTime() > head.getCheckpointSystemTime()
+        && checkpoint.getMinIndex() >= head.getFirstIndex()
+        && checkpoint.getIndex() <= last.getIndex()) {
+      segment.setCheckpoint(checkpoint);
+      next.setCheckpointSystemTime(checkpoint.getSystemTime());
+    }
+    head = next.setSegmentName(archive.writeSegment(segment.build())).build();
+    archive.writeHead(head);
+    entries.subList(0, entries.size() - 1).clear();
+    return head;
+  }
+
+  @Override
+  public void close() {
+    tail.close();
+  }
+
+  private void collectEntries() throws InterruptedException, LogTruncatedException {
+    long deadlineNanos = System.nanoTime() + SEGMENT_DURATION.toNanos();
+    long byteCount = 0;
+    for (long remainingNanos = SEGMENT_DURATION.toNanos();
+        remainingNanos > 0 && byteCount < SEGMENT_BYTES;
+        remainingNanos = deadlineNanos - System.nanoTime()) {
+      for (CommittedEntry entry : tail.poll(Duration.ofNanos(remainingNanos))) {
+        entries.add(ArchiveEntries.encodeEntry(entry));
+        byteCount += entries.getLast().getSerializedSize();
+      }
+    }
+  }
+
+  private LogTail skipToEnd() {
+    entries.clear();
+    head =
+        head.toBuilder()
+            .setFirstIndex(log.submitBarrier().join().index())
+            .clearCheckpointSystemTime()
+            .build();
+    return log.openTail(head.getFirstIndex(), partitions);
+  }
+
+  private IOException createForkException() {
+    return new IOException(
+        "its entry %d is not in this cluster's log, as after a start from old disks; restore from it, or set a new archiveUrl"
+            .formatted(head.getLastIndex()));
+  }
+}

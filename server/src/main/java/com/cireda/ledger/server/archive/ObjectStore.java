@@ -1,0 +1,27 @@
+package com.cireda.ledger.server.archive;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Named objects, each of which appears whole or not at all. Thread-safe. */
+interface ObjectStore extends AutoCloseable {
+  /** {@code url} is a directory's absolute path, or as {@link S3ObjectStore} describes. */
+  static ObjectStore open(String url) {
+    return url.startsWith("s3://")
+        ? new S3ObjectStore(URI.create(url))
+        : new DirectoryObjectStore(
+            url.startsWith("file:") ? Path.of(URI.create(url)) : Path.of(url));
+  }
+
+  /** Returns once the object is durable. */
+  void putObject(String name, byte[] content) throws IOException;
+
+  Optional<byte[]> findObject(String name) throws IOException;
+
+  boolean hasObject(String name) throws IOException;
+
+  @Override
+  default void close() {}
+}

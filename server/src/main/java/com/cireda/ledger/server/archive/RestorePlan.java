@@ -1,0 +1,110 @@
+package com.cireda.ledger.server.archive;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.archive.wire.ArchiveEntry;
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * What a restore to one system time reads from an archive.
+ *
+ * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
+ * @param laterAccessChanges the archived changes of credentials and signing keys after {@code
+ *     systemTime}, oldest first
+ */
+public record RestorePlan(
+    String historyId,
+    ArchiveCheckpoint checkpoint,
+    List<String> segmentNames,
+    long systemTime,
+    List<CatalogChange> laterAccessChanges) {
+  /**
+   * Reads and so verifies the segments from the head back to the last checkpoint before {@code
+   * until}, which defaults to the latest restorable time.
+   */
+  public static RestorePlan read(Archive archive, OptionalLong until) throws IOException {
+    ArchiveHead head =
+        archive
+            .findHead()
+            .orElseThrow(() -> new IOException("the archive's object head is missing"));
+    long maxTime = until.orElse(Long.MAX_VALUE);
+    var names = new ArrayDeque<String>();
+    var accessChanges = new TreeMap<Long, CatalogChange>();
+    ArchiveCheckpoint checkpoint = null;
+    long nextIndex = 0;
+    long endTime = 0;
+    for (String name = head.getSegmentName(); !name.isEmpty(); ) {
+      ArchiveSegment segment = archive.readSegment(name);
+      List<ArchiveEntry> entries = segment.getEntriesList();
+      if (entries.getLast().getIndex() != nextIndex) {
+        names.clear();
+        endTime = entries.getLast().getSystemTime();
+      }
+      nextIndex = entries.getFirst().getIndex();
+      if (entries.getFirst().getSystemTime() <= maxTime) {
+        names.addFirst(name);
+      }
+      collectAccessChanges(entries, accessChanges);
+      if (checkpoint == null
+          && segment.hasCheckpoint()
+          && segment.getCheckpoint().getSystemTime() <= maxTime) {
+        checkpoint = segment.getCheckpoint();
+      }
+      if (checkpoint != null && nextIndex <= checkpoint.getMinIndex()) {
+        long systemTime = until.orElse(endTime);
+        if (systemTime > endTime) {
+          throw new IOException(
+              "the archive cannot restore %s; the nearest earlier time is %s"
+                  .formatted(
+                      Transactions.formatTime(systemTime), Transactions.formatTime(endTime)));
+        }
+        return new RestorePlan(
+            head.getHistoryId(),
+            checkpoint,
+            List.copyOf(names),
+            systemTime,
+            List.copyOf(accessChanges.tailMap(systemTime, false).values()));
+      }
+      name = segment.getPreviousName();
+    }
+    throw new IOException(
+        "the archive has no complete checkpoint"
+            + (until.isPresent() ? " before " + Transactions.formatTime(maxTime) : " yet"));
+  }
+
+  /** Reads and so verifies the checkpoint's files, and returns their size. */
+  public long verifyFiles(Archive archive) throws IOException {
+    long byteCount = 0;
+    for (ArchiveCheckpoint.StoreFile file : checkpoint.getFilesList()) {
+      for (String partName : file.getPartNamesList()) {
+        byteCount += archive.readObject(partName).length;
+      }
+    }
+    return byteCount;
+  }
+
+  private static void collectAccessChanges(
+      List<ArchiveEntry> entries, Map<Long, CatalogChange> changesByTime) throws IOException {
+    for (ArchiveEntry entry : entries) {
+      CatalogChange change = CatalogChange.parseFrom(entry.getBroadcast());
+      var access = CatalogChange.newBuilder();
+      if (change.hasCredential()) {
+        access.setCredential(change.getCredential());
+      }
+      if (change.hasSigningKeys()) {
+        access.setSigningKeys(change.getSigningKeys());
+      }
+      if (access.hasCredential() || access.hasSigningKeys()) {
+        changesByTime.put(entry.getSystemTime(), access.build());
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package com.cireda.ledger.server.cluster;
+
+import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.transport.PeerTransport;
+import com.cireda.ledger.server.transport.wire.CheckpointListing;
+import com.cireda.ledger.server.transport.wire.ChunkRequest;
+import com.cireda.ledger.server.transport.wire.PeerRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+
+/** Reads parts of the checkpoints of any node's stores, within the background budget. */
+public final class RemoteCheckpoints {
+  private final LocalReplicas replicas;
+  private final PeerTransport transport;
+  private final Reports reports;
+  private final BackgroundBudget budget;
+  private final CopyPacer pacer;
+
+  public RemoteCheckpoints(
+      NodeConfig config,
+      LocalReplicas replicas,
+      PeerTransport transport,
+      Reports reports,
+      BackgroundBudget budget) {
+    this.replicas = replicas;
+    this.transport = transport;
+    this.reports = reports;
+    this.budget = budget;
+    pacer = new CopyPacer((long) config.copyMiBPerSecond() << 20, System.nanoTime());
+  }
+
+  /** Chooses the same replica each time, as long as it serves, because each has other files. */
+  public Checkpoint openCheckpoint(int storeId) throws IOException, InterruptedException {
+    NodeAddress source =
+        replicas.getTopology().members().reversed().stream()
+            .filter(member -> reports.isServing(member.id(), storeId))
+            .findFirst()
+            .orElseThrow(() -> new IOException("no node serves " + Replica.formatName(storeId)))
+            .address();
+    return new Checkpoint(
+        source,
+        transport.callBulk(
+            source,
+            PeerRequest.newBuilder().setOpenCheckpointStoreId(storeId),
+            CheckpointListing::parseFrom));
+  }
+
+  /** A checkpoint that its node keeps while it is read. */
+  public final class Checkpoint implements AutoCloseable {
+    private final NodeAddress source;
+    private final CheckpointListing listing;
+
+    private Checkpoint(NodeAddress source, CheckpointListing listing) {
+      this.source = source;
+      this.listing = listing;
+    }
+
+    public CheckpointListing getListing() {
+      return listing;
+    }
+
+    public byte[] readRange(String fileName, long start, long end)
+        throws IOException, InterruptedException {
+      var range = ByteBuffer.allocate(Math.toIntExact(end - start));
+      var request =
+          ChunkRequest.newBuilder()
+              .setCheckpointId(listing.getCheckpointId())
+              .setFileName(fileName);
+      while (range.hasRemaining()) {
+        long startNanos = System.nanoTime();
+        byte[] chunk =
+            transport.callBulk(
+                source,
+                PeerRequest.newBuilder().setReadChunk(request.setOffset(start + range.position())),
+                reply -> reply);
+        if (chunk.length == 0) {
+          throw new IOException(fileName + " ends before offset " + end);
+        }
+        range.put(chunk, 0, Math.min(chunk.length, range.remaining()));
+        long endNanos =
+            pacer.reserveTransfer(
+                source.id(),
+                chunk.length,
+                startNanos,
+                nanos -> budget.scaleDuration(nanos, reports.getLast(source.id())));
+        TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
+      }
+      return range.array();
+    }
+
+    @Override
+    public void close() {
+      // If this is lost, the node closes the checkpoint after its idle timeout.
+      var _ =
+          transport.sendRequest(
+              source,
+              PeerRequest.newBuilder().setCloseCheckpointId(listing.getCheckpointId()),
+              reply -> reply);
+    }
+  }
+}
