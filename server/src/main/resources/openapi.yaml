@@ -1571,6 +1571,11 @@ paths:
       operationId: getReadiness
       summary: 200 once the node has caught up, otherwise 503
       security: []
+      parameters:
+        - name: role
+          in: query
+          description: "Checks one part only: the node's log may vote, if it is a voter; its gateway saves actions; or all its replicas serve."
+          schema: {enum: [voter, gateway, replica]}
       responses:
         "200":
           description: OK
@@ -1721,7 +1726,7 @@ components:
     Severity: {enum: [info, warning, critical]}
     ActionKind: {enum: [accept, dismiss, defer, observe, retract]}
     DecisionKind: {enum: [accept, dismiss, defer]}
-    Cause: {enum: [facts, time, rules, sourceRecovery, enrolment, identity]}
+    Cause: {enum: [facts, time, rules, sourceRecovery, enrolment, identity, suspension]}
     Problem:
       type: object
       required: [type, title, status, code, detail]

@@ -151,6 +151,7 @@ const CAUSE_TEXTS: Record<Schemas["Cause"], string> = {
   time: "the passage of time",
   rules: "a change of the rules",
   sourceRecovery: "a feed's recovery",
+  suspension: "a fault that prevents checking this member",
   enrolment: "an update of the member's details",
   identity: "a merge or split",
 };

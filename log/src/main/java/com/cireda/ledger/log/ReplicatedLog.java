@@ -49,6 +49,15 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   long readSystemTime(long index) throws IOException, LogTruncatedException;
 
+  /**
+   * Stops the ticks while this node leads, so that an idle log does not grow. Time then stands
+   * still.
+   */
+  void setTicksSuspended(boolean isSuspended);
+
+  /** Whether a current leader has suspended its ticks, and has no entry after {@code index}. */
+  boolean isIdleAt(long index);
+
   LogStatus getStatus();
 
   NodeMonitor getMonitor();

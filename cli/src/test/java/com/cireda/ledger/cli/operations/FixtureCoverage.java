@@ -119,6 +119,9 @@ final class FixtureCoverage {
           "cireda.Verdict.Reason.CONFLICT_BEFORE_RESTORE",
           "cireda.ReviewItem.Cause.RESTORE");
 
+  /** Only a defect in evaluation stores this. */
+  private static final String DEFECT_ONLY_NAME = "cireda.Cause.SUSPENSION";
+
   /** Only release 0.1.0 wrote these, so its fixture covers them. */
   private static final Set<String> FORMAT_1_NAMES =
       Set.of(
@@ -142,6 +145,7 @@ final class FixtureCoverage {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
+        .filter(name -> !name.equals(DEFECT_ONLY_NAME))
         .filter(name -> !FORMAT_1_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
         .toList();
   }

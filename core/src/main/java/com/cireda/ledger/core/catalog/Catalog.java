@@ -30,6 +30,7 @@ public final class Catalog {
   private final KeyValueReader reader;
   private final int partitionCount;
   private final Function<String, RuleBundle> compiler;
+  private final Suspensions suspensions = new Suspensions();
   private final LostIntervals lostIntervals;
   private final Directory directory;
   private final MergedIdFilter mergedIdFilter;
@@ -148,6 +149,10 @@ public final class Catalog {
   /** Compiles a bundle with the engine that apply uses. */
   public RuleBundle compileRules(String text) {
     return compiler.apply(text);
+  }
+
+  public Suspensions getSuspensions() {
+    return suspensions;
   }
 
   public LostIntervals getLostIntervals() {

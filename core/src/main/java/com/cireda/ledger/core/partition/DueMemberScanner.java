@@ -62,7 +62,9 @@ public final class DueMemberScanner {
   }
 
   private boolean needsScan(Catalog catalog, long appliedTime) {
-    return nextScanAt <= appliedTime || catalog.getEnvironments().getInvalidatedAt() > scannedAt;
+    return nextScanAt <= appliedTime
+        || catalog.getEnvironments().getInvalidatedAt() > scannedAt
+        || catalog.getSuspensions().getLastEndTime() > scannedAt;
   }
 
   private List<String> scanEvaluations(Catalog catalog, long appliedTime) {
@@ -84,7 +86,7 @@ public final class DueMemberScanner {
                 : common;
         if (Triggers.listWithoutFacts(evaluation, environment, freshness).isEmpty()) {
           addTimer(Keys.decodeId(row.key()), evaluation);
-        } else {
+        } else if (!catalog.getSuspensions().isSuspended(Keys.decodeId(row.key()), appliedTime)) {
           memberIds.add(Keys.decodeId(row.key()));
         }
       }

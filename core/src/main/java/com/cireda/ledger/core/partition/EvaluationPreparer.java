@@ -35,7 +35,15 @@ public final class EvaluationPreparer {
   /** The replica must have committed every entry up to {@code appliedTime}, and may be past it. */
   public Recomputation prepareRecomputation(Catalog catalog, long appliedTime, String memberId) {
     MemberStore.Head head = store.getHead(memberId);
-    Recomputation.Builder memo = head == null ? null : createMemo(catalog, appliedTime, head);
+    Recomputation.Builder memo;
+    try {
+      memo =
+          head == null || catalog.getSuspensions().isSuspended(memberId, appliedTime)
+              ? null
+              : createMemo(catalog, appliedTime, head);
+    } catch (RuntimeException | StackOverflowError | AssertionError _) {
+      memo = null; // The replicas evaluate the member, and suspend it if they all fail too.
+    }
     return (memo == null ? Recomputation.newBuilder() : memo).setMemberId(memberId).build();
   }
 

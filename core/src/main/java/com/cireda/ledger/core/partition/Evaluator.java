@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings members' recommendations up to date. */
@@ -62,7 +63,7 @@ final class Evaluator {
   void applyRecomputation(Recomputation recomputation, ApplyContext context) {
     String memberId = recomputation.getMemberId();
     store.getHeads().clearPendingMark(Keys.encode(memberId));
-    if (isCurrent(memberId, recomputation, context)) {
+    if (!context.isSuspended(memberId) && isCurrent(memberId, recomputation, context)) {
       MemberState state = writeMemo(memberId, recomputation, context);
       if (state != null) {
         store.putState(memberId, state, context);
@@ -124,6 +125,57 @@ final class Evaluator {
 
   /** Evaluates the member if it is out of date; otherwise returns {@code head} itself. */
   private MemberStore.Head refreshMember(MemberStore.Head head, ApplyContext context) {
+    return evaluateUnlessSuspended(head, context, () -> evaluateIfOutOfDate(head, context));
+  }
+
+  private MemberStore.Head evaluateUnlessSuspended(
+      MemberStore.Head head, ApplyContext context, Supplier<MemberStore.Head> evaluation) {
+    String memberId = head.member().getMemberId();
+    if (context.isSuspended(memberId)) {
+      return new MemberStore.Head(head.member(), writeSuspendedState(head, context));
+    }
+    try {
+      return evaluation.get();
+    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      // An earlier release may have applied its entry, and answered from it.
+      if (context.environment().engineVersion() < 4) {
+        throw e;
+      }
+      throw new EvaluationException(memberId, context.systemTime(), e);
+    }
+  }
+
+  /**
+   * Withdraws all recommendations and leaves every rule unassessed, without reading the chart. The
+   * evaluation keeps its time, so the next one reviews the corrections since then.
+   */
+  private MemberState writeSuspendedState(MemberStore.Head head, ApplyContext context) {
+    Member member = head.member();
+    pending.remove(member.getMemberId(), context.writer());
+    MemberState.Builder state =
+        head.state().toBuilder().setIdentityVersion(member.getIdentityVersion());
+    state.getRecommendationsBuilderList().stream()
+        .filter(recommendation -> !recommendation.hasWithdrawal())
+        .forEach(
+            recommendation -> recommendation.getWithdrawalBuilder().addCauses(Cause.SUSPENSION));
+    List<Rule> rules =
+        member.getMergedInto().isEmpty() ? context.environment().rules().getRules() : List.of();
+    state.setEvaluation(
+        Evaluation.newBuilder()
+            .setSystemTime(head.state().getEvaluation().getSystemTime())
+            .setHasUnreadEvidence(true)
+            .setRulesActivatedAt(Triggers.SUSPENDED_ACTIVATION_TIME)
+            .addAllIndeterminateRuleIds(rules.stream().map(Rule::id).toList()));
+    return state.build().equals(head.state())
+        ? head.state()
+        : writeResult(
+            member.getMemberId(),
+            EvaluationResult.newBuilder().setState(state).build(),
+            context.getFreshness(member),
+            context);
+  }
+
+  private MemberStore.Head evaluateIfOutOfDate(MemberStore.Head head, ApplyContext context) {
     String memberId = head.member().getMemberId();
     Evaluation evaluation = head.state().getEvaluation();
     Freshness freshness = context.getFreshness(head.member());
@@ -153,6 +205,16 @@ final class Evaluator {
    * inherited}.
    */
   MemberStore.Head evaluateChanged(
+      MemberStore.Head head,
+      Timeline timeline,
+      List<AppliedAction> inherited,
+      Cause cause,
+      ApplyContext context) {
+    return evaluateUnlessSuspended(
+        head, context, () -> evaluateTimeline(head, timeline, inherited, cause, context));
+  }
+
+  private MemberStore.Head evaluateTimeline(
       MemberStore.Head head,
       Timeline timeline,
       List<AppliedAction> inherited,
@@ -222,7 +284,9 @@ final class Evaluator {
       }
     }
     Evaluation evaluation =
-        state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
+        context.isSuspended(memberId)
+            ? state.getEvaluation()
+            : state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
     if (!state.getIsInFeed()
         && state.getRecommendationsCount() > 0

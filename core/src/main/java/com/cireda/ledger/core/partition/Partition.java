@@ -157,7 +157,8 @@ public final class Partition {
         systemTime,
         environment,
         environment.engineVersion() >= 4 ? new FeedIndexer(writer, systemTime) : writer,
-        new ReviewCollector(reader, environment));
+        new ReviewCollector(reader, environment),
+        catalog.getSuspensions());
   }
 
   public RecentRows getRecentRows() {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Why an evaluation is out of date. Apply and as-of reads share this definition. */
 public final class Triggers {
+  /** Marks a suspended member's evaluation, which is out of date under any rules. */
+  static final long SUSPENDED_ACTIVATION_TIME = Long.MAX_VALUE;
+
   private Triggers() {}
 
   /** Returns the causes other than facts, which need no chart. */
@@ -103,6 +106,9 @@ public final class Triggers {
       Freshness freshness,
       StoredChart chart,
       long chartTime) {
+    if (evaluation.getRulesActivatedAt() == SUSPENDED_ACTIVATION_TIME) {
+      return true;
+    }
     if (chart.isStreamed()
         && isSurelyCurrent(evaluation, environment, freshness, chart, chartTime)) {
       return false;

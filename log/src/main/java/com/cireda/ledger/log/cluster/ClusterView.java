@@ -66,6 +66,7 @@ public final class ClusterView implements NodeMonitor {
   private volatile List<Peer> members = List.of();
   private volatile NodeStatus ownAttachment = NodeStatus.getDefaultInstance();
   private volatile boolean pollRequested;
+  private volatile boolean areTicksSuspended;
   private int roundCount;
   private long lastPollNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
@@ -209,6 +210,14 @@ public final class ClusterView implements NodeMonitor {
     pollRequested = true;
   }
 
+  public void setTicksSuspended(boolean isSuspended) {
+    areTicksSuspended = isSuspended;
+  }
+
+  public boolean areTicksSuspended() {
+    return areTicksSuspended;
+  }
+
   public KnownVoters getKnownVoters() {
     return knownVoters;
   }
@@ -278,6 +287,7 @@ public final class ClusterView implements NodeMonitor {
     NodeStatus.Builder status =
         ownStatus.toBuilder()
             .setIncarnation(incarnation)
+            .setTicksSuspended(areTicksSuspended)
             .setInPreferredZone(layout.isInPreferredZone())
             .setMajorityDistanceNanos(computeMajorityDistanceNanos(ownStatus.getVoters()));
     for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {

@@ -174,6 +174,19 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public void setTicksSuspended(boolean isSuspended) {
+    view.setTicksSuspended(isSuspended);
+  }
+
+  @Override
+  public boolean isIdleAt(long index) {
+    StatusReport leader = view.getLeader();
+    return leader != null
+        && leader.status().getTicksSuspended()
+        && leader.status().getLastEntry().getIndex() <= index;
+  }
+
+  @Override
   public NodeMonitor getMonitor() {
     return view;
   }

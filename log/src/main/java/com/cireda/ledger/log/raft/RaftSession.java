@@ -46,6 +46,7 @@ public final class RaftSession implements AutoCloseable {
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
 
+  private final ClusterView view;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final LogStateMachine stateMachine;
@@ -80,6 +81,7 @@ public final class RaftSession implements AutoCloseable {
       VoteGate gate,
       LongConsumer commitListener)
       throws IOException {
+    this.view = view;
     Consumer<Throwable> failureListener = cause -> failure.compareAndSet(null, cause);
     RaftGroupId groupId = RaftGroupId.valueOf(getGroupId(config));
     stateMachine = new LogStateMachine(seed.initialState(), failureListener, commitListener);
@@ -166,7 +168,9 @@ public final class RaftSession implements AutoCloseable {
                 null, new IOException("thread " + thread.getName() + " has failed")));
     leadership.checkQuorum();
     leadership.moveLeadershipIfDue();
-    sequencer.tickIfIdle(tickIntervalNanos);
+    if (!view.areTicksSuspended()) {
+      sequencer.tickIfIdle(tickIntervalNanos);
+    }
     sampleSyncDelay();
     if (stateMachine.countUnappliedEntries() <= MAX_UNAPPLIED_ENTRIES) {
       succession.replaceLeaderIfDue();

@@ -19,7 +19,6 @@ import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.Update;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -54,13 +53,23 @@ class ReplicatedLogTest {
 
   /** Each retained entry takes heap, and no entry is discarded while a partition lacks replicas. */
   @Test
-  @KnownIssue("S10")
-  void idleLogDoesNotGrowWithoutTruncation() throws InterruptedException {
-    ReplicatedLog log = cluster.getLog(0);
-    long maxIndex = log.getStatus().committedIndex() + 10;
-    for (int pollCount = 0; pollCount < 600; pollCount++) {
-      assertThat(log.getStatus().committedIndex()).isLessThanOrEqualTo(maxIndex);
-      Thread.sleep(100);
+  void logWithSuspendedTicksDoesNotGrowAndConfirmsItsEnd(@TempDir Path ownDirectory)
+      throws Exception {
+    try (TestCluster idle = new TestCluster(ownDirectory, 4, 3).startAll()) {
+      IntStream.range(0, 3).forEach(node -> idle.getLog(node).setTicksSuspended(true));
+      ReplicatedLog log = idle.getLog(3);
+      long index = log.submitBarrier().join().index();
+
+      for (int pollCount = 0; pollCount < 40; pollCount++) {
+        assertThat(log.getStatus().committedIndex()).isLessThanOrEqualTo(index + 10);
+        Thread.sleep(100);
+      }
+
+      TestCluster.waitUntil(
+          "the log is idle", () -> log.isIdleAt(log.getStatus().committedIndex()));
+      assertThat(log.isIdleAt(index - 1)).isFalse();
+      idle.crashNodes(0, 1);
+      TestCluster.waitUntil("the lost quorum is noticed", () -> !log.isIdleAt(Long.MAX_VALUE));
     }
   }
 

@@ -98,7 +98,8 @@ public final class Restore {
                   // Releases before 0.3.0 recorded none.
                   Objects.requireNonNullElse(
                       saved.secretFingerprint(), new ClusterSecret(oldSecret).computeFingerprint()),
-                  saved.replacedFingerprints())
+                  saved.replacedFingerprints(),
+                  saved.suspensions())
               .withSecretFingerprint(fingerprint)
               .encode());
       catalog.flush();

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -60,6 +61,13 @@ public final class Controller {
                     addInitialVoters(topology, voterIds), plan.targetIds(), reports),
                 status);
     next = SecretAgreement.planSecret(next, voterIds, reports);
+    Catalog catalog = replicas.getCatalog().getCatalog();
+    next =
+        SuspensionPlanner.planSuspensions(
+            next,
+            reports,
+            catalog.getEnvironments().get(Long.MAX_VALUE).rulesActivatedAt(),
+            catalog::getPartition);
     if (!next.equals(topology)) {
       writer.submitTopology(next, null);
     } else if (mayChangeVoters(topology, voterIds, reports)) {

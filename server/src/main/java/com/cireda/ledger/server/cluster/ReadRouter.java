@@ -79,6 +79,17 @@ public final class ReadRouter {
     return routeReads(index, reads, true);
   }
 
+  /** Waiting for a halted partition would hold the admission slots that other requests need. */
+  public void requireNotHalted(List<? extends Read> reads) {
+    for (Read read : reads) {
+      if (reports.isHalted(read.partition()) && !isServedLocally(read.partition())) {
+        throw new LedgerException(
+            LedgerException.Code.UNAVAILABLE,
+            "no replica of partition " + read.partition() + " is serving");
+      }
+    }
+  }
+
   private List<List<Row>> routeReads(long index, List<? extends Read> reads, boolean isLarge) {
     try {
       long startNanos = System.nanoTime();

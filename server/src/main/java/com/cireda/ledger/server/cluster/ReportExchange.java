@@ -38,6 +38,8 @@ public final class ReportExchange implements AutoCloseable {
   private long sampledIndex;
   private long sampledNanos;
 
+  private long startedAt;
+
   public ReportExchange(String nodeId, ReplicatedLog log, LocalReplicas replicas, Reports reports) {
 
     this.nodeId = nodeId;
@@ -65,7 +67,10 @@ public final class ReportExchange implements AutoCloseable {
 
   /** Completes {@code report} with the state of the replicas, and publishes it. */
   public void publishReport(NodeReport.Builder report) {
-    NodeReport complete = addReplicas(report.setNodeId(nodeId)).build();
+    if (startedAt == 0 && replicas.isCaughtUp()) {
+      startedAt = replicas.getPosition().systemTime();
+    }
+    NodeReport complete = addReplicas(report.setNodeId(nodeId).setStartedAt(startedAt)).build();
     reports.recordReport(complete);
     log.getMonitor().publishAttachment(complete.toByteArray());
   }

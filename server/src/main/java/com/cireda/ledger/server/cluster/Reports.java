@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Reports implements Liveness {
   private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(1);
 
+  /** Above the time that an election, or the suspension of a member, takes. */
+  private static final Duration MIN_HALT_DURATION = Duration.ofSeconds(3);
+
   /** Above the time that a restart takes. */
   private static final Duration URGENT_DEAD_NODE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -33,6 +36,7 @@ public final class Reports implements Liveness {
   private final AtomicLong divergenceCount = new AtomicLong();
   private final AtomicLong lostServerCount = new AtomicLong();
   private final Set<ReplicaId> servers = new HashSet<>();
+  private final Map<Integer, Long> unservedSinceNanos = new ConcurrentHashMap<>();
   private final Duration deadNodeTimeout;
   private final LongSupplier nanoClock;
   private volatile boolean isRepairUrgent;
@@ -69,12 +73,25 @@ public final class Reports implements Liveness {
       lostServerCount.incrementAndGet();
     }
     for (int partition = 0; partition < topology.placements().size(); partition++) {
+      boolean isServed = false;
       for (String nodeId : topology.getPlacement(partition).listHolders()) {
         if (isServing(nodeId, partition)) {
           servers.add(new ReplicaId(nodeId, partition));
+          isServed = true;
         }
       }
+      if (isServed) {
+        unservedSinceNanos.remove(partition);
+      } else {
+        unservedSinceNanos.putIfAbsent(partition, nanoClock.getAsLong());
+      }
     }
+  }
+
+  /** Whether no replica has served the partition for so long that a request should not wait. */
+  boolean isHalted(int partition) {
+    Long sinceNanos = unservedSinceNanos.get(partition);
+    return sinceNanos != null && nanoClock.getAsLong() - sinceNanos > MIN_HALT_DURATION.toNanos();
   }
 
   /** Shortens the dead-node timeout while the log outgrows its budget for lack of replicas. */

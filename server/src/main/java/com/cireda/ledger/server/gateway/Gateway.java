@@ -7,6 +7,7 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.api.HealthChecks;
+import com.cireda.ledger.server.gateway.api.SyncRoutes;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
@@ -84,7 +85,10 @@ public final class Gateway implements AutoCloseable {
                 tokens,
                 new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
                 ledger.getAccess()::isKnownRevoked,
-                runtime::isReady,
+                route ->
+                    runtime.isReady()
+                        || (route.path().equals(SyncRoutes.SYNC_PATH)
+                            && runtime.isReadyAs(NodeRuntime.Role.GATEWAY)),
                 runtime::getRefusalDetail,
                 () -> runtime.hasSlowLink() && (!runtime.isReady() || admission.isBehindPeers()),
                 admission,

@@ -64,7 +64,7 @@ final class RoutingTable {
     var sessions = new SessionRoutes(ledger, tokens);
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
-            new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
+            new SyncRoutes(ledger, keyRing, versionCache, runtime).getRoutes(),
             new NewsRoutes(news).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
             new TabletRoutes(ledger).getRoutes(),

@@ -134,9 +134,10 @@ public final class NodeCluster implements Cluster {
 
   /** Rows for which the request must wait are dropped meanwhile, and read again. */
   @SuppressWarnings("UnusedVariable") // An interpreted frame would keep the rows reachable.
-  private static List<List<Row>> readWithinMemory(
+  private List<List<Row>> readWithinMemory(
       List<? extends Read> reads, Supplier<List<List<Row>>> reader) {
     Cancellation.checkCurrent();
+    router.requireNotHalted(reads);
     WorkingMemory.Reservation reservation = WorkingMemory.findCurrent();
     List<List<Row>> answers = reader.get();
     long byteCount = 0;

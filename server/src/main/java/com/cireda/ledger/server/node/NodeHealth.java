@@ -23,6 +23,7 @@ import com.cireda.ledger.server.transport.wire.StoreReport;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,11 +56,13 @@ final class NodeHealth {
   private final LocalReplicas replicas;
   private final Reports reports;
   private final long secretFingerprint;
+  private final boolean wasBootstrapped;
 
   // Once the node has started, other nodes answer for a replica that fails, so it stays ready.
   private volatile boolean started;
   private volatile boolean ready;
   private volatile boolean checksTokens;
+  private volatile boolean savesActionsOnly;
   private volatile String refusalDetail = STATUS_HINT;
 
   NodeHealth(
@@ -67,7 +70,9 @@ final class NodeHealth {
       ReplicatedLog log,
       LocalReplicas replicas,
       Reports reports,
-      long secretFingerprint) {
+      long secretFingerprint)
+      throws IOException {
+    wasBootstrapped = new BootstrapMarker(config).isPresent();
     this.secretFingerprint = secretFingerprint;
     nodeId = config.node().id();
     preferredLeaderZone = config.preferredLeaderZone();
@@ -82,6 +87,14 @@ final class NodeHealth {
 
   String getRefusalDetail() {
     return refusalDetail;
+  }
+
+  boolean savesActionsOnly() {
+    return savesActionsOnly;
+  }
+
+  boolean isVoterReady() {
+    return log.getStatus().role() != LogStatus.Role.RECOVERING;
   }
 
   boolean canCheckTokens() {
@@ -119,6 +132,16 @@ final class NodeHealth {
             && !isCutOff()
             && SecretAgreement.isInForce(secretFingerprint, replicas.getTopology(), reports);
     ready = acceptsOperations() && listClusterWaitReasons().isEmpty();
+    // A ready node gives a tablet its verdicts and packages too, so it must not be sent here.
+    savesActionsOnly =
+        !ready
+            && wasBootstrapped
+            && checksTokens
+            && isMember()
+            && listClusterWaitReasons().isEmpty()
+            && replicas.getTopology().members().stream()
+                .map(Member::id)
+                .noneMatch(id -> reports.isReachable(id) && reports.getLast(id).getReady());
     refusalDetail =
         ready
             ? STATUS_HINT
@@ -178,7 +201,8 @@ final class NodeHealth {
             IntStream.range(0, topology.placements().size())
                 .mapToObj(partition -> listServingIds(topology, partition))
                 .toList()),
-        preferredLeaderZone);
+        preferredLeaderZone,
+        topology.suspensions());
   }
 
   /** Without a catalog, this node knows only the voters. */

@@ -34,6 +34,7 @@ import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -246,6 +247,9 @@ final class NodeServices implements NodeRuntime {
     reports.setRepairUrgent(
         lacksReplicas
             && LogTruncation.measureUsedBytes(logStatus, logBudgetBytes) > logBudgetBytes);
+    boolean isLogFull = lacksReplicas && LogTruncation.isFull(logStatus);
+    // No node is ready then, and ticks alone would exhaust the heap.
+    log.setTicksSuspended(isLogFull);
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
@@ -254,7 +258,8 @@ final class NodeServices implements NodeRuntime {
             .setReady(health.isReady())
             .setChecksTokens(health.canCheckTokens())
             .setSecretFingerprint(secretFingerprint)
-            .setLogFull(lacksReplicas && LogTruncation.isFull(logStatus))
+            .putAllEvaluationFailures(supervisor.getEvaluationFailures())
+            .setLogFull(isLogFull)
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setPreparedRulesIndex(rulePreparation.getPreparedIndex())
             .setDivergenceCount(audit.getDivergenceCount())
@@ -297,6 +302,7 @@ final class NodeServices implements NodeRuntime {
       new IndexBuilder(cluster).indexUnlinkedCharts();
       new EarlierSplits(cluster).repairSplits();
       health.markStarted();
+      new BootstrapMarker(config).writeMarker();
     }
   }
 
@@ -354,6 +360,15 @@ final class NodeServices implements NodeRuntime {
   @Override
   public String getRefusalDetail() {
     return health.getRefusalDetail();
+  }
+
+  @Override
+  public boolean isReadyAs(Role role) {
+    return switch (role) {
+      case VOTER -> health.isVoterReady();
+      case GATEWAY -> health.isReady() || health.savesActionsOnly();
+      case REPLICA -> replicas.isReceivingEntries() && supervisor.listProblems().isEmpty();
+    };
   }
 
   @Override

@@ -127,6 +127,8 @@ final class ApplyLoop {
       }
       rowSink.flushRows();
       var _ = SyncStage.APPLY_ROUND.recordSince(startNanos);
+    } else if (log.isIdleAt(router.getPosition().index())) {
+      router.recordIdleLog();
     }
     if (router.getPosition().index() >= catchUpIndex) {
       catalog.markCaughtUp();

@@ -25,7 +25,7 @@ public final class CatalogReplica extends Replica {
     EntryControls.requireSupported(catalog.getEnvironments().get(Long.MAX_VALUE).engineVersion());
     byte[] stored = store.getAttachment();
     if (stored != null) {
-      topology = decodeTopology(stored);
+      setTopology(decodeTopology(stored));
     }
   }
 
@@ -59,8 +59,11 @@ public final class CatalogReplica extends Replica {
       var writes = new WriteSet();
       Topology nextTopology = topology;
       if (!encodedTopology.isEmpty()) {
-        nextTopology = decodeTopology(encodedTopology.toByteArray());
-        writes.putAttachment(encodedTopology.toByteArray());
+        Topology proposed = decodeTopology(encodedTopology.toByteArray());
+        nextTopology = proposed.withEntryTime(position.systemTime());
+        // An earlier release's encoding is stored unchanged.
+        writes.putAttachment(
+            nextTopology.equals(proposed) ? encodedTopology.toByteArray() : nextTopology.encode());
       }
       CatalogChange change =
           broadcast == null
@@ -71,9 +74,16 @@ public final class CatalogReplica extends Replica {
       }
       catalog.applyChange(position.systemTime(), change, writes);
       commitWrites(position, writes);
-      topology = nextTopology;
+      setTopology(nextTopology);
     }
     catalog.advancePosition(position);
+  }
+
+  private void setTopology(Topology next) {
+    if (!next.suspensions().equals(topology.suspensions())) {
+      catalog.getSuspensions().replaceSuspensions(next.suspensions());
+    }
+    topology = next;
   }
 
   private Topology decodeTopology(byte[] encoded) {

@@ -1,9 +1,11 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.core.partition.EvaluationException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,11 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
     HALT
   }
 
-  static Fault of(Throwable cause, @Nullable Fault previous) {
+  static Fault of(Throwable failure, @Nullable Fault previous) {
+    Throwable cause =
+        failure instanceof EvaluationException
+            ? Objects.requireNonNull(failure.getCause())
+            : failure;
     int count = previous == null ? 1 : previous.count + 1;
     long delayNanos = RETRY_STEP.toNanos() * Math.min(count - 1, MAX_RETRY_STEP_COUNT);
     return new Fault(

@@ -3,16 +3,21 @@ package com.cireda.ledger.server.replica;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.cireda.ledger.core.partition.EvaluationException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.server.transport.wire.EvaluationFailure;
 import com.cireda.ledger.store.Store;
+import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,6 +44,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final ServedDigests servedDigests;
   private final ExecutorService catchUpThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).daemon().factory());
+  private final Map<Integer, EvaluationFailure> evaluationFailures = new ConcurrentHashMap<>();
   private boolean hasOpenedStores;
 
   public ReplicaSupervisor(
@@ -118,6 +124,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       boolean isAssigned = assigned.contains(partition);
       if (replica == null && !isAssigned) {
         recovery.deleteStore(partition);
+        evaluationFailures.remove(partition);
       } else if (replica == null) {
         if (recovery.prepareStore(partition, applyLoop.getRouter().getPosition().index())) {
           prepared.add(partition);
@@ -126,6 +133,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         closePartition(applyLoop, replica);
       } else if (replica.isServing()) {
         recovery.clearFault(partition);
+        evaluationFailures.remove(partition);
       }
     }
     if (!prepared.isEmpty()) {
@@ -180,6 +188,23 @@ public final class ReplicaSupervisor implements AutoCloseable {
     if (failure != null) {
       recovery.recordFault(replica.getStoreId(), failure);
     }
+    // Suspending a member at an entry that this node has served would change past answers.
+    if (failure instanceof EvaluationException e
+        && !(e.getCause() instanceof StoreException)
+        && e.getSystemTime() > replica.getDigests().getServedDigest().getSystemTime()) {
+      evaluationFailures.put(
+          replica.getStoreId(),
+          EvaluationFailure.newBuilder()
+              .setMemberId(e.getMemberId())
+              .setSystemTime(e.getSystemTime())
+              .setDescription(Fault.of(e, null).description())
+              .build());
+    }
+  }
+
+  /** Returns, by partition, the failed evaluations at which replicas have halted. */
+  public Map<Integer, EvaluationFailure> getEvaluationFailures() {
+    return Map.copyOf(evaluationFailures);
   }
 
   private void closeAll(ApplyLoop applyLoop) {

@@ -64,6 +64,11 @@ final class SliceRouter {
     return logOffset.get();
   }
 
+  /** Counts as an entry: the log has confirmed that there is no later one. */
+  void recordIdleLog() {
+    lastEntryNanos = System.nanoTime();
+  }
+
   long getLastEntryNanos() {
     return lastEntryNanos;
   }

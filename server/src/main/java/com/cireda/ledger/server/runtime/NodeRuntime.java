@@ -31,6 +31,18 @@ public interface NodeRuntime {
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
 
+  /** The parts of a node that become ready separately. */
+  enum Role {
+    /** Its log may vote, or it is no voter. */
+    VOTER,
+    /** It saves actions. While its replicas replay, it does so only if no other node is ready. */
+    GATEWAY,
+    /** Its catalog and all of its partitions serve. */
+    REPLICA
+  }
+
+  boolean isReadyAs(Role role);
+
   /** Returns what any client may be told while this node is not ready. Does not block. */
   String getRefusalDetail();
 

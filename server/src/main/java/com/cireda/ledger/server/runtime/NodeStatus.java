@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.runtime;
 
+import com.cireda.ledger.core.catalog.Suspensions.Suspension;
 import com.cireda.ledger.server.topology.Zones;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ public record NodeStatus(
     Map<String, Long> clockSkewMillis,
     List<Member> nodes,
     List<ZoneStatus> zones,
-    @Nullable String preferredLeaderZone) {
+    @Nullable String preferredLeaderZone,
+    List<Suspension> suspensions) {
   /** Starts the item of {@code waitingFor} that names the partitions which no node serves. */
   public static final String UNSERVED_PREFIX = "a serving replica of ";
 
@@ -48,7 +50,8 @@ public record NodeStatus(
             degraded,
             listClockWarnings().stream(),
             findZoneWarning().stream(),
-            findPreferenceWarning().stream())
+            findPreferenceWarning().stream(),
+            streamSuspensionWarnings())
         .flatMap(warnings -> warnings)
         .toList();
   }
@@ -62,6 +65,14 @@ public record NodeStatus(
         .map(
             "zone %s has a majority of the voters, so losing it can lose acknowledged writes; start the nodes of the other zones"
                 ::formatted);
+  }
+
+  private Stream<String> streamSuspensionWarnings() {
+    return suspensions.stream()
+        .filter(suspension -> !suspension.hasEnded())
+        .map(suspension ->
+            "member %s is suspended and gets no advice, because its evaluation fails with %s"
+                .formatted(suspension.memberId(), suspension.failure()));
   }
 
   private Optional<String> findPreferenceWarning() {

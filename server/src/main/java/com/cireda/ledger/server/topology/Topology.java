@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.topology;
 
+import com.cireda.ledger.core.catalog.Suspensions.Suspension;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param placements indexed by partition
  * @param secretFingerprint that of the cluster secret in force; null until a leader records one
  * @param replacedFingerprints those of the secrets that were in force earlier
+ * @param suspensions the ended ones stay, for replays
  */
 // Storage format 1 has this property.
 @JsonIgnoreProperties("engineVersion")
@@ -35,8 +37,10 @@ public record Topology(
     List<Member> members,
     List<Placement> placements,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long secretFingerprint,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replacedFingerprints) {
-  public static final Topology NONE = new Topology(0, List.of(), List.of(), null, List.of());
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replacedFingerprints,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Suspension> suspensions) {
+  public static final Topology NONE =
+      new Topology(0, List.of(), List.of(), null, List.of(), List.of());
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -93,6 +97,7 @@ public record Topology(
     members = List.copyOf(members);
     placements = List.copyOf(placements);
     replacedFingerprints = List.copyOf(Objects.requireNonNullElse(replacedFingerprints, List.of()));
+    suspensions = List.copyOf(Objects.requireNonNullElse(suspensions, List.of()));
   }
 
   public static Topology decode(byte[] json) {
@@ -199,7 +204,8 @@ public record Topology(
     var changed = new ArrayList<>(withoutMember(member.id()).members);
     changed.add(member);
     changed.sort(Comparator.comparing(Member::id));
-    return new Topology(version, changed, placements, secretFingerprint, replacedFingerprints);
+    return new Topology(
+        version, changed, placements, secretFingerprint, replacedFingerprints, suspensions);
   }
 
   public Topology withoutMember(String nodeId) {
@@ -208,11 +214,13 @@ public record Topology(
         members.stream().filter(other -> !other.id().equals(nodeId)).toList(),
         placements,
         secretFingerprint,
-        replacedFingerprints);
+        replacedFingerprints,
+        suspensions);
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, members, placements, secretFingerprint, replacedFingerprints);
+    return new Topology(
+        newVersion, members, placements, secretFingerprint, replacedFingerprints, suspensions);
   }
 
   /** Oldest first. Never publish them: an upgraded cluster's storage keys derive from the first. */
@@ -222,10 +230,25 @@ public record Topology(
 
   public Topology withSecretFingerprint(long fingerprint) {
     List<Long> replaced = streamFingerprints().filter(earlier -> earlier != fingerprint).toList();
-    return new Topology(version, members, placements, fingerprint, replaced);
+    return new Topology(version, members, placements, fingerprint, replaced, suspensions);
+  }
+
+  public Topology withSuspensions(List<Suspension> next) {
+    return new Topology(
+        version, members, placements, secretFingerprint, replacedFingerprints, next);
+  }
+
+  /** Returns this proposal as an entry with {@code systemTime} establishes it. */
+  public Topology withEntryTime(long systemTime) {
+    return withSuspensions(
+        suspensions.stream()
+            .map(period ->
+                period.endTime() == Suspension.ENTRY_TIME ? period.withEndTime(systemTime) : period)
+            .toList());
   }
 
   Topology withPlacements(List<Placement> newPlacements) {
-    return new Topology(version, members, newPlacements, secretFingerprint, replacedFingerprints);
+    return new Topology(
+        version, members, newPlacements, secretFingerprint, replacedFingerprints, suspensions);
   }
 }

@@ -45,6 +45,7 @@ final class InMemoryLog {
                       appendEntry(new byte[0], EntryControls.encodePlain()));
               case "readSystemTime" -> (long) arguments[0] * ENTRY_INTERVAL_MICROS;
               case "openTail" -> new Tail((long) arguments[0], sliceFilter);
+              case "isIdleAt" -> false;
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }

@@ -103,6 +103,7 @@ class ReadRouterTest {
             members,
             List.of(new Topology.Placement(List.of("n1", "n2"), null, null)),
             null,
+            List.of(),
             List.of()));
     return replicas;
   }

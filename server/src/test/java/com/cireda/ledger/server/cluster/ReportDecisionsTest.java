@@ -100,7 +100,8 @@ class ReportDecisionsTest {
     Topology initial = PlacementPlanner.planInitial(TestNodes.createAddresses(6, 3), Set.of(), 1);
     // As after the loss of the zone of n3: n1 and n4 share a zone.
     var placement = new Topology.Placement(List.of("n1", "n4", "n2"), null, null);
-    var repaired = new Topology(1, initial.members(), List.of(placement), null, List.of());
+    var repaired =
+        new Topology(1, initial.members(), List.of(placement), null, List.of(), List.of());
     List<String> voterIds = List.of("n1", "n2", "n4", "n5");
     voterIds.forEach(
         id -> reports.recordReport(createReport(id, id.equals("n2") ? 100 : 300).build()));
@@ -117,7 +118,7 @@ class ReportDecisionsTest {
   void returnedZoneGetsItsVoterBeforeItsReplicas() {
     Topology initial = PlacementPlanner.planInitial(TestNodes.createAddresses(6, 3), Set.of(), 1);
     var placement = new Topology.Placement(List.of("n1", "n4", "n2"), "n3", "n4");
-    var moving = new Topology(1, initial.members(), List.of(placement), null, List.of());
+    var moving = new Topology(1, initial.members(), List.of(placement), null, List.of(), List.of());
     moving.members().forEach(member -> reports.recordReport(createReport(member.id(), 0).build()));
 
     assertThat(Controller.mayChangeVoters(moving, Set.of("n1", "n2", "n4", "n5"), reports))

@@ -10,7 +10,9 @@ import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.runtime.NodeRuntime;
@@ -18,9 +20,13 @@ import com.cireda.ledger.server.runtime.NodeStatus;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Health, status and metrics of this node, and the operations on its runtime. */
 public final class NodeRoutes {
+  private static final EnumNames<NodeRuntime.Role> ROLES =
+      new EnumNames<>(List.of(NodeRuntime.Role.values()));
+
   private final Ledger ledger;
   private final NodeRuntime runtime;
   private final PrometheusMeterRegistry meters;
@@ -46,15 +52,19 @@ public final class NodeRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/health", Access.PUBLIC, _ -> Reply.ofJson(json -> json.put("status", "up"))),
-        Route.get("/ready", Access.PUBLIC, _ -> getReadiness()).requireReadyNode(),
+        Route.get("/ready", Access.PUBLIC, this::getReadiness),
         Route.get("/metrics", Access.PUBLIC, _ -> getMetrics()),
         Route.get("/v1/status", Access.ANY_USER, _ -> getStatus()).withPriority(Priority.STATUS),
         Route.post("/v1/admin/compact", Access.ADMIN, _ -> compactStores()));
   }
 
-  private Reply getReadiness() {
+  private Reply getReadiness(Request request) {
+    Optional<NodeRuntime.Role> role = request.findQuery("role", ROLES::parse);
+    if (!role.map(runtime::isReadyAs).orElseGet(runtime::isReady)) {
+      throw Problem.NOT_READY.toException(runtime.getRefusalDetail());
+    }
     healthChecks.recordCheck();
-    if (admission.isBehindPeers()) {
+    if (role.isEmpty() && admission.isBehindPeers()) {
       throw Problem.OVERLOADED.toException(
           "Syncs wait much longer on this node than on the others");
     }

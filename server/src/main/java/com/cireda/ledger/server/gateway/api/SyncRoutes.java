@@ -10,6 +10,7 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.IncrementalSync;
@@ -17,6 +18,7 @@ import com.cireda.ledger.server.gateway.sync.SyncCodec;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.metrics.SyncStage;
 import com.cireda.ledger.server.metrics.SyncTimer;
+import com.cireda.ledger.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +26,18 @@ import java.util.concurrent.Executor;
 
 /** The sync, and the public keys that verify its packages. */
 public final class SyncRoutes {
+  public static final String SYNC_PATH = "/v1/devices/{deviceId}/sync";
+
   private static final int MAX_SYNC_BYTES = 8 << 20;
 
   private final Ledger ledger;
+  private final NodeRuntime runtime;
   private final SigningKeyRing keyRing;
   private final VersionCache versionCache;
 
-  public SyncRoutes(Ledger ledger, SigningKeyRing keyRing, VersionCache versionCache) {
+  public SyncRoutes(
+      Ledger ledger, SigningKeyRing keyRing, VersionCache versionCache, NodeRuntime runtime) {
+    this.runtime = runtime;
     this.ledger = ledger;
     this.keyRing = keyRing;
     this.versionCache = versionCache;
@@ -39,7 +46,7 @@ public final class SyncRoutes {
   public List<Route> getRoutes() {
     Access device = Access.of(Role.DEVICE);
     return List.of(
-        Route.postAsync("/v1/devices/{deviceId}/sync", device, this::startSync)
+        Route.postAsync(SYNC_PATH, device, this::startSync)
             .withPriority(Priority.SYNC)
             .withMaxBodyBytes(MAX_SYNC_BYTES),
         Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet())
@@ -55,6 +62,10 @@ public final class SyncRoutes {
             request.findHeader("Content-Type"),
             request.findHeader("Accept"),
             request.getBody());
+    // While replicas replay, the log can save actions, but no package can be delivered.
+    if (codec.getRequest().actions().isEmpty() && !runtime.isReady()) {
+      throw Problem.NOT_READY.toException(runtime.getRefusalDetail());
+    }
     IncrementalSync incremental = codec.findIncrementalSync(ledger, request);
     if (incremental != null) {
       return incremental.startSync(eventLoop);

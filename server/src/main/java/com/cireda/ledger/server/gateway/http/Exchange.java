@@ -67,7 +67,7 @@ final class Exchange implements Ticket.Task {
             ? Priority.BACKFILL
             : route.priority();
     if (services.limiter().isDraining()
-        || (route.needsReadyNode() && !node.readiness().getAsBoolean())) {
+        || (route.needsReadyNode() && !node.readiness().test(route))) {
       throw Problem.NOT_READY.toException(node.refusalDetail().get());
     }
     if (priority == Priority.SYNC

@@ -22,7 +22,7 @@ public record ExchangeContext(
     Tokens tokens,
     Function<Principal, Credential> authenticator,
     Predicate<Principal> isRevoked,
-    BooleanSupplier readiness,
+    Predicate<Route> readiness,
     Supplier<String> refusalDetail,
     BooleanSupplier hasSlowLink,
     Admission admission,

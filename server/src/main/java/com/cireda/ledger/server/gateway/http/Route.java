@@ -71,11 +71,6 @@ public record Route(
         .withMaxBodyBytes(MAX_BATCH_BYTES);
   }
 
-  /** Refuses a public route too while the node is not ready, as its state may be outdated. */
-  public Route requireReadyNode() {
-    return new Route(method, path, access, priority, maxBodyBytes, true, handler);
-  }
-
   /** A route that moves to {@link Priority#STATUS} is also served while the node is not ready. */
   public Route withPriority(Priority newPriority) {
     return new Route(

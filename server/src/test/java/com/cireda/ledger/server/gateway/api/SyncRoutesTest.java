@@ -10,7 +10,7 @@ class SyncRoutesTest {
   /** A tablet accepts no package without the keys, so reads must not delay their download. */
   @Test
   void everyRouteOfATabletHasThePriorityOfASync() {
-    assertThat(new SyncRoutes(null, null, null).getRoutes())
+    assertThat(new SyncRoutes(null, null, null, null).getRoutes())
         .map(Route::priority)
         .containsOnly(Priority.SYNC);
   }

@@ -151,7 +151,7 @@ class HttpsServerTest {
                 new Tokens(new ClusterSecret("secret"), "admin-token"),
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
                 _ -> isRevoked,
-                () -> isReady,
+                _ -> isReady,
                 () -> "This node is not ready",
                 () -> false,
                 ADMISSION,
