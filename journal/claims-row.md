@@ -40,7 +40,9 @@ generator shared four cores of a saturated machine, where periodic work and comp
   files would remove most of that, but needs a recovery rule beside the atomic flush. It was not built.
 - The log's cost is per entry and per second, and this run had a quarter of the reference cluster's rate.
 
+A fact took 57 bytes in one checked `storm` at 4% of the population, against a goal of 42. Nothing here reduces that, and the standard population was not measured.
+
 ## Patient imports
 
 They had become 1.3 times slower than in 0.3.0 (8.1 s against 6.2 for 15,000, one run each). Of 413 µs a patient, 21 were scans for the start of an engine version, which is now cached,
-and 42 a search of all undrained dependencies, which are now hashed by their target.
+and 42 a search of all undrained dependencies, which are now hashed by their target. A patient then took 309 µs and the import 6.9 s, against 293 µs in 0.3.0.
