@@ -20,8 +20,12 @@ final class CaseloadCache {
   private static final int STRIPE_COUNT = 16;
   private static final int SLOT_COUNT = 1 << 16;
 
-  private final ByteCache caseloads = new ByteCache(CacheSizes.CASELOAD_BYTES, STRIPE_COUNT);
+  private final ByteCache caseloads;
   private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);
+
+  CaseloadCache(long maxBytes) {
+    caseloads = new ByteCache(maxBytes, STRIPE_COUNT);
+  }
 
   /** Returns null unless the cached visits are those as of {@code asOf}. */
   @Nullable Caseload findCaseload(String clinicianId, long asOf) {

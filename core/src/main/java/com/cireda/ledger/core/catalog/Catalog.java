@@ -52,18 +52,19 @@ public final class Catalog {
       KeyValueReader reader,
       Position position,
       int partitionCount,
-      Function<String, RuleBundle> compiler) {
+      Function<String, RuleBundle> compiler,
+      CacheSizes cacheSizes) {
     this.reader = reader;
     this.position = position;
     this.partitionCount = partitionCount;
     this.compiler = compiler;
     lostIntervals = new LostIntervals(reader);
-    directory = new Directory(reader);
-    probableMatches = new ProbableMatches(reader, directory, position.systemTime());
+    directory = new Directory(reader, cacheSizes);
+    probableMatches = new ProbableMatches(reader, directory, position.systemTime(), cacheSizes);
     indexBuilds = new IndexBuilds(reader);
-    schedule = new Schedule(reader, directory);
+    schedule = new Schedule(reader, directory, cacheSizes);
     reviewIndex = new ReviewIndex(reader);
-    credentials = new Credentials(reader);
+    credentials = new Credentials(reader, cacheSizes);
     quarantine = new Quarantine(reader, new LatentItems(reader, directory));
     disputes = new DisputeIndex(reader, quarantine);
     appliedRequests = new AppliedRequests(reader);

@@ -28,10 +28,10 @@ public final class Credentials {
   private final VersionedTable<SigningKeys> signingKeys;
   private volatile Versions<SigningKeys> signingKeyVersions;
 
-  Credentials(KeyValueReader reader) {
+  Credentials(KeyValueReader reader, CacheSizes cacheSizes) {
     this.reader = reader;
     credentials = VersionedTable.of(reader, Table.CREDENTIALS, Credential.parser());
-    cache = new HistoryCache<>(credentials, CacheSizes.CREDENTIAL_BYTES);
+    cache = new HistoryCache<>(credentials, cacheSizes.getCredentialBytes());
     signingKeys = VersionedTable.of(reader, Table.SETTINGS, SigningKeys.parser());
     signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
   }

@@ -45,9 +45,9 @@ public final class Directory {
   private volatile long linksChangedAt;
   private volatile long identityChangedAt;
 
-  Directory(KeyValueReader reader) {
+  Directory(KeyValueReader reader, CacheSizes cacheSizes) {
     members = VersionedTable.of(reader, Table.MEMBERS, Member.parser());
-    memberCache = new HistoryCache<>(members, CacheSizes.MEMBER_BYTES);
+    memberCache = new HistoryCache<>(members, cacheSizes.getMemberBytes());
     links = new Links(reader);
     sourcePatients = new SourcePatients(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());

@@ -41,10 +41,11 @@ public final class ProbableMatches {
   private final UnmatchedMemberCache unmatchedMembers;
   private volatile boolean isEmpty;
 
-  ProbableMatches(KeyValueReader reader, Directory directory, long openedAt) {
+  ProbableMatches(
+      KeyValueReader reader, Directory directory, long openedAt, CacheSizes cacheSizes) {
     this.reader = reader;
     this.directory = directory;
-    unmatchedMembers = new UnmatchedMemberCache(openedAt);
+    unmatchedMembers = new UnmatchedMemberCache(openedAt, cacheSizes.getMemberCount());
     isEmpty = reader.scan(Table.MATCH_CANDIDATES, Keys.FIRST, Keys.LAST, 1, false).isEmpty();
   }
 

@@ -50,7 +50,7 @@ public final class Schedule {
   private static final int MAX_CHANGED_CLINICIAN_COUNT = 100_000;
   private static final long AFFINITY_MICROS = TimeUnit.DAYS.toMicros(4);
 
-  private final CaseloadCache caseloads = new CaseloadCache();
+  private final CaseloadCache caseloads;
   private final Set<String> changedClinicianIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> syncTimesByClinician = new ConcurrentHashMap<>();
   private final Directory directory;
@@ -59,7 +59,8 @@ public final class Schedule {
   private final VersionedTable<Visit> visitsByMember;
   private final VisitedMemberFilter visitedMembers;
 
-  Schedule(KeyValueReader reader, Directory directory) {
+  Schedule(KeyValueReader reader, Directory directory, CacheSizes cacheSizes) {
+    caseloads = new CaseloadCache(cacheSizes.getCaseloadBytes());
     this.directory = directory;
 
     visitsById = VersionedTable.of(reader, Table.VISITS, Visit.parser());

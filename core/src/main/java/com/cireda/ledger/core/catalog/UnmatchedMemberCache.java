@@ -12,15 +12,15 @@ final class UnmatchedMemberCache {
   private static final int SLOT_COUNT = 1 << 16;
   private static final int DATE_LENGTH = "1950-01-02".length();
 
-  private final Cache<String, Long> checkTimes =
-      CacheBuilder.newBuilder().maximumSize(CacheSizes.MEMBER_COUNT).build();
+  private final Cache<String, Long> checkTimes;
 
   /** By the hash of a member id or birth date, the time of the last change that can add a match. */
   private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);
 
   private volatile long allChangedAt;
 
-  UnmatchedMemberCache(long openedAt) {
+  UnmatchedMemberCache(long openedAt, long maxMemberCount) {
+    checkTimes = CacheBuilder.newBuilder().maximumSize(maxMemberCount).build();
     allChangedAt = openedAt;
   }
 

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -108,6 +109,7 @@ class AgedCatalogTest {
             return rows;
           }
         };
-    return new Catalog(reader, new Position(1, systemTime), 1, RuleBundles::compile);
+    return new Catalog(
+        reader, new Position(1, systemTime), 1, RuleBundles::compile, new CacheSizes(1L << 30));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.CodeTables;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -29,7 +30,8 @@ import org.junit.jupiter.api.Test;
 
 class CodeTableLimitTest {
   private final InMemoryStore store = new InMemoryStore();
-  private final Catalog catalog = new Catalog(store, new Position(0, 0), 1, RuleBundles::compile);
+  private final Catalog catalog =
+      new Catalog(store, new Position(0, 0), 1, RuleBundles::compile, new CacheSizes(1L << 30));
 
   @Test
   void importIsRefusedIfTheMergedTableExceedsTheLimit() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -35,7 +36,8 @@ class EnvironmentHistoryTest {
   @Test
   void restartedCatalogReadsEachEarlierPeriodOnce() {
     var store = new InMemoryStore();
-    var original = new Catalog(store, new Position(0, 0), 1, RuleBundles::compile);
+    var original =
+        new Catalog(store, new Position(0, 0), 1, RuleBundles::compile, new CacheSizes(1L << 30));
     for (int index = 1; index <= CHANGE_COUNT; index++) {
       var position = new Position(index, index * CHANGE_INTERVAL_MICROS);
       original.applyChange(position.systemTime(), createChange(index), store);
@@ -43,7 +45,9 @@ class EnvironmentHistoryTest {
       original.advancePosition(position);
     }
     Environments restarted =
-        new Catalog(store, original.getPosition(), 1, RuleBundles::compile).getEnvironments();
+        new Catalog(
+                store, original.getPosition(), 1, RuleBundles::compile, new CacheSizes(1L << 30))
+            .getEnvironments();
     var times =
         new ArrayList<>(LongStream.range(0, original.getPosition().systemTime()).boxed().toList());
     Collections.shuffle(times, new Random(1));
@@ -71,7 +75,8 @@ class EnvironmentHistoryTest {
             text -> {
               compiledTexts.add(text);
               return RuleBundles.compile(text);
-            });
+            },
+            new CacheSizes(1L << 30));
     for (int version = 1; version <= 12; version++) {
       String text = formatBundle(version <= 2 ? "removed" : "active", version, "true");
       catalog.applyChange(version, CatalogChange.newBuilder().setRuleBundle(text).build(), store);
@@ -95,7 +100,8 @@ class EnvironmentHistoryTest {
             store,
             new Position(0, 0),
             1,
-            text -> bundles.computeIfAbsent(text, RuleBundles::compile));
+            text -> bundles.computeIfAbsent(text, RuleBundles::compile),
+            new CacheSizes(1L << 30));
     var random = new Random(0);
     Cluster gateway =
         new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000)

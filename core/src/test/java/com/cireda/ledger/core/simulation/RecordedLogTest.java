@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
@@ -111,7 +112,8 @@ class RecordedLogTest {
             catalogStore,
             entries.getFirst().position(),
             partitionCount,
-            SimulatedNode::compileBundle);
+            SimulatedNode::compileBundle,
+            new CacheSizes(1L << 30));
     var stores = IntStream.range(0, partitionCount).mapToObj(_ -> new InMemoryStore()).toList();
     var partitions =
         IntStream.range(0, partitionCount)

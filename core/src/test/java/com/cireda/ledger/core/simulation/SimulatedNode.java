@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -75,7 +76,13 @@ final class SimulatedNode {
   }
 
   private void openCatalog(Position position) {
-    catalog = new Catalog(catalogStore, position, PARTITION_COUNT, SimulatedNode::compileBundle);
+    catalog =
+        new Catalog(
+            catalogStore,
+            position,
+            PARTITION_COUNT,
+            SimulatedNode::compileBundle,
+            new CacheSizes(1L << 30));
     // Odd positions leave the index incomplete, as on a node that has just started.
     if (position.index() % 2 == 0) {
       catalog.getMergedIdFilter().loadNextIds();

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.apply.ReplicaHost;
 import com.cireda.ledger.core.apply.SliceOutline;
 import com.cireda.ledger.core.apply.SliceQueue;
 import com.cireda.ledger.core.apply.SliceTask;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.ChartCache;
@@ -26,7 +27,13 @@ class SliceQueueTest {
   void onlySyncsOfItsMembersWaitForAnIdentityChange(String memberId, int expectedCount) {
     var store = new InMemoryStore();
     var partition = new Partition(0, 1 << 20, new ChartCache(1 << 20), store);
-    var catalog = new Catalog(new InMemoryStore(), new Position(0, 0), 1, RuleBundles::compile);
+    var catalog =
+        new Catalog(
+            new InMemoryStore(),
+            new Position(0, 0),
+            1,
+            RuleBundles::compile,
+            new CacheSizes(1L << 30));
     var queue = new SliceQueue(partition, catalog, createHostWithoutWorkers());
     var change = Slice.newBuilder();
     change.addMemberUpdatesBuilder().getMemberBuilder().setMemberId("updated");

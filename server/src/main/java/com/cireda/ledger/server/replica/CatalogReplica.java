@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -16,12 +17,15 @@ import java.util.function.Function;
 
 /** The catalog and the topology, which every node stores together. One thread applies. */
 public final class CatalogReplica extends Replica {
+  public static final CacheSizes CACHE_SIZES = new CacheSizes(Runtime.getRuntime().maxMemory());
+
   private final Catalog catalog;
   private volatile Topology topology = Topology.NONE;
 
   CatalogReplica(Store store, int partitionCount, Function<String, RuleBundle> compiler) {
     super(CATALOG_ID, store);
-    catalog = new Catalog(store, store.getState().position(), partitionCount, compiler);
+    catalog =
+        new Catalog(store, store.getState().position(), partitionCount, compiler, CACHE_SIZES);
     EntryControls.requireSupported(catalog.getEnvironments().get(Long.MAX_VALUE).engineVersion());
     byte[] stored = store.getAttachment();
     if (stored != null) {

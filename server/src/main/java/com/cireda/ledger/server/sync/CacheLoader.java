@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.sync;
 
-import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.server.replica.CatalogReplica;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import java.time.Duration;
@@ -66,7 +66,8 @@ public final class CacheLoader {
         sweptVisitCount += loadCaseload(catalog, device.getClinicianId());
       }
       exceedsCaches =
-          sweptVisitCount > CacheSizes.MEMBER_COUNT || (exceedsCaches && !devices.isEmpty());
+          sweptVisitCount > CatalogReplica.CACHE_SIZES.getMemberCount()
+              || (exceedsCaches && !devices.isEmpty());
       lastDeviceId = devices.isEmpty() ? null : devices.getLast().getId();
     }
   }
