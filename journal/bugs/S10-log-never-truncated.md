@@ -1,4 +1,4 @@
-# S10: The log grew without bound with two of four nodes down (partly open)
+# S10: The log grew without bound with two of four nodes down
 
 **Who found it.** A model tester.
 
@@ -12,10 +12,10 @@ That costs availability, but no node crashes, and `nodes add` and backups still 
 
 Truncating through what a single replica has flushed was rejected: an old disk on that node would then lose acknowledged writes.
 
-**Still open.** Until the partition has its replicas, idle ticks add about 3 KB of heap a second, which by that rate fills a 1 GiB heap in about three days.
-The ticks cannot simply stop: nodes take their absence for a lost leader, and `nodes add` needs nodes that follow the log. Another liveness signal would be a
-new protocol, and was not attempted.
+**Ticks.** Idle ticks still added about 3 KB of heap a second. They could not simply stop, because nodes take their absence for a lost leader, and `nodes add` needs nodes that follow the log.
+A leader with a full log now stops them and says so in its polls' replies, and a node that has applied its last entry counts as following. On five processes with the limit lowered to 50 entries,
+the index stood still for 30 s apart from a backup's entry, and the cluster was ready again once the lost replicas had been replaced.
 
 **Test.** `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`, `partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated`
 and `requestsAreRefusedWhileAReachableVoterHasAFullLog`; `NodesCommandTest.nodeIsAddedWhileTheLogIsFull` and `backupIsTakenWhileTheLogIsFull`.
-Expected to fail: `ReplicatedLogTest.idleLogDoesNotGrowWithoutTruncation`.
+`ReplicatedLogTest.logWithSuspendedTicksDoesNotGrowAndConfirmsItsEnd` replaces a test that expected no ticks in any idle log, which would also stop its time.
