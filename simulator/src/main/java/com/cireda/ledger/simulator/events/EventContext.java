@@ -2,6 +2,7 @@ package com.cireda.ledger.simulator.events;
 
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.api.Visit;
+import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.cluster.ClusterObserver;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.feeds.Sources;
@@ -65,5 +66,10 @@ public record EventContext(
         transport.getTransport().execute(sources.createRowsRequest(batch.getKey(), rows));
       }
     }
+  }
+
+  /** Opens a transport whose requests are not in the history. */
+  Transport openUnrecordedTransport() {
+    return new Transport(transport.getTransport().getOptions().withListener(_ -> {}));
   }
 }

@@ -23,6 +23,8 @@ public interface EventRunner {
       case Event.AsOfReads reads ->
           new AsOfReadRunner(name, reads, context, Watermarks.readClusterTime(context.admin()));
       case Event.LargeChart chart -> new LargeChartRunner(name, chart, context);
+      case Event.Visits visits -> new VisitRunner(name, visits, context);
+      case Event.EventConsumer consumer -> new FeedConsumer(name, consumer, context);
       case Event.Merges merges -> new MergeRunner(name, merges, context);
       case Event.IdentitySplit split -> new SplitRunner(name, split, context);
       case Event.SilentSource silence -> new SilenceRunner(name, silence, context);

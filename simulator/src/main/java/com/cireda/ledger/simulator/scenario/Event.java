@@ -9,6 +9,8 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Event.NodeFault.class, name = "nodeFault"),
   @JsonSubTypes.Type(value = Event.RandomFaults.class, name = "randomFaults"),
+  @JsonSubTypes.Type(value = Event.Visits.class, name = "visits"),
+  @JsonSubTypes.Type(value = Event.EventConsumer.class, name = "eventConsumer"),
   @JsonSubTypes.Type(value = Event.Merges.class, name = "merges"),
   @JsonSubTypes.Type(value = Event.IdentitySplit.class, name = "identitySplit"),
   @JsonSubTypes.Type(value = Event.SilentSource.class, name = "silentSource"),
@@ -22,7 +24,14 @@ public sealed interface Event {
     return switch (this) {
       case NodeFault event -> event.fault().affectsNetwork();
       case RandomFaults event -> event.faults().stream().anyMatch(Fault::affectsNetwork);
-      case Merges _, IdentitySplit _, SilentSource _, AsOfReads _, LargeChart _ -> false;
+      case Merges _,
+          Visits _,
+          EventConsumer _,
+          IdentitySplit _,
+          SilentSource _,
+          AsOfReads _,
+          LargeChart _ ->
+          false;
     };
   }
 
@@ -117,6 +126,19 @@ public sealed interface Event {
   record SilentSource(
       double atSeconds, String sourceId, int silentHours, double durationSeconds, int rowCount)
       implements Event {}
+
+  /** Tablets that record findings while their members are merged and split. */
+  record Visits(double atSeconds, int deviceCount) implements Event {
+    public Visits {
+      Checks.requirePositive("deviceCount", deviceCount);
+    }
+  }
+
+  /**
+   * A reader of the event feed. With {@code replays} it starts at the oldest event, and finally
+   * catches up.
+   */
+  record EventConsumer(double atSeconds, boolean replays) implements Event {}
 
   /** Timed reads of visited members' recommendations, as of a time before the timed part. */
   record AsOfReads(double atSeconds, double perSecond) implements Event {

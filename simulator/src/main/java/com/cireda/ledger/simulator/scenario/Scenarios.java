@@ -41,6 +41,7 @@ public final class Scenarios {
           "sites",
           "sites-small",
           "chaos",
+          "visits",
           "overload",
           "split",
           "silent-pharmacy",
