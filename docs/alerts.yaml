@@ -66,3 +66,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "A restore from the archive would lose {{ $value }} s of writes"}
+      - alert: CiredaWebhookBehind
+        expr: max by (subscription) (cireda_subscription_lag_seconds) > 900
+        labels: {severity: warning}
+        annotations: {summary: "Subscription {{ $labels.subscription }} is {{ $value }} s behind"}
+      - alert: CiredaCriticalUndelivered
+        expr: max(cireda_undelivered_critical_age_seconds) > 86400
+        labels: {severity: warning}
+        annotations: {summary: "A critical recommendation has reached no device for a day; see the worklist"}
