@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.tablet;
 
+import com.cireda.ledger.client.api.Chart;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.SyncReply;
@@ -43,6 +44,11 @@ public record PackageView(
 
   public boolean isStale(Recommendation recommendation) {
     return isStale(recommendation.stale(), recommendation.staleAt());
+  }
+
+  /** Whether {@code section} may lack items by now. Its own flag is that of the download. */
+  public boolean isStale(Chart.Section section) {
+    return isStale(section.stale(), section.staleAt());
   }
 
   /**
