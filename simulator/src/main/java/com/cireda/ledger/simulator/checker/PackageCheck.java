@@ -149,7 +149,9 @@ final class PackageCheck {
   }
 
   private void checkRecalls(SyncAttempt attempt, SyncReply reply) {
-    if (!attempt.request().held().containsAll(reply.recalls())) {
+    if (!reply.recalls().stream()
+        .allMatch(recalled ->
+            attempt.request().held().contains(recalled) || mayBeCited(recalled, reply))) {
       findings.reportViolation(
           Violation.Kind.RECALL,
           attempt.operation() + " recalled a package that the device did not list");
@@ -169,6 +171,18 @@ final class PackageCheck {
       }
     }
     findings.addCount("recalls", reply.recalls().size());
+  }
+
+  /** A tablet's actions and notices also cite packages, which only a change of identity recalls. */
+  private boolean mayBeCited(SyncRequest.HeldPackage recalled, SyncReply reply) {
+    ShownState shown = packagesById.get(recalled.packageId());
+    int issuedVersion = shown == null ? 1 : shown.identityVersion();
+    return reply.isIncremental()
+        && catalog
+            .members()
+            .findState(recalled.memberId(), reply.systemTime())
+            .filter(member -> member.identityVersion() > issuedVersion)
+            .isPresent();
   }
 
   private void expectEqual(

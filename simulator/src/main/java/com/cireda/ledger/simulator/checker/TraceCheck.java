@@ -208,7 +208,11 @@ record TraceCheck(
           syncs.findConfirmationTime(change.time(), read.getTime(), item.packageId()));
     }
     Set<String> required =
-        packages.stream().filter(isAffected).map(ShownState::packageId).collect(Collectors.toSet());
+        packages.stream()
+            .filter(ShownState::isPackage)
+            .filter(isAffected)
+            .map(ShownState::packageId)
+            .collect(Collectors.toSet());
     compareItems("package", listed, required, fromLostReplies::contains);
     return required;
   }
