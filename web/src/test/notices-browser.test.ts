@@ -109,7 +109,7 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     await waitForText(second, /Corrected: .*24 mL.*→.*19 mL/);
     await saveScreenshot(second, "tablet-other-device");
     await clickButton(tablet, "Sync now");
-    const readMark = second.waitForResponse("**/read-notices");
+    const readMark = second.waitForResponse("**/sync");
     await clickButton(second, "Mark as read");
     assert.equal((await readMark).status(), 200);
     assert.doesNotMatch(await (await openOtherTablet(`${id}-3`)).content(), /was not applied/);

@@ -10,6 +10,8 @@ export async function openPage(test: TestContext, browser: Browser, url: URL, wi
   const context = await browser.newContext({ viewport: { width, height: 900 }, locale: "en-US" });
   const errors: string[] = [];
   await unlockAutomatically(context);
+  // Most tests act on a package that has become outdated, which a signal would replace first.
+  await context.route("**/news", (route) => route.abort());
   context.setDefaultTimeout(TIMEOUT_MS);
   context.on("weberror", (error) => errors.push(error.error().message));
   context.on("console", (message) => {

@@ -30,6 +30,8 @@ async function downgradeDatabase(tablet: Page, isSignedOut = false): Promise<voi
   );
   const legacy: LegacyState = {
     ...download,
+    bundleHeader: Object.values(download?.bundleHeaders ?? {})[0],
+    packages: download?.packages.map(({ headerId: _id, contentTag: _tag, ...stored }) => stored),
     deviceId,
     token: isSignedOut ? "" : token,
     clinicianId,

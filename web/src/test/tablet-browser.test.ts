@@ -27,7 +27,7 @@ async function moveClock(tablet: Page, hours: number): Promise<void> {
   await tablet.reload();
 }
 
-/** Queues a copy of the last decision for each of `notes`, and makes the cached keys outdated. */
+/** Queues a copy of the last decision for each of `notes`. */
 function editStoredState(tablet: Page, notes: string[]): Promise<void> {
   return editState(tablet, (state) => {
     for (const outbox of state.outboxes) {
@@ -40,7 +40,6 @@ function editStoredState(tablet: Page, notes: string[]): Promise<void> {
       );
       outbox.entries.push(...copies);
     }
-    Object.assign(state.session.download ?? {}, { keysFetchedAtMs: 0 });
   });
 }
 
@@ -100,19 +99,63 @@ describe("the tablet app", { concurrency: 4 }, () => {
     await saveScreenshot(tablet, "tablet-visits");
   });
 
-  test("keeps a decision when the key set does not arrive", async (context) => {
+  test("keeps the verdict and flags the package when a reply is truncated", async (context) => {
     const { tablet, card, callApi, id } = await openCaseload(context, browser);
-    await editStoredState(tablet, []);
-    await tablet.route("**/jwks.json", (route) => route.abort());
+    await tablet.route("**/sync", async (route) => {
+      const request = route.request();
+      if (request.resourceType() === "fetch") {
+        return route.continue();
+      }
+      // Only the browser trusts the node's certificate.
+      const reply = await tablet.evaluate(
+        async ({ url, headers, body }) => {
+          const response = await fetch(url, {
+            method: "POST",
+            headers,
+            body: Uint8Array.from(body),
+          });
+          return [...new Uint8Array(await response.arrayBuffer())];
+        },
+        {
+          url: request.url(),
+          headers: request.headers(),
+          body: [...(request.postDataBuffer() ?? [])],
+        },
+      );
+      await route.fulfill({
+        contentType: "application/x-protobuf",
+        body: Buffer.from(reply.slice(0, -1)),
+      });
+    });
     await confirmDecision(card, "Accept");
-    await waitForText(tablet, "The signing keys could not be downloaded");
-    await waitForText(card, "Accepted, waiting to sync");
-    await tablet.unrouteAll();
+    await waitForText(tablet, "This package has changed, and the new one has not arrived yet");
+    await waitForText(tablet, "Not downloaded yet: 1 package");
+    await waitForText(tablet, "Nothing to send");
+    await tablet.unrouteAll({ behavior: "wait" });
     await waitForText(card, "Last accepted");
     assert.equal(
       (await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`)).actions.length,
       1,
     );
+  });
+
+  test("renews a package with one request, and shows a new critical result unasked", async (context) => {
+    const { tablet, card, callApi, sendEgfr, id } = await openCaseload(context, browser);
+    const countPackages = async () =>
+      (await callApi<{ packages: unknown[] }>(`/v1/members/${id}/packages`)).packages.length;
+    const packageCount = await countPackages();
+    const paths: string[] = [];
+    tablet.on("request", (request) => paths.push(new URL(request.url()).pathname));
+    await Promise.all([tablet.waitForResponse("**/sync"), clickButton(tablet, "Sync now")]);
+    assert.equal(await countPackages(), packageCount);
+    assert.deepEqual(
+      paths.filter((path) => !path.endsWith("/news")),
+      [`/v1/devices/${id}/sync`],
+    );
+
+    await tablet.context().unroute("**/news");
+    await sendEgfr(2, 19);
+    await waitForText(card, "eGFR 19");
   });
 
   for (const cause of ["correction", "split"]) {

@@ -69,7 +69,7 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
       <details>
         <summary>
           {isClinicianReading() ? "Completeness" : "Watermarks"} of{" "}
-          {formatCount(watermarks.length, "source")}
+          {formatCount(watermarks.length + (evidence.watermarksOmitted ?? 0), "source")}
         </summary>
         <ul class="facts">
           {watermarks.map(([sourceId, watermark]) => (
@@ -77,6 +77,9 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
               {sourceId}: {watermark ? <Time value={watermark} /> : "none"}
             </li>
           ))}
+          {!!evidence.watermarksOmitted && (
+            <li>{evidence.watermarksOmitted} more, none older than these</li>
+          )}
         </ul>
       </details>
     </>

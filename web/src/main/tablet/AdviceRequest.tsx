@@ -3,10 +3,10 @@ import { Form, Time } from "../shared/components";
 import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import type { DecisionNotice } from "./notices";
-import { postJson } from "./protocol";
+
 import { ERASED_SUMMARY, reportsIdentityChange } from "./recalls";
 import type { ActiveState } from "./state";
-import { syncTablet } from "./sync";
+import { syncWithAccess } from "./sync";
 import { LinkError } from "./transport";
 
 export interface NoticeProps {
@@ -46,12 +46,12 @@ export function AdviceRequest({
     );
   }
 
-  async function downloadAdvice(visitId?: string) {
+  const downloadAdvice = async (visitId?: string) => {
     if (session.worksOffline) {
       throw new Error("Not downloaded, because you are working offline. Go online first.");
     }
     const reason = "A decision needed a recheck after the visit";
-    const access = await postJson<Schemas["AccessReply"]>(session, "access", {
+    const access = await syncWithAccess({
       memberId,
       packageId,
       visitId,
@@ -60,9 +60,9 @@ export function AdviceRequest({
     if (!access.memberId) {
       return setVisits(access.visits);
     }
-    await syncTablet().catch(explainRefusal);
+
     onOpenMember(access.memberId);
-  }
+  };
 
   if (visits) {
     return (

@@ -49,6 +49,12 @@ export function SyncWarnings(props: {
           to download again.
         </Notice>
       )}
+      {!!session.download?.missingCount && (
+        <Notice tone="warning">
+          Not downloaded yet: {formatCount(session.download.missingCount, "package")}. Later visits
+          may be missing or out of date.
+        </Notice>
+      )}
       {omittedFrom && (
         <Notice tone="critical">
           Your schedule is too large for one sync. Visits from {formatTime(omittedFrom)} on are

@@ -2,7 +2,7 @@ import { fromBinary } from "@bufbuild/protobuf";
 import type { Schemas } from "../shared/schemas";
 import { checkSignature } from "../shared/signatures";
 import { checkDevice, type MemberPackage } from "./packages";
-import { convertPackage, Wire } from "./wire";
+import { applyRenewal, convertPackage, Wire } from "./wire";
 
 const SIGNING_PREFIX = new TextEncoder().encode("cireda.sync.v1.Manifest\0");
 
@@ -73,6 +73,39 @@ export async function verifyManifest(
   const manifest = fromBinary(Wire.ManifestSchema, header.manifest);
   checkDevice(manifest, deviceId);
   return manifest;
+}
+
+/** A renewal, with the packages that its request listed. */
+export interface SignedRenewal extends BundleHeader {
+  renewed: { packageId: string; contentTag: string }[];
+}
+
+/** Returns a function that gives a verified entry's renewed payload, if `renewal` has it. */
+export async function verifyRenewal(
+  renewal: SignedRenewal,
+  keys: Schemas["Key"][],
+  deviceId: string,
+) {
+  const manifest = await verifyManifest(renewal, keys, deviceId);
+  const parts = renewal.renewed.flatMap(({ packageId, contentTag }) => {
+    const suffix = new Uint8Array(9);
+    new DataView(suffix.buffer).setBigUint64(1, BigInt(contentTag), true);
+    return [new TextEncoder().encode(packageId), suffix];
+  });
+  const digest = await computeDigest(joinBytes(parts));
+  if (!digest.every((byte, index) => byte === manifest.renewedDigest[index])) {
+    throw new Error("A renewal does not match its signature");
+  }
+  return ({ payload, versions }: BundleEntry): MemberPackage | undefined => {
+    const { packageId, contentTag } = fromBinary(Wire.PackageSchema, payload);
+    const flags =
+      manifest.renewals[
+        renewal.renewed.findIndex(
+          (item) => item.packageId === packageId && item.contentTag === String(contentTag),
+        )
+      ];
+    return flags && convertPackage(manifest, applyRenewal(payload, flags), versions);
+  };
 }
 
 /** Returns the payload if `manifest` lists `entry`, and throws otherwise. */

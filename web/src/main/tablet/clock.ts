@@ -52,7 +52,7 @@ export function isPastRetention(payload: { expiresAt: string }, clock: ClockRead
 /** Returns why `item` has become stale since its download, or null if it has not. */
 export function explainAging(
   item: Pick<Schemas["Staleness"], "stale" | "staleAt"> & { reassessAt?: string },
-  payload: { expiresAt: string },
+  payload: { expiresAt: string; systemTime?: string },
   clock: ClockReading,
 ): string | null {
   if (isExpired(payload, clock)) {
@@ -60,6 +60,9 @@ export function explainAging(
   }
   if (clock.wasSetBack) {
     return "This tablet's clock was set back, so the age of this package is unknown.";
+  }
+  if (Date.parse(payload.systemTime ?? "") < clock.systemTimeMs - clock.ageMs) {
+    return "This package has changed, and the new one has not arrived yet.";
   }
   if (item.reassessAt && clock.systemTimeMs >= Date.parse(item.reassessAt)) {
     return "The advice may have changed since the download, for example because an order has started.";

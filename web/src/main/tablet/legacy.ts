@@ -72,7 +72,7 @@ export function convertLegacyState(current: LegacyState): TabletState {
     const {
       packages = [],
       keys = [],
-      keysFetchedAtMs = 0,
+
       bundleHeader,
       visitsOmittedFrom,
     } = legacy;
@@ -80,9 +80,7 @@ export function convertLegacyState(current: LegacyState): TabletState {
     const data = convertClinicianData(legacy, outbox);
     data.recalls.push(...(state.plainData.get(clinicianId)?.recalls ?? []));
     state.plainData.delete(clinicianId);
-    const download = clock
-      ? { packages, keys, keysFetchedAtMs, bundleHeader, visitsOmittedFrom, clock }
-      : undefined;
+    const download = clock ? { packages, keys, bundleHeader, visitsOmittedFrom, clock } : undefined;
     state.outboxes.push(outbox);
     state.session = {
       status: "active",

@@ -4,8 +4,8 @@ import { setReaderDevice } from "../shared/format";
 import { retryRequest } from "../shared/http";
 import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { takeProviderRedirect } from "../shared/singleSignOn";
-import { verifyStoredPackages } from "./downloads";
 import { watchIdleTime } from "./idleLock";
+import { NewsListener } from "./news";
 import { prepareOfflineStart } from "./offline";
 import { NewPassphraseForm } from "./PassphraseForms";
 import type { MemberPackage } from "./packages";
@@ -15,6 +15,7 @@ import { SyncScheduler, type SyncStatus } from "./scheduler";
 import { type AcceptedCredentials, choosePassphrase, signIn, unlockSession } from "./signIn";
 import { countUnsent, isActive, type TabletState } from "./state";
 import { setPassphraseKey, watchState } from "./storage";
+import { verifyStoredPackages } from "./storedPackages";
 import { syncTablet } from "./sync";
 import { LinkError } from "./transport";
 import { Workspace } from "./Workspace";
@@ -37,6 +38,8 @@ const scheduler = new SyncScheduler(syncTablet, (status) => {
   }
   renderApp();
 });
+
+const news = new NewsListener(() => scheduler.requestSync());
 
 function App() {
   const notices = [...warnings].map(
@@ -105,6 +108,7 @@ function showState(state?: TabletState, storageWarning?: string): Promise<void> 
       packages: isActive(state) ? await verifyStoredPackages(state.session) : [],
     };
     setWarning("storage", storageWarning);
+    news.setSession(state && isActive(state) ? state.session : undefined);
   };
   viewUpdate = viewUpdate.then(updateView, updateView);
   return viewUpdate;

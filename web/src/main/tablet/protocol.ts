@@ -1,9 +1,9 @@
-import { fromBinary } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { type Bundle, computeHeldDigests, expandBundle } from "./bundles";
+import { ReplyReader } from "./replyReader";
 import { postBytes, type RawReply } from "./transport";
-import { convertReply, encodeRequest, Wire } from "./wire";
+import { convertReply, encodeRequest, type IncrementalRequest, Wire } from "./wire";
 
 const MEDIA_TYPE = "application/x-protobuf";
 export const RESULTS_NOT_READY = "The decisions are saved, but their results are not ready";
@@ -13,24 +13,26 @@ export interface Credentials {
   token: string;
 }
 
-export type SyncReply = Omit<Schemas["SyncReply"], "packages"> & { bundle?: Bundle };
+export type SyncReply = Omit<Schemas["SyncReply"], "packages">;
 
 function postAsDevice(
   { deviceId, token }: Credentials,
   operation: string,
   mediaType: string,
   body: Uint8Array<ArrayBuffer>,
+  onChunk?: (chunk: Uint8Array) => void,
 ): Promise<RawReply> {
   return postBytes(
     encodePath`/v1/devices/${deviceId}/${operation}`,
     { Authorization: `Bearer ${token}`, "Content-Type": mediaType, Accept: mediaType },
     body,
+    onChunk,
   );
 }
 
 export async function postJson<Reply>(
   credentials: Credentials,
-  operation: "access" | "read-notices" | "relay" | "storage-key",
+  operation: "relay" | "storage-key",
   request: object,
 ): Promise<Reply> {
   const { body } = await postAsDevice(
@@ -46,24 +48,26 @@ export function fetchStorageKey(credentials: Credentials): Promise<Schemas["Stor
   return postJson(credentials, "storage-key", {});
 }
 
-/** Returns a complete reply, and throws otherwise. `heldContent` is not downloaded again. */
+/** Returns once the verdicts and recalls have arrived. The packages follow through `reader`. */
+export async function openSync(
+  credentials: Credentials,
+  request: IncrementalRequest,
+  heldDigests: bigint[] = [],
+) {
+  const body = encodeRequest({ incremental: {}, ...request }, heldDigests);
+  const reader = new ReplyReader(async (onChunk) => {
+    const { status } = await postAsDevice(credentials, "sync", MEDIA_TYPE, body, onChunk);
+    if (status === 202) {
+      throw new Error(RESULTS_NOT_READY);
+    }
+  });
+  const head = await reader.readHead();
+  return { head, reader, reply: convertReply(head.reply ?? create(Wire.SyncReplySchema)) };
+}
+
 export async function sendSync(
   credentials: Credentials,
-  request: Schemas["SyncRequest"],
-  heldContent: Uint8Array[] = [],
+  request: Schemas["SyncRequest"] & { packages: "none" },
 ): Promise<SyncReply> {
-  const { status, body } = await postAsDevice(
-    credentials,
-    "sync",
-    MEDIA_TYPE,
-    encodeRequest(request, await computeHeldDigests(heldContent)),
-  );
-  if (status === 202) {
-    throw new Error(RESULTS_NOT_READY);
-  }
-  const reply = fromBinary(Wire.SyncReplySchema, body);
-  return {
-    ...convertReply(reply),
-    bundle: reply.bundle && expandBundle(reply.bundle, heldContent),
-  };
+  return (await openSync(credentials, request)).reply;
 }

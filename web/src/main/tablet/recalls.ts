@@ -1,13 +1,9 @@
 import type { Schemas } from "../shared/schemas";
 import { removeExplanation } from "./outbox";
-import { type ActiveSession, type ActiveState, listOwnEntries, type StoredNotice } from "./state";
+import { type ActiveState, listOwnEntries, type StoredNotice } from "./state";
 
 const MAX_LISTED_COUNT = 10_000;
 export const ERASED_SUMMARY = "Advice from before an identity correction.";
-
-export function listHeld({ download }: ActiveSession): Schemas["HeldPackage"][] {
-  return (download?.packages ?? []).map(({ memberId, packageId }) => ({ memberId, packageId }));
-}
 
 /** Lists the packages whose summaries or facts outlive them here, so that a recall reaches those. */
 export function listCited(state: ActiveState): Schemas["HeldPackage"][] {

@@ -6,7 +6,7 @@
 //   any state --the browser deletes the database--> storageLost
 import type { Schemas } from "../shared/schemas";
 import type { Sealed } from "../shared/sealing";
-import type { BundleEntry, BundleHeader } from "./bundles";
+import type { BundleEntry, BundleHeader, SignedRenewal } from "./bundles";
 import type { ClockReference } from "./clock";
 import { listPending, listUnsent, type Outbox, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
@@ -17,13 +17,22 @@ export interface StoredPackage {
   packageId: string;
   memberName: string;
   signed: BundleEntry | Schemas["SignedPackage"];
+  /** Into `Download.bundleHeaders`. A package of an earlier release has neither field. */
+  headerId?: string;
+  contentTag?: string;
 }
 
 export interface Download {
   packages: StoredPackage[];
+  bundleHeaders?: Record<string, BundleHeader>;
+  /** The one that an earlier release stored. */
   bundleHeader?: BundleHeader;
+  renewal?: SignedRenewal;
   keys: Schemas["Key"][];
-  keysFetchedAtMs: number;
+  keySetTag?: string;
+  systemTime?: string;
+  /** How many packages of the last reply have not arrived. */
+  missingCount?: number;
   clock: ClockReference;
   /** Present if the download left out the visits from this time on. */
   visitsOmittedFrom?: string;

@@ -1,23 +1,45 @@
 import { ApiError } from "../shared/http";
-import { verifyDownload } from "./downloads";
+import { createOffer, receiveDownload } from "./downloads";
 import { syncWithoutToken } from "./lockedSync";
 import { recordNotices } from "./notices";
 import { findLastVerdict, isSealed, listPending, recordResults, removeExpired } from "./outbox";
-import { fetchStorageKey, postJson, sendSync } from "./protocol";
-import { applyRecalls, isDeletedBy, listCited, listHeld } from "./recalls";
+import { fetchStorageKey, openSync, sendSync } from "./protocol";
+import { applyRecalls, isDeletedBy, listCited } from "./recalls";
 import { type ActiveSession, type ActiveState, getOutbox, isActive } from "./state";
 import { loadState, runExclusively, updateSession, updateState } from "./storage";
 import { closeSession, renewSession } from "./transitions";
 import { isTokenRefused, LinkError } from "./transport";
 import { drainOutbox, findCredentials, rewindIfBehind, type Upload } from "./upload";
 
+import { convertAccessResult, type IncrementalRequest, type Wire } from "./wire";
+
+/** An unscheduled access that a sync carries until it has its result. */
+interface PendingAccess {
+  request: Required<IncrementalRequest>["incremental"]["access"];
+  result?: Wire.IncrementalReply_AccessResult;
+}
+
 const MAX_READ_COUNT = 500;
 const NOTICE_PAGE_SIZE = 500;
 /** The cursor that asks for every unread notice. */
 const FIRST_TIME = "1970-01-01T00:00:00Z";
 
-/** Uploads every outbox and replaces the packages. A failure keeps both, unless the token has ended. */
-export function syncTablet(): Promise<void> {
+/** Syncs with an unscheduled access in the same request, and returns its result. */
+export async function syncWithAccess(request: PendingAccess["request"]) {
+  const access: PendingAccess = { request };
+  await syncTablet(access);
+  if (!access.result) {
+    throw new Error("This tablet is no longer signed in");
+  }
+  const result = convertAccessResult(access.result);
+  if (result.status) {
+    throw new ApiError(result.status, result, 0);
+  }
+  return result;
+}
+
+/** Uploads every outbox, and renews or replaces the packages. A failure keeps what has arrived, unless the token has ended. */
+export function syncTablet(access?: PendingAccess): Promise<void> {
   return runExclusively(async () => {
     const state = await loadState();
     const deviceId = findCredentials(state)?.deviceId;
@@ -35,8 +57,7 @@ export function syncTablet(): Promise<void> {
         .filter((outbox) => outbox.relayGrant && outbox.deviceId !== deviceId)
         .map((outbox) => outbox.deviceId);
       const relayFailure = await relayOutboxes(earlierIds);
-      await drainOutbox(deviceId, sendPlainActions);
-      await sendReadMarks();
+      await drainOutbox(deviceId, (upload) => sendPlainActions(upload, access));
       if (relayFailure) {
         throw relayFailure;
       }
@@ -84,24 +105,9 @@ async function relayOutboxes(deviceIds: string[]): Promise<unknown> {
   return firstFailure;
 }
 
-async function sendReadMarks(): Promise<void> {
-  const state = await loadState();
-  if (!isActive(state) || state.session.worksOffline) {
-    return;
-  }
-  const { session } = state;
-  while (session.data.unsentReads.length > 0) {
-    const notices = session.data.unsentReads.splice(0, MAX_READ_COUNT);
-    await postJson(session, "read-notices", { notices });
-    await updateSession(session, (current) =>
-      current.session.data.unsentReads.splice(0, notices.length),
-    );
-  }
-}
-
-function sendPlainActions(upload: Upload): Promise<boolean> {
+function sendPlainActions(upload: Upload, access?: PendingAccess): Promise<boolean> {
   return isActive(upload.state)
-    ? exchangeBatch(upload.state, upload)
+    ? exchangeBatch(upload.state, upload, access)
     : uploadAfterReassignment(upload);
 }
 
@@ -129,29 +135,41 @@ async function uploadAfterReassignment(upload: Upload): Promise<boolean> {
 }
 
 /** Returns whether the sync is complete. */
-async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolean> {
+async function exchangeBatch(
+  state: ActiveState,
+  upload: Upload,
+  access?: PendingAccess,
+): Promise<boolean> {
   const { session } = state;
   const { deviceId, token } = session;
   const { isLast } = upload;
   const deviceTimeMs = Date.now();
-  const held = listHeld(session);
-  const reply = await sendSync(
+  const offer = await createOffer(session);
+  const { held } = offer;
+  const readNotices = isLast ? session.data.unsentReads.slice(0, MAX_READ_COUNT) : [];
+  const sync = await openSync(
     session,
     {
       ...createUploadRequest(upload),
       held,
       cited: listCited(state),
       packages: isLast ? "all" : "none",
-      clinicianNotices: true,
       chart: true,
+      clinicianNotices: true,
       noticesAfter: session.data.noticesAfter ?? FIRST_TIME,
+      incremental: {
+        keySetTag: offer.keySetTag,
+        readNotices,
+        access: isLast && !access?.result ? access?.request : undefined,
+      },
     },
-    isLast
-      ? session.download?.packages.flatMap(({ signed }) =>
-          "versions" in signed ? signed.versions : [],
-        )
-      : [],
+    isLast ? offer.chartDigests : [],
   );
+  const { head, reply } = sync;
+  if (access) {
+    access.result ??= head.access;
+  }
+
   // What must not be shown any more is deleted even if the rest of the reply is unusable.
   if (reply.tokenReplaced || reply.clinicianId !== session.clinicianId) {
     await updateSession(session, (current) =>
@@ -172,23 +190,45 @@ async function exchangeBatch(state: ActiveState, upload: Upload): Promise<boolea
   if (await rewindIfBehind(upload, reply.acknowledgedThrough)) {
     return false;
   }
-  const download = isLast && (await verifyDownload(session, reply, deviceTimeMs));
-  // One write: verdicts beside the earlier packages would show withdrawn items as current.
-  await updateSession(session, (current) => {
+  const recordReply = (current: ActiveState) => {
+    current.session.data.unsentReads.splice(0, readNotices.length);
     recordResults(getOutbox(current, deviceId), reply);
     recordNotices(current.session.data, reply);
     applyRecalls(current, reply.recalls);
-    current.session.download = download || current.session.download;
+
     for (const outbox of current.outboxes) {
       removeExpired(outbox, reply.systemTime);
     }
     current.outboxes = current.outboxes.filter(
       (outbox) => outbox.deviceId === deviceId || outbox.entries.length > 0,
     );
-  });
+  };
+  if (!isLast) {
+    await updateSession(session, recordReply);
+    return false;
+  }
+  let missingCount: number | undefined;
+  try {
+    for await (const applyStep of receiveDownload(session, sync, offer, deviceTimeMs)) {
+      await updateSession(session, (current) => {
+        // One write: beside packages that are not flagged as outdated, verdicts would show withdrawn items as current.
+        if (current.session.download?.systemTime !== reply.systemTime) {
+          recordReply(current);
+        }
+        current.session.download = applyStep(current.session.download);
+        missingCount = current.session.download.missingCount;
+      });
+    }
+  } catch (failure) {
+    // A download that has progressed is resumed at once.
+    if (failure instanceof LinkError && (missingCount ?? head.packageCount) < head.packageCount) {
+      return false;
+    }
+    throw failure;
+  }
   // A recall is confirmed by a further sync that no longer holds the package.
   return (
-    isLast &&
+    session.data.unsentReads.length <= MAX_READ_COUNT &&
     reply.notices.length < NOTICE_PAGE_SIZE &&
     !reply.recalls.some((recall) => held.some((item) => isDeletedBy(recall, item)))
   );

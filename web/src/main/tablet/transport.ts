@@ -2,7 +2,7 @@ import { ApiError } from "../shared/http";
 
 const IDLE_TIMEOUT_MS = 10_000;
 const MAX_INTERMEDIARY_DELAY_MS = 60_000;
-const MIN_COMPRESSED_BYTES = 1024;
+const MIN_COMPRESSED_BYTES = 512;
 
 /** Socket buffers take about this much at once, and report nothing while they empty. */
 const MAX_BUFFERED_BYTES = 128 * 1024;
@@ -30,7 +30,7 @@ export interface RawReply {
 /** Only the ledger's own problem documents keep their fields. Their `detail` is for programmers. */
 async function createApiError(request: XMLHttpRequest): Promise<ApiError> {
   const { status } = request;
-  const problem = await new Response(request.response).json().catch(() => null);
+  const problem = await new Response(readBytes(request, 0)).json().catch(() => null);
   const isFromLedger =
     request.getResponseHeader("Content-Type") === "application/problem+json" &&
     problem?.status === status &&
@@ -46,16 +46,18 @@ async function createApiError(request: XMLHttpRequest): Promise<ApiError> {
 
 /**
  * Sends `body` compressed. The request times out only when it stops making progress, which `fetch`
- * cannot tell for an upload.
+ * cannot tell for an upload. `onChunk` gets the body of a successful reply as it arrives.
  */
 export async function postBytes(
   path: string,
   headers: Record<string, string>,
   body: Uint8Array<ArrayBuffer>,
+  onChunk?: (chunk: Uint8Array) => void,
 ): Promise<RawReply> {
   const request = new XMLHttpRequest();
   request.open("POST", path);
-  request.responseType = "arraybuffer";
+  // Only a text response can be read before it ends. This charset maps each byte to one character.
+  request.overrideMimeType("text/plain; charset=x-user-defined");
   for (const [name, value] of Object.entries(headers)) {
     request.setRequestHeader(name, value);
   }
@@ -65,14 +67,34 @@ export async function postBytes(
     const stream = new Blob([body]).stream().pipeThrough(new CompressionStream("gzip"));
     wireBody = new Uint8Array(await new Response(stream).arrayBuffer());
   }
+  let offset = 0;
+  function reportChunk() {
+    if (
+      onChunk &&
+      request.status === 200 &&
+      request.getResponseHeader("Content-Type") === headers.Accept
+    ) {
+      const chunk = readBytes(request, offset);
+      offset += chunk.length;
+      onChunk(chunk);
+    }
+  }
+  request.addEventListener("progress", reportChunk);
   await sendUntilIdle(request, wireBody);
+  reportChunk();
   if (request.status >= 300) {
     throw await createApiError(request);
   }
   if (request.getResponseHeader("Content-Type") !== headers.Accept) {
     throw new Error(OTHER_SERVER);
   }
-  return { status: request.status, body: new Uint8Array(request.response) };
+  return { status: request.status, body: readBytes(request, offset) };
+}
+
+function readBytes({ responseText }: XMLHttpRequest, offset: number): Uint8Array<ArrayBuffer> {
+  return new Uint8Array(Math.max(0, responseText.length - offset)).map((_, index) =>
+    responseText.charCodeAt(offset + index),
+  );
 }
 
 function sendUntilIdle(request: XMLHttpRequest, body: Uint8Array<ArrayBuffer>): Promise<unknown> {

@@ -40,7 +40,35 @@ function formatTime(micros: bigint): string {
   return formatSystemTime(micros).replace(/(\.000)?000Z/, "Z");
 }
 
-export function encodeRequest(request: Schemas["SyncRequest"], heldDigests: bigint[]) {
+export interface IncrementalRequest extends Omit<Schemas["SyncRequest"], "held"> {
+  held?: (Schemas["HeldPackage"] & { contentTag?: bigint })[];
+  incremental?: {
+    keySetTag?: bigint;
+    readNotices?: Schemas["NoticeKey"][];
+    access?: Omit<Wire.Incremental_Access, "$typeName">;
+  };
+}
+
+export function convertAccessResult(result: Wire.IncrementalReply_AccessResult) {
+  return convertMessage<
+    Pick<Schemas["AccessReply"], "memberId" | "visits"> & Partial<Schemas["Problem"]>
+  >(Wire.IncrementalReply_AccessResultSchema, result);
+}
+
+/** Returns `payload` as it reads under a renewal's manifest. */
+export function applyRenewal(payload: Uint8Array, renewal: Wire.Renewal): Uint8Array {
+  const wire = fromBinary(Wire.PackageSchema, payload);
+  const indexes = [...renewal.stalenessIndexes];
+  for (const item of [wire, ...wire.recommendations]) {
+    item.stalenessIndex = indexes.shift() ?? 0;
+  }
+  if (wire.chart) {
+    wire.chart.stalenessIndexes = indexes;
+  }
+  return toBinary(Wire.PackageSchema, { ...wire, watermarkMask: renewal.watermarkMask });
+}
+
+export function encodeRequest(request: IncrementalRequest, heldDigests: bigint[]) {
   const wire = create(Wire.SyncRequestSchema, {
     firstSequence: BigInt(request.actions?.[0]?.sequence ?? 0),
     held: request.held,
@@ -51,6 +79,14 @@ export function encodeRequest(request: Schemas["SyncRequest"], heldDigests: bigi
     noticesAfter: parseTime(request.noticesAfter),
     lastVerdictTime: parseTime(request.lastVerdictTime),
     heldDigests,
+    incremental: request.incremental && {
+      ...request.incremental,
+      readNotices: request.incremental.readNotices?.map(({ deviceId, sequence, systemTime }) => ({
+        deviceId,
+        sequence: BigInt(sequence),
+        systemTime: parseTime(systemTime),
+      })),
+    },
   });
   const citationIndexes = new Map<string, number>();
   for (const {
@@ -102,7 +138,8 @@ export function convertPackage(
   const wire = fromBinary(Wire.PackageSchema, payload);
   const resolveStaleness = ({
     stalenessIndex,
-    watermarkMask: _,
+    watermarkMask: _mask,
+    contentTag: _tag,
     ...json
   }: Record<string, unknown>) => ({
     ...json,
@@ -194,7 +231,7 @@ function convertValue(field: DescField, value: unknown): unknown {
   if (typeof value !== "bigint") {
     return value;
   }
-  if (field.scalar === ScalarType.UINT64) {
+  if (field.scalar === ScalarType.UINT64 || field.scalar === ScalarType.FIXED64) {
     return Number(value);
   }
   return field.scalar === ScalarType.INT64 ? formatSystemTime(value) : formatTime(value);

@@ -59,7 +59,11 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
       IdentityChange change = members.getChanges().get(read.getRoute().id());
       if (change != null && read.getRoute().template().equals(Read.TRACE)) {
         new TraceCheck(read, change, catalog, syncsByDevice, findings)
-            .checkTrace(facts, replays, groupPackages, groupActions);
+            .checkTrace(
+                facts,
+                replays,
+                groupPackages.stream().filter(ShownState::isPackage).toList(),
+                groupActions);
       }
     }
   }

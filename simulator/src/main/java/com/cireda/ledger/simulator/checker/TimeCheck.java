@@ -31,6 +31,7 @@ record TimeCheck(Findings findings) {
       String asOf = operation.route().query().get("asOf");
       if (operation.systemTime() == Micros.MIN) {
         if (operation.isSuccessful()
+            && !operation.matches("POST /v1/devices/{id}/news")
             && (!isRead || Read.MODELLED_TEMPLATES.contains(operation.route().template()))) {
           findings.reportViolation(
               Violation.Kind.MALFORMED_REPLY,

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -41,6 +42,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Three packets. A record can be decrypted only as a whole. */
   private static final int INCREMENTAL_RECORD_BYTES = 4000;
+
+  /**
+   * The kernel doubles it. Without this bound, a long download fills a slow link's queue, all of
+   * which a lost connection wastes. It allows about 7 Mbit/s at a round trip of 50 ms.
+   */
+  private static final int INCREMENTAL_SEND_BUFFER_BYTES = 24 << 10;
 
   /** One read of the socket can hold ten thousand chunks. */
   private static final int MAX_PIPELINED_MESSAGE_COUNT = 256;
@@ -236,6 +243,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     var _ = channel.write(createHead(encoded));
     ByteBuf body = Unpooled.wrappedBuffer(encoded.body());
     boolean isIncremental = encoded.reply().body() instanceof Reply.IncrementalBody;
+    if (isIncremental && body.readableBytes() > 4 * INCREMENTAL_SEND_BUFFER_BYTES) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, INCREMENTAL_SEND_BUFFER_BYTES);
+    }
     int recordBytes = isIncremental ? INCREMENTAL_RECORD_BYTES : TLS_RECORD_BYTES;
     while (body.readableBytes() > recordBytes) {
       channel

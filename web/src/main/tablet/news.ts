@@ -1,0 +1,67 @@
+import { encodePath } from "../shared/http";
+import type { ActiveSession } from "./state";
+
+const MAX_POLL_SECONDS = 50;
+const REPLY_TIMEOUT_MS = 70_000;
+/** Tablets that lose their connections together return over this period. */
+const MAX_RECONNECT_DELAY_MS = 30_000;
+
+/** Keeps a long poll open that tells when a sync would bring a critical alert, a recall or a changed visit. */
+export class NewsListener {
+  #token: string | undefined;
+  #downloadTime = "";
+  #controller = new AbortController();
+
+  constructor(private readonly onNews: () => void) {}
+
+  /** Listens for news after the last download of `session`. Each download is signalled at most once. */
+  setSession(session?: ActiveSession): void {
+    const downloadTime = session?.download?.systemTime ?? "";
+    const token = downloadTime && !session?.worksOffline ? session?.token : undefined;
+    // Aborting a poll closes its connection, so it outlasts a newer download.
+    const mustRestart =
+      token !== this.#token ||
+      (this.#controller.signal.aborted && downloadTime !== this.#downloadTime);
+    this.#token = token;
+    this.#downloadTime = downloadTime;
+    if (mustRestart) {
+      this.#controller.abort();
+      const controller = new AbortController();
+      this.#controller = controller;
+      if (session && token) {
+        // A browser has few connections per server, so only one tab polls.
+        void navigator.locks.request("cireda-tablet-news", () =>
+          this.#pollNews(session, controller),
+        );
+      }
+    }
+  }
+
+  async #pollNews({ deviceId, token }: ActiveSession, controller: AbortController): Promise<void> {
+    const { signal } = controller;
+    while (!signal.aborted) {
+      const after = this.#downloadTime;
+      const reply = await fetch(encodePath`/v1/devices/${deviceId}/news`, {
+        method: "POST",
+        headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+        body: JSON.stringify({
+          after,
+          waitSeconds: MAX_POLL_SECONDS - Math.floor(Math.random() * 10),
+        }),
+        signal: AbortSignal.any([signal, AbortSignal.timeout(REPLY_TIMEOUT_MS)]),
+      })
+        .then((response) => response.json())
+        .catch(() => null);
+      if (reply?.news === true && after === this.#downloadTime) {
+        controller.abort();
+        return this.onNews();
+      }
+      if (typeof reply?.news !== "boolean" && !signal.aborted) {
+        await new Promise((resolve) => {
+          setTimeout(resolve, Math.random() * MAX_RECONNECT_DELAY_MS);
+          signal.addEventListener("abort", resolve);
+        });
+      }
+    }
+  }
+}
