@@ -60,6 +60,9 @@ The first sync after a change stores its lists.
 | Partitions push to gateways | Not built: it needs subscriptions, and recovery of lost messages. |
 | **A long poll with a cursor; each gateway scans an index twice a second** | Any gateway can answer, and a reconnection needs no sync. |
 
+In a second reduced `online` run with merges and splits, 29 critical alerts reached their tablets a median of 140 ms after their newest fact, and the checker found no violation.
+The slowest took 25 s. I did not find why. A merge or split makes a new version from older facts, which this measure would count as delay; a failed poll also waits up to 30 s.
+
 HTTP/3 was not built.
 
 ## What failed

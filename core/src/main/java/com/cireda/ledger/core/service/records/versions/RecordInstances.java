@@ -427,7 +427,9 @@ public final class RecordInstances {
     suffixes =
         listSuffixes(
             isActive || instance.getRole() == Role.CORRECTION
-                ? select(matcher.matchOthers(others), other -> isActive || matcher.isNear(other))
+                ? select(
+                    matcher.matchOthers(markStoredCorrections(row, matcher, others)),
+                    other -> isActive || matcher.isNear(other))
                 : select(
                     others,
                     other ->
@@ -458,6 +460,30 @@ public final class RecordInstances {
       checkReuse(row, suffix, matcher, own, others);
     }
     return List.of(suffix);
+  }
+
+  /**
+   * An instance that was derived from a chart has no sending time or role, but its stored revision
+   * shows a correction.
+   */
+  private List<RecordInstance> markStoredCorrections(
+      Fact row, InstanceMatcher matcher, List<RecordInstance> others) {
+    return others.stream()
+        .map(other ->
+            other.getSentAt() == 0 && matcher.hasSameContent(other) && hasStoredChange(row, other)
+                ? other.toBuilder()
+                    .setRole(Role.CORRECTION)
+                    .setSentAt(matcher.row().getSentAt())
+                    .build()
+                : other)
+        .toList();
+  }
+
+  private boolean hasStoredChange(Fact row, RecordInstance other) {
+    var key =
+        new RecordKey(
+            row.getSourceId(), other.getPatientId(), getBaseId(row) + other.getStoredSuffix());
+    return entries.readRecords(List.of(key)).stream().anyMatch(ReusedNumbers::isChange);
   }
 
   /** A resend may have a higher revision, which would undo a steward's withdrawal. */
