@@ -36,6 +36,9 @@ The goal of 1.2 times is missed. Still open:
 
 The filter is now built again daily, because it only ever gained members. Other callers do not wait; they seek.
 
+The first visit write after a restart took 2.3 s of process CPU time after one day, 2.0 s after 30 days, and 1.9 s for eight at once; one run, at a load average of 46 to 92.
+On 0.3.0, in other runs, it took 0.5 s after one day and 2.2 to 3.0 s after 30. The growth is gone; the higher cost on day one is not explained.
+
 ## Width
 
 The catalog's caches had fixed sizes, and every node loaded every device's members into them. They now take shares of the heap. If all members do not fit, a node loads only those of devices that have synced through it in four days.
