@@ -24,6 +24,8 @@ Single runs on 4 CPUs that builds shared, at a load average near 30. The changes
 | Copy of a 220 MiB catalog with 70 ms between zones, MiB/s | 6.6 to 8.3 from a remote source | 89 to 94, from the same zone in 3 of 3; 93 without delay |
 | Median sync by gateway; leader in c, 55 ms from a and 70 ms from b | | c 60 ms, a 117 ms, b 131 ms. The round trips are 55, 110 and 125 ms |
 | Six nodes: a zone killed, then a voter killed and started | No sync until a vouch | First sync after 1.6 s, and 7.6 s after the start |
+| Bulk credit beside 5 syncs/s across zones | 32 KiB | 2,048 KiB, as without syncs. One round; its row rates were too noisy to compare |
+| `sites` at `scale` 0.01, 16 partitions and 5 syncs/s | | No violation with 6,798 writes dropped. Worst waits 0.9 s for the zone and 9.2 s for the restart |
 | `sites-small` at `scale` 0.01 and 10 syncs/s | | No violation with 3,073 writes dropped. Worst waits 0.8 s for the zone and 8.2 s for the restart |
 
 Not measured: the gain of pipelined chunks when only a remote source exists, and that of pipelined barriers.

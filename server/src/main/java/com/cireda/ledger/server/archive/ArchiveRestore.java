@@ -49,7 +49,11 @@ public final class ArchiveRestore {
             new IdleExecutor("store-idle-"),
             directory.resolve(DataDirectory.LIBRARY_DIRECTORY))) {
       topology =
-          BackupReplay.replayOffline(tail, new StoreDirectory(directory, engine), partitionCount);
+          BackupReplay.replayOffline(
+              tail,
+              new ArchiveTail(archive, plan, List.of()),
+              new StoreDirectory(directory, engine),
+              partitionCount);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -21,6 +21,7 @@ public final class CatalogReplica extends Replica {
 
   private final Catalog catalog;
   private volatile Topology topology = Topology.NONE;
+  private boolean hasFinalSuspensions;
 
   CatalogReplica(Store store, int partitionCount, Function<String, RuleBundle> compiler) {
     super(CATALOG_ID, store);
@@ -83,8 +84,14 @@ public final class CatalogReplica extends Replica {
     catalog.advancePosition(position);
   }
 
+  /** For a replay in which partitions advance with this catalog, and so precede its suspensions. */
+  void setFinalSuspensions(Topology last) {
+    catalog.getSuspensions().replaceSuspensions(last.suspensions());
+    hasFinalSuspensions = true;
+  }
+
   private void setTopology(Topology next) {
-    if (!next.suspensions().equals(topology.suspensions())) {
+    if (!hasFinalSuspensions && !next.suspensions().equals(topology.suspensions())) {
       catalog.getSuspensions().replaceSuspensions(next.suspensions());
     }
     topology = next;
