@@ -20,7 +20,6 @@ A sync with one member there gets 202 or 504 and no packages; returning the othe
 - **The evaluation keeps its old time**, so the repair raises the reviews for corrections during the suspension.
 - **Suspensions are part of the topology.** That is already a conditional, logged record that only the controller and operators change.
 - **A replica does not report a failure at an entry that it has served**, or at one of an earlier engine version. A defective build must not change past answers.
-- **A restore from the archive reads its entries twice**, first for the suspensions, which are logged after the entry that failed. No test restores across a suspension yet.
 - **No command ends a suspension.** Only new code or new rules can repair it, so a restart of all replicas or an activation ends it. If the defect remains, the member is suspended again.
 
 ## Evidence
