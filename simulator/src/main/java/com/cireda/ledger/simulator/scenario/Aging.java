@@ -11,10 +11,12 @@ public record Aging(
     int censusCount,
     int watermarksPerPhase) {
   public Aging {
-    Checks.requirePositive("checkpointDays", checkpointDays);
-    Checks.requirePositive("deviceCount", deviceCount);
-    Checks.requirePositive("censusCount", censusCount);
-    Checks.requirePositive("memberCount - censusCount", memberCount - censusCount);
-    Checks.requirePositive("watermarksPerPhase", watermarksPerPhase);
+    if (dayCount > 0) {
+      Checks.requirePositive("checkpointDays", checkpointDays);
+      Checks.requirePositive("deviceCount", deviceCount);
+      Checks.requirePositive("censusCount", censusCount);
+      Checks.requirePositive("memberCount - censusCount", memberCount - censusCount);
+      Checks.requirePositive("watermarksPerPhase", watermarksPerPhase);
+    }
   }
 }
