@@ -176,7 +176,7 @@ class TwoRolledBackDisksTest {
   @Test
   void replacedVoterAndTwoOldDisksDoNotCommitWithoutTheCurrentMajority() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 6, 3).startAll()) {
-      Map<String, Receipt> expected = replaceVoterAndRollBack(cluster);
+      Map<String, Receipt> expected = replaceVoterAndRollBack(cluster, 0, 1, 3, 4, 5);
       cluster.startNodes(0, 1, 2);
 
       for (int node = 0; node < 3; node++) {
@@ -189,12 +189,24 @@ class TwoRolledBackDisksTest {
     }
   }
 
+  /** One silent node cannot be a later majority, so the old voters do not wait for it. */
+  @Test
+  @KnownIssue("TL3")
+  void replacedVoterAndTwoOldDisksDoNotCommitWithoutItsOnlyReplacement() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      var _ = replaceVoterAndRollBack(cluster, 0, 1, 3);
+      cluster.startNodes(0, 1, 2);
+
+      assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
+    }
+  }
+
   /** Nothing that the three nodes can read differs from a cluster that never had others. */
   @Test
   @KnownIssue("K2")
   void oldDisksWithOldConfigurationsDoNotCommitWithoutTheAddedNodes() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 6, 3).startAll()) {
-      var _ = replaceVoterAndRollBack(cluster);
+      var _ = replaceVoterAndRollBack(cluster, 0, 1, 3, 4, 5);
       cluster.configuredNodeCount = 3;
       cluster.startNodes(0, 1, 2);
 
@@ -240,8 +252,11 @@ class TwoRolledBackDisksTest {
     }
   }
 
-  /** Replaces a dead n2 by n3 to n5, writes, stops all nodes, and rolls n0 and n1 back. */
-  private static Map<String, Receipt> replaceVoterAndRollBack(TestCluster cluster)
+  /**
+   * Replaces a dead n2 so that {@code voters} vote, writes, stops all nodes, and rolls n0 and n1
+   * back.
+   */
+  private static Map<String, Receipt> replaceVoterAndRollBack(TestCluster cluster, int... voters)
       throws IOException {
     cluster.getLog(0).submitBarrier().join();
     cluster.crashNodes(0, 1, 2);
@@ -251,9 +266,9 @@ class TwoRolledBackDisksTest {
     cluster.waitUntilHealthy();
     cluster.crashNodes(2);
     cluster.getLog(0).submitBarrier().join();
-    cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3, 4, 5));
+    cluster.getLog(0).setVoters(cluster.getPeers(voters));
     Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
-    cluster.crashNodes(0, 1, 3, 4, 5);
+    cluster.crashNodes(voters);
     cluster.restoreDiskCopy(0);
     cluster.restoreDiskCopy(1);
     return expected;
