@@ -122,6 +122,8 @@ test("an offline tablet flags an aged package and hides an altered one", async (
   await card.waitFor();
   assert.equal(await card.getByText("Stale").count(), 0);
   await tablet.clock.setFixedTime(Date.now() + 30 * 3_600_000);
+  await tablet.reload();
+  await clickButton(tablet.getByRole("navigation"), "Walter Nguyen");
   await waitForText(card, "Stale");
 
   await editState(tablet, ({ session }) => {

@@ -3,8 +3,9 @@ import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { callAsAdmin, issueSignInFragment, launchBrowser, openConsole } from "./demo";
-import { clickButton, waitForText } from "./pages";
+import { createCaseload, openCaseload } from "./caseload";
+import { callAsAdmin, checkLayout, issueSignInFragment, launchBrowser, openConsole } from "./demo";
+import { clickButton, waitForSync, waitForText } from "./pages";
 import { createStewardCase } from "./steward";
 
 const browser = await launchBrowser();
@@ -108,4 +109,59 @@ describe("a session of the console", { concurrency: 3 }, () => {
     const header = await page.getByRole("banner").boundingBox();
     assert(header && header.height < 640 / 5, `the header's height is ${header?.height}`);
   });
+});
+
+test("an admin finds a clinician's device, sees its members, revokes it and enrols another", async (context) => {
+  const { tablet, id } = await openCaseload(context, browser);
+  // The second of these syncs lists what the first did, and renews the package.
+  await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+  await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+  const page = await openConsole(context, browser, "admin", "devices");
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.getByLabel("Used by clinician").fill(id);
+  await clickButton(page, "Filter");
+  await page.getByRole("link", { name: id }).click();
+  await page
+    .getByRole("region", { name: "Members that it may hold" })
+    .getByRole("link", { name: id })
+    .waitFor();
+  await checkLayout(page, "console-device");
+  await clickButton(page, "Revoke");
+  await waitForText(page, "Revoked");
+  await tablet.reload();
+  await waitForText(tablet, "This tablet needs a new token");
+
+  await page.getByRole("link", { name: "Devices" }).click();
+  await page.getByLabel("Device", { exact: true }).fill(`${id}-2`);
+  await page.getByLabel("For clinician").fill(id);
+  await page.getByLabel("Expires").fill("2100-01-01T00:00");
+  await clickButton(page, "Enrol");
+  await clickButton(page, "Create a sign-in link");
+  await waitForText(page, "Valid until");
+  await tablet.goto(await page.getByLabel("This link works once").inputValue());
+  await waitForText(tablet, "Ruth Berger");
+});
+
+test("a scheduler whom an admin has registered schedules and cancels a visit", async (context) => {
+  const { id } = await createCaseload(context, browser);
+  const page = await openConsole(context, browser, "admin", `users/${id}`);
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.getByLabel("User", { exact: true }).fill(id);
+  await clickButton(page, "Register");
+  await clickButton(page, "Create a sign-in link");
+  await checkLayout(page, "console-users");
+  await page.goto(await page.getByLabel("This link works once").inputValue());
+
+  await page.getByLabel("Clinician id").fill(`${id}-b`);
+  assert.deepEqual(await page.getByRole("navigation").getByRole("link").allInnerTexts(), [
+    "Visits",
+  ]);
+  await clickButton(page, "Show visits");
+  await page.getByLabel("Member id").fill(id);
+  await page.getByLabel("Start").fill("2100-01-01T09:00");
+  await clickButton(page, "Schedule");
+  await waitForText(page.getByRole("table"), id);
+  await checkLayout(page, "console-visits");
+  await clickButton(page, "Cancel the visit");
+  await page.getByRole("table").waitFor({ state: "detached" });
 });

@@ -3,12 +3,13 @@ import assert from "node:assert/strict";
 import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, describe, test } from "node:test";
+import { after, describe, type TestContext, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { createCaseload, openCaseload } from "./caseload";
 import { recordDecision } from "./cluster";
 import {
+  CONSOLE_URL,
   issueSignInFragment,
   LAUNCH_OPTIONS,
   launchBrowser,
@@ -52,16 +53,37 @@ function findInFiles(directory: string, texts: string[]): string[] {
   );
 }
 
+async function openProfile(context: TestContext) {
+  const directory = mkdtempSync(join(tmpdir(), "cireda-profile-"));
+  const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
+  context.after(() => profile.close().then(() => rmSync(directory, { recursive: true })));
+  profile.setDefaultTimeout(TIMEOUT_MS);
+  return { directory, profile, page: await profile.newPage() };
+}
+
+test("no file of the profile has a name or token after a sign-out from the console", async (context) => {
+  const { api, callApi, id } = await createCaseload(context, browser);
+  const { token } = await callApi("/v1/users", { userId: id, role: "auditor" });
+  const { directory, profile, page } = await openProfile(context);
+  await page.goto(new URL(await issueSignInFragment(api, "user", id), CONSOLE_URL).href);
+  await waitForText(page, "Leader");
+  await page.goto(`${page.url()}#/members/${id}`);
+  await page.reload();
+  await waitForText(page, "Ruth Berger");
+  await clickButton(page, "Sign out");
+  await waitForText(page, "Cireda Ledger console");
+  await profile.close();
+
+  const texts = [`members/${id}`, "Berger", "etformin", token];
+  assert.deepEqual(findInFiles(directory, texts), [`members/${id}`]);
+});
+
 describe("the tablet's lock", { concurrency: 4 }, () => {
   for (const leaveTablet of [lockTablet, signOut]) {
     test(`no file of the profile has a name, note or token after ${leaveTablet.name}`, async (context) => {
       const { api, registerDevice, id } = await createCaseload(context, browser);
       const { token } = await registerDevice(id);
-      const directory = mkdtempSync(join(tmpdir(), "cireda-profile-"));
-      const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
-      context.after(() => profile.close().then(() => rmSync(directory, { recursive: true })));
-      profile.setDefaultTimeout(TIMEOUT_MS);
-      const tablet = await profile.newPage();
+      const { directory, profile, page: tablet } = await openProfile(context);
       await tablet.goto(new URL(await issueSignInFragment(api, "device", id), TABLET_URL).href);
       await choosePassphrase(tablet, "short");
       await waitForText(tablet, "at least 12 characters");

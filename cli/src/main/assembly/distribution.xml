@@ -24,6 +24,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>deploy/**</include>
         <!-- What those link to, which DistributionTest checks. -->
         <include>journal/**</include>
         <include>benchmarks/README.md</include>

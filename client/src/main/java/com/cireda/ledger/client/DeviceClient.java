@@ -1,6 +1,7 @@
 package com.cireda.ledger.client;
 
 import com.cireda.ledger.client.api.AccessReply;
+import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.SyncReply;
@@ -16,6 +17,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -129,6 +131,19 @@ public final class DeviceClient {
     record Body(String memberId, String packageId, @Nullable String visitId, String reason) {}
     return postJson("access", new Body(cited.memberId(), cited.packageId(), visitId, reason))
         .parseBody(AccessReply.class);
+  }
+
+  public DeviceKeys fetchDeviceKeys() {
+    return Json.MAPPER.convertValue(
+        postJson("storage-key", Map.of()).parseBody(ObjectNode.class).put("deviceId", deviceId),
+        DeviceKeys.class);
+  }
+
+  /**
+   * Uploads another device's sealed actions. {@code body} is a RelayRequest of the OpenAPI file.
+   */
+  public SyncReply sendRelay(Object body) {
+    return postJson("relay", body).parseBody(SyncReply.class);
   }
 
   private Reply postJson(String operation, Object body) {

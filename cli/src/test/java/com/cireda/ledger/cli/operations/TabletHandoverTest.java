@@ -13,6 +13,7 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.FileTabletStorage;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.tablet.TabletStorage;
@@ -21,11 +22,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.junit.jupiter.api.AfterAll;
@@ -181,6 +186,40 @@ class TabletHandoverTest {
     assertThat(
             List.of(relayAction(successor, key, 1, sealed), relayAction(successor, key, 2, sealed)))
         .containsOnlyOnce("applied");
+  }
+
+  @Test
+  void anotherDeviceRelaysTheEncryptedStorageOfARevokedOne(@TempDir Path directory)
+      throws Exception {
+    var key = new SecretKeySpec(new byte[32], "AES");
+    new FileTabletStorage(directory).saveState(storage.loadState());
+    Tablet encrypted =
+        new Tablet(
+            registerDevice(id, id), new FileTabletStorage(directory, key), InstantSource.system());
+    recordDecision(encrypted, "second note");
+    assertThat(directory.toFile().listFiles())
+        .hasSize(2)
+        .allSatisfy(file ->
+            assertThat(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1))
+                .doesNotContain(id, "second note"));
+    assertThatThrownBy(new FileTabletStorage(directory)::loadState)
+        .hasMessageContaining("is encrypted");
+    assertThatThrownBy(
+            new FileTabletStorage(directory, new SecretKeySpec(new byte[16], "AES"))::loadState)
+        .hasMessageContaining("another key");
+    cluster.getAdmin().post("/v1/credentials/revocations", Map.of("kind", "device", "id", id));
+
+    Tablet carrier = syncTablet(id + "-2", "carrier", new MemoryTabletStorage());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(carrier.relayActions(new FileTabletStorage(directory, key)).failure()).isNull();
+    }
+    assertThat(cluster.getAdmin().getAllPages("/v1/members/" + id + "/actions", "actions"))
+        .map(action ->
+            Stream.of("deviceId", "clinicianId", "outcome", "note")
+                .map(field -> action.path(field).asText())
+                .toList())
+        .containsExactly(
+            List.of(id, id, "applied", "note"), List.of(id, id, "applied", "second note"));
   }
 
   private AdminClient connectDevice(String clinicianId) {

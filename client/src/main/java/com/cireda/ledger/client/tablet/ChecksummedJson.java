@@ -2,13 +2,11 @@ package com.cireda.ledger.client.tablet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.client.AtomicFiles;
 import com.cireda.ledger.client.api.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -22,11 +20,11 @@ final class ChecksummedJson {
 
   private ChecksummedJson() {}
 
-  static void writeFile(Path file, Object value) throws IOException {
+  static void writeFile(Path file, Object value, FileCipher cipher) throws IOException {
     byte[] json = Json.encode(value);
     long checksum = computeChecksum(Json.decode(json, ObjectNode.class));
     byte[] prefix = ("{\"" + CHECKSUM_FIELD + "\":" + checksum + ",").getBytes(UTF_8);
-    AtomicFiles.writeFile(
+    cipher.writeFile(
         file,
         ByteBuffer.allocate(prefix.length + json.length - 1)
             .put(prefix)
@@ -34,8 +32,8 @@ final class ChecksummedJson {
             .array());
   }
 
-  static <T> T readFile(Path file, Class<T> type) throws IOException {
-    byte[] json = Files.readAllBytes(file);
+  static <T> T readFile(Path file, Class<T> type, FileCipher cipher) throws IOException {
+    byte[] json = cipher.readFile(file);
     try {
       ObjectNode fields = Json.MAPPER.readValue(json, ObjectNode.class);
       JsonNode expected = fields.get(CHECKSUM_FIELD);

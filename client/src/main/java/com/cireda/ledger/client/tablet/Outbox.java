@@ -63,6 +63,10 @@ final class Outbox {
             : entry);
   }
 
+  Optional<String> findEarlierClinicianId(long sequence) {
+    return Optional.ofNullable(entries.get(sequence)).map(OutboxEntry::earlierClinicianId);
+  }
+
   List<Action> getPendingActions() {
     return listPendingEntries().stream().map(OutboxEntry::action).toList();
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.AccessReply;
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -56,6 +57,7 @@ public final class Tablet {
   private Outbox outbox;
   private PackageStore packages;
   private NoticeInbox notices;
+  private List<DeviceKeys> deviceKeys;
 
   /** The clock's highest reading since the last download, so that packages never get younger. */
   private Instant latestDeviceTime;
@@ -114,6 +116,7 @@ public final class Tablet {
     outbox = new Outbox(state);
     packages = PackageStore.loadStored(client.getDeviceId(), state);
     notices = state.notices();
+    deviceKeys = state.deviceKeys();
     latestDeviceTime = state.latestDeviceTime();
     clockLagMillis = state.clockLagMillis();
   }
@@ -343,6 +346,7 @@ public final class Tablet {
       while (resendCount <= RESEND_COUNT_MAX) {
         switch (sendSync(download, results, recalls)) {
           case COMPLETE -> {
+            storeDeviceKeys();
             return new SyncReport(null, results, recalls, visitsOmittedFrom);
           }
           case PARTIAL -> resendCount = 0;
@@ -363,6 +367,43 @@ public final class Tablet {
       return new SyncReport(e, results, recalls, null);
     } finally {
       syncLock.unlock();
+    }
+  }
+
+  /**
+   * Uploads, under their own device id and clinician, the actions in the storage of a device id
+   * that this tablet had earlier, and those that a restore has lost. No other {@code Tablet} may
+   * use it.
+   */
+  public SyncReport relayActions(TabletStorage earlierStorage) {
+    try {
+      new ActionRelay(client, earlierStorage).uploadActions();
+      return new SyncReport(null, List.of(), List.of(), null);
+    } catch (ApiException | UnavailableException | IllegalStateException | UncheckedIOException e) {
+      return new SyncReport(e, List.of(), List.of(), null);
+    }
+  }
+
+  /** Takes one request for each new clinician. */
+  private void storeDeviceKeys() {
+    if (notices.clinicianId() == null
+        || (!deviceKeys.isEmpty()
+            && deviceKeys.getLast().clinicianId().equals(notices.clinicianId()))) {
+      return;
+    }
+    try {
+      DeviceKeys fetched = client.fetchDeviceKeys();
+      synchronized (this) {
+        deviceKeys =
+            Stream.concat(
+                    deviceKeys.stream()
+                        .filter(keys -> !keys.clinicianId().equals(fetched.clinicianId())),
+                    Stream.of(fetched))
+                .toList();
+        saveState(outbox, packages);
+      }
+    } catch (ApiException | UnavailableException _) {
+      // The sync itself is complete, and the next one asks again.
     }
   }
 
@@ -735,7 +776,8 @@ public final class Tablet {
             deviceTime,
             newNotices,
             newPackages.encodeDownload(),
-            lagMillis));
+            lagMillis,
+            deviceKeys));
     hasFailedSave = false;
     clockLagMillis = lagMillis;
     undeleted.clear();

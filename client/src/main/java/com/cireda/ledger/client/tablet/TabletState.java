@@ -1,6 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.SignedPackage;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.Objects;
  * @param bundle the other packages: a {@code PackageBundle} in base64
  * @param latestDeviceTime the device time that the packages are known to have reached
  * @param clockLagMillis how far the device's clock was behind the cluster's at the last download
+ * @param deviceKeys those of each clinician that has synced, the latest last
  */
 public record TabletState(
     long lastSequence,
@@ -27,7 +29,8 @@ public record TabletState(
     Instant latestDeviceTime,
     NoticeInbox notices,
     String bundle,
-    long clockLagMillis) {
+    long clockLagMillis,
+    List<DeviceKeys> deviceKeys) {
   static final TabletState EMPTY =
       new TabletState(
           0,
@@ -41,6 +44,7 @@ public record TabletState(
 
   /** Defaults the fields that an earlier release did not store. */
   public TabletState {
+    deviceKeys = Objects.requireNonNullElse(deviceKeys, List.of());
     bundle = Objects.requireNonNullElse(bundle, "");
     notices = Objects.requireNonNullElse(notices, NoticeInbox.EMPTY);
     latestDeviceTime = Objects.requireNonNullElse(latestDeviceTime, Instant.EPOCH);
@@ -56,7 +60,17 @@ public record TabletState(
       Instant latestDeviceTime,
       NoticeInbox notices,
       String bundle) {
-    this(lastSequence, outbox, packages, keys, keysFetchedAt, latestDeviceTime, notices, bundle, 0);
+    this(
+        lastSequence,
+        outbox,
+        packages,
+        keys,
+        keysFetchedAt,
+        latestDeviceTime,
+        notices,
+        bundle,
+        0,
+        List.of());
   }
 
   /** Returns this state with those of {@code actions} that follow {@code lastSequence}. */
@@ -69,6 +83,10 @@ public record TabletState(
         sequence = action.sequence();
       }
     }
+    return withOutbox(sequence, entries);
+  }
+
+  TabletState withOutbox(long sequence, List<OutboxEntry> entries) {
     return new TabletState(
         sequence,
         entries,
@@ -78,6 +96,7 @@ public record TabletState(
         latestDeviceTime,
         notices,
         bundle,
-        clockLagMillis);
+        clockLagMillis,
+        deviceKeys);
   }
 }

@@ -1,0 +1,154 @@
+package com.cireda.ledger.client.tablet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.DeviceKeys;
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.transport.ApiException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Seals and uploads the outbox of a device id whose token has ended. */
+final class ActionRelay {
+  private record SealedAction(
+      long sequence, @Nullable Boolean wasConflict, String clinicianId, String sealed) {}
+
+  private record RelayRequest(
+      String originDeviceId,
+      String relayGrant,
+      @Nullable Instant lastVerdictTime,
+      List<SealedAction> actions) {}
+
+  private final DeviceClient carrier;
+  private final TabletStorage storage;
+  private final TabletState state;
+  private final Outbox outbox;
+  private final BatchLimit batchLimit = new BatchLimit();
+  private boolean sendsSingly;
+
+  ActionRelay(DeviceClient carrier, TabletStorage storage) {
+    this.carrier = carrier;
+    this.storage = storage;
+    state = storage.loadState();
+    outbox = new Outbox(state);
+  }
+
+  void uploadActions() {
+    if (outbox.getEntries().isEmpty()) {
+      return;
+    }
+    if (state.deviceKeys().isEmpty()
+        || !state
+            .deviceKeys()
+            .getLast()
+            .sealingKey()
+            .equals(carrier.fetchDeviceKeys().sealingKey())) {
+      throw createMissingKeyException();
+    }
+    for (boolean isDone = false; !isDone; ) {
+      isDone = sendBatch();
+      storage.saveState(state.withOutbox(outbox.getLastSequence(), outbox.getEntries()));
+    }
+  }
+
+  /** Returns whether the cluster has every action. */
+  private boolean sendBatch() {
+    List<Action> pending = outbox.getPendingActions();
+    List<Action> actions =
+        batchLimit
+            .selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending)
+            .actions();
+    DeviceKeys origin = state.deviceKeys().getLast();
+    Optional<SyncReply.Result> lastVerdict = outbox.findLastVerdict();
+    SyncReply reply;
+    try {
+      reply =
+          carrier.sendRelay(
+              new RelayRequest(
+                  origin.deviceId(),
+                  origin.relayGrant(),
+                  lastVerdict.map(SyncReply.Result::systemTime).orElse(null),
+                  actions.stream().map(this::sealAction).toList()));
+    } catch (ApiException e) {
+      long cursor = e.getProblem().path("acknowledgedThrough").asLong();
+      switch (e.getCode()) {
+        case "lostSystemTime" ->
+            outbox.rewindTo(Math.min(cursor, lastVerdict.orElseThrow().sequence() - 1));
+        case "sequenceGap" -> outbox.rewindTo(cursor);
+        case "sequenceReused" -> {
+          if (actions.size() == 1) {
+            outbox.resolveReuse(cursor);
+          }
+          sendsSingly = actions.size() > 1 || actions.getFirst().sequence() < cursor;
+        }
+        default -> throw e;
+      }
+      return false;
+    }
+    if (actions.isEmpty() && reply.acknowledgedThrough() < outbox.getLastSequence()) {
+      outbox.rewindTo(reply.acknowledgedThrough());
+      return false;
+    }
+    if (reply.results().size() < actions.size()) {
+      throw new IllegalStateException("the actions are saved, but their verdicts are not ready");
+    }
+    outbox.recordResults(reply);
+    return actions.size() == pending.size();
+  }
+
+  private SealedAction sealAction(Action action) {
+    String authorId =
+        outbox.findEarlierClinicianId(action.sequence()).orElse(state.notices().clinicianId());
+    String sealingKey = state.deviceKeys().getLast().sealingKey();
+    DeviceKeys keys =
+        state.deviceKeys().stream()
+            .filter(candidate ->
+                candidate.clinicianId().equals(authorId)
+                    && candidate.sealingKey().equals(sealingKey))
+            .findAny()
+            .orElseThrow(ActionRelay::createMissingKeyException);
+    byte[] content =
+        Json.encode(
+            Json.decode(Json.encode(action), ObjectNode.class)
+                .remove(List.of("sequence", "wasConflict")));
+    var suite =
+        new HPKE(
+            HPKE.mode_psk,
+            HPKE.kem_X25519_SHA256,
+            HPKE.kdf_HKDF_SHA256,
+            HPKE.aead_CHACHA20_POLY1305);
+    var sender =
+        suite.SetupPSKS(
+            suite.deserializePublicKey(Base64.getDecoder().decode(sealingKey)),
+            ("action:" + keys.deviceId()).getBytes(UTF_8),
+            Base64.getDecoder().decode(keys.authorKey()),
+            "author".getBytes(UTF_8));
+    try {
+      return new SealedAction(
+          action.sequence(),
+          action.wasConflict(),
+          keys.clinicianId(),
+          Base64.getEncoder()
+              .encodeToString(
+                  Arrays.concatenate(
+                      sender.getEncapsulation(), sender.seal(new byte[0], content))));
+    } catch (InvalidCipherTextException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static IllegalStateException createMissingKeyException() {
+    return new IllegalStateException(
+        "earlierStorage lacks an author's key of this cluster; register its device id again and sync it");
+  }
+}
