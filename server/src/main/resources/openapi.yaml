@@ -2158,6 +2158,7 @@ components:
       allOf: [{$ref: "#/components/schemas/SealingKey"}]
       required: [clinicianId, storageKey, authorKey, relayGrant, uploadGrant]
       properties:
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
         authorKey: {type: string, description: "Proves that this clinician sealed an action."}
         uploadGrant: {type: string, description: "Uploads this device's sealed actions without a token, until a revocation."}
         clinicianId: {$ref: "#/components/schemas/Id"}

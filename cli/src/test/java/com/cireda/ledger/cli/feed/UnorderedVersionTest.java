@@ -363,9 +363,9 @@ class UnorderedVersionTest {
 
   private void importExport(String exportDay, String updateHour, String value) throws IOException {
     String resource =
-        "Observation a 'status':'corrected','meta':{'lastUpdated':'2026-03-01T%s:00:00Z'},'valueQuantity':{'value':%s}";
-    feed.writeFile(
-        "results", RecordHistoryCase.formatRecord(resource.formatted(updateHour, value), "@"));
+        "Observation a 'status':'corrected','meta':{'lastUpdated':'2026-03-01T%s:00:00Z'},'valueQuantity':{'value':%s}"
+            .formatted(updateHour, value);
+    feed.writeFile("results", RecordHistoryCase.formatRecord(resource, "@"));
     String manifest =
         "{'transactionTime': '2026-03-%sT00:00:00Z', 'output': [{'url': 'results'}]}"
             .formatted(exportDay)

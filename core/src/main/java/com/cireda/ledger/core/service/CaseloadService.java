@@ -46,7 +46,12 @@ public record CaseloadService(Transactions transactions) {
           LedgerException.Code.NOT_FOUND, "device '" + deviceId + "' is not registered");
     }
     var saved = new SavedActions(snapshot, deviceId);
-    DeviceSync last = saved.streamSyncsSince(0).findFirst().map(sync -> DeviceSyncs.resolveLists(snapshot, deviceId, sync)).orElse(null);
+    DeviceSync last =
+        saved
+            .streamSyncsSince(0)
+            .findFirst()
+            .map(sync -> DeviceSyncs.resolveLists(snapshot, deviceId, sync))
+            .orElse(null);
     var heldIds = new TreeSet<String>();
     var decidedIds = new TreeSet<String>();
     if (last != null) {

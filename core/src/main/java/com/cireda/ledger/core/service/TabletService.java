@@ -10,6 +10,7 @@ import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.legacy.UpgradedStorageSecret;
+import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
 import java.util.List;
@@ -56,8 +57,9 @@ public final class TabletService {
   }
 
   /** Returns the clinician of {@code device}, once the log has confirmed its token. */
-  public String confirmClinicianId(Principal device) {
-    return readLatest().authenticatePrincipal(device).getClinicianId();
+  public AsOf<String> confirmClinicianId(Principal device) {
+    Snapshot latest = readLatest();
+    return new AsOf<>(latest.asOf(), latest.authenticatePrincipal(device).getClinicianId());
   }
 
   /** Keeps {@code notices} from every later sync of the clinician of {@code device}. */

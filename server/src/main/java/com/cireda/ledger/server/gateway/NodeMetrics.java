@@ -9,13 +9,14 @@ import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.store.Store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -26,7 +27,14 @@ final class NodeMetrics {
 
   static void registerMeters(MeterRegistry meters, NodeRuntime runtime, Admission admission) {
     new JvmMemoryMetrics().bindTo(meters);
-    new ProcessorMetrics().bindTo(meters);
+    // Two of the names of Micrometer's ProcessorMetrics fail promtool's check.
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    FunctionCounter.builder("process.cpu.seconds", system, bean -> bean.getProcessCpuTime() / 1e9)
+        .register(meters);
+    Gauge.builder("process.cpu.usage", system::getProcessCpuLoad).register(meters);
+    Gauge.builder("system.cpu.usage", system::getCpuLoad).register(meters);
+    Gauge.builder("system.cpus", system::getAvailableProcessors).register(meters);
+    Gauge.builder("system.load.average.1m", system::getSystemLoadAverage).register(meters);
     FunctionCounter.builder("cireda.store.read.rows", runtime, _ -> Store.countReadRows())
         .register(meters);
     new FileDescriptorMetrics().bindTo(meters);

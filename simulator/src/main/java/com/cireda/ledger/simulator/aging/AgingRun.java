@@ -139,7 +139,7 @@ public final class AgingRun {
   private Map<String, Long> readSyncCounters() {
     return Map.of(
         "sync.cpuMicros",
-        probes.readTotal(Probes.CPU_NANOS) / 1000,
+        probes.readTotalCpuNanos() / 1000,
         "sync.rowCount",
         probes.readTotal(Probes.READ_ROWS),
         "sync.replyBytes",

@@ -10,7 +10,6 @@ import java.util.Map;
 
 /** Measures the costs that should not depend on a cluster's age. For one thread. */
 final class Probes {
-  static final String CPU_NANOS = "process_cpu_time_ns_total";
   static final String READ_ROWS = "cireda_store_read_rows_total";
 
   /** The lowest cost counts, which leaves out most of the nodes' background work. */
@@ -50,6 +49,10 @@ final class Probes {
     return observer.readMetric(metric).values().stream().mapToLong(Long::longValue).sum();
   }
 
+  long readTotalCpuNanos() {
+    return observer.readCpuNanos().values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** Adds the cost of each list's first page, and of that of the trace of {@code changeId}. */
   void measureLists(String changeId, Map<String, Double> costs) {
     FIRST_PAGES.forEach((name, path) -> measureRead(name, path, costs));
@@ -66,8 +69,7 @@ final class Probes {
     processes.startNodes(List.of());
     costs.put("restart.seconds", (System.nanoTime() - startNanos) / 1e9);
     costs.put(
-        "restart.cpuSeconds",
-        observer.readMetric(CPU_NANOS).getOrDefault(nodeIds.getLast(), 0L) / 1e9);
+        "restart.cpuSeconds", observer.readCpuNanos().getOrDefault(nodeIds.getLast(), 0L) / 1e9);
     costs.put(
         "restart.rowCount",
         (double) observer.readMetric(READ_ROWS).getOrDefault(nodeIds.getLast(), 0L));

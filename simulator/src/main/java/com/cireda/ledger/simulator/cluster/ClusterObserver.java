@@ -83,20 +83,27 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
 
   /** Returns the CPU time of each node that answers, by node id, in nanoseconds. */
   public Map<String, Long> readCpuNanos() {
-    return readMetric("process_cpu_time_ns_total");
+    // Releases up to 0.3.0 use the first name.
+    Map<String, Long> nanos = readMetric("process_cpu_time_ns_total");
+    nanos.putAll(readMetric("process_cpu_seconds_total", 1e9));
+    return nanos;
   }
 
   /**
    * Returns the first series of the metric {@code name} from each node that answers, by node id.
    */
   public Map<String, Long> readMetric(String name) {
+    return readMetric(name, 1);
+  }
+
+  private Map<String, Long> readMetric(String name, double scale) {
     Pattern pattern = Pattern.compile("(?m)^" + name + "\\S* (\\S+)$");
     Map<String, Long> valuesByNodeId = new HashMap<>();
     readMetrics()
         .forEach((nodeId, text) -> {
           Matcher metric = pattern.matcher(text);
           if (metric.find()) {
-            valuesByNodeId.put(nodeId, (long) Double.parseDouble(metric.group(1)));
+            valuesByNodeId.put(nodeId, (long) (scale * Double.parseDouble(metric.group(1))));
           }
         });
     return valuesByNodeId;

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.TabletService.AuthoredAction;
+import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -72,16 +73,19 @@ public final class SealedActionRoutes {
 
   private Reply issueKeys(Request request) {
     Principal device = request.getCaller();
-    String clinicianId = tablets.confirmClinicianId(device);
+    AsOf<String> confirmed = tablets.confirmClinicianId(device);
+    String clinicianId = confirmed.value();
     StorageKeys keys = getKeys();
-    return Reply.ofJson(json -> {
-      json.put("clinicianId", clinicianId);
-      json.put("storageKey", BASE64.encodeToString(keys.deriveStorageKey(clinicianId)));
-      json.put("authorKey", BASE64.encodeToString(keys.deriveAuthorKey(clinicianId)));
-      json.put("sealingKey", BASE64.encodeToString(keys.getSealingKey()));
-      json.put("relayGrant", BASE64.encodeToString(keys.deriveRelayGrant(device.id())));
-      json.put("uploadGrant", tokens.issueUploadGrant(device));
-    });
+    return Replies.ofCommit(
+        confirmed.asOf(),
+        json -> {
+          json.put("clinicianId", clinicianId);
+          json.put("storageKey", BASE64.encodeToString(keys.deriveStorageKey(clinicianId)));
+          json.put("authorKey", BASE64.encodeToString(keys.deriveAuthorKey(clinicianId)));
+          json.put("sealingKey", BASE64.encodeToString(keys.getSealingKey()));
+          json.put("relayGrant", BASE64.encodeToString(keys.deriveRelayGrant(device.id())));
+          json.put("uploadGrant", tokens.issueUploadGrant(device));
+        });
   }
 
   private Reply relayActions(Request request) {
