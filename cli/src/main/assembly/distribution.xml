@@ -30,6 +30,7 @@
         <include>benchmarks/README.md</include>
         <include>simulator/planted-bugs/**</include>
         <include>*/src/main/resources/*.yaml</include>
+        <include>protocol/src/main/resources/*.json</include>
         <include>*/src/main/resources/**/*.yaml</include>
       </includes>
     </fileSet>
