@@ -1,0 +1,48 @@
+# Comparing the builds of 0.4.0
+
+The record fixes and the redesigns had been timed only on a saturated machine. These are three alternating runs each on 32 otherwise idle AMD EPYC CPUs, with
+`benchmarks/time-scenario`. Every run starts by restarting the nodes from a loaded copy, so ingestion is not yet compiled: 0.3.0's backfill takes 29 s here, and 19 s directly after loading.
+
+## What the record fixes cost
+
+The standard population: `storm`, then 1,800 syncs/s for 30 s beside 20,000 rows/s. No violation.
+
+| | 0.3.0 | `c92b8306` |
+|---|---|---|
+| Storm p50, ms | 12.0, 11.2, 11.9 | 15.6, 13.1, 13.1 |
+| Storm p99, ms | 53, 33, 38 | 48, 44, 39 |
+| Backfill saved, s | 29.2, 27.2, 31.2 | 29.0, 25.8, 25.8 |
+| p99 at 1,800/s, ms | 41, 42, 50 | 217 (the host took CPU time; 119 refused), 45, 48 |
+| CPU per sync, µs | 4,241, 4,283, 4,410 | 4,454, 4,618, 4,504 |
+
+## Changes to the sync's path
+
+`profile` at scale 0.15 and 1,500 syncs/s for 15 s. No violation. Each row adds to the one above. The differences in total are within the drift between rounds.
+
+| Build | CPU per sync, µs | Event loops | Virtual threads | p99, ms |
+|---|---|---|---|---|
+| `c92b8306` | 4,774, 4,647, 4,944 | 1,541, 1,532, 1,663 | 469, 478, 506 | 40, 33, 48 |
+| `0277c5ca`, new capabilities | 4,442, 4,700, 5,106 | 1,471, 1,554, 1,673 | 472, 509, 540 | 38, 37, 39 |
+| `588b106c`, fewer hand-offs | 4,405, 4,632, 4,920 | 1,451, 1,520, 1,600 | 466, 492, 513 | 37, 32, 36 |
+| `6b250969`, pushed versions | 4,710, 4,985, 4,955 | 1,713, 1,786, 1,769 | 274, 285, 279 | 66, 37, 35 |
+| `bd19dc2a`, partial parsing | 4,518, 4,979, 4,856 | 1,632, 1,769, 1,758 | 253, 281, 280 | 37, 39, 84 |
+
+## The feed, background scheduling and the collector
+
+`storm` on the standard population. `a6562568` adds the [claims row](claims-row.md), [scheduling](background-scheduling.md), larger caches and the event feed; these were not separated.
+Only its first G1 run was checked, with no violation.
+
+| | `0de9944a` | `a6562568` | The same with ZGC |
+|---|---|---|---|
+| p50, ms | 12.5, 13.0, 12.8 | 9.8, 9.9, 9.9 | 13.3, 12.0, 11.9 |
+| p99, ms | 42, 40, 37 | 34, 46, 38 | 63, 46, 41 |
+| Backfill saved, s | 24.7, 28.8, 28.0 | 26.5, 24.6, 25.1 | 30.6, 32.3, 26.0 |
+| Backfill reflected, s | 35.5, 40.2, 39.1 | 38.8, 34.4, 34.2 | 42.2, 43.4, 38.2 |
+| CPU per sync with the backfill, ms | 37.4, 37.7, 37.8 | 35.2, 34.0, 34.9 | 36.2, 34.0, 35.2 |
+| Of that, planning batches | 8.5, 8.4, 8.7 | 2.2, 1.9, 2.2 | 2.0, 1.9, 2.2 |
+| Mean pause, ms | 9.5, 10.1, 10.1 | 9.4, 9.2, 9.4 | Under 0.02 |
+
+The median fell by a fifth, and the p99 did not move. ZGC removes the pauses and is slower at both, so G1 stays.
+
+Planning saved 6.4 ms per sync, but over half of that went elsewhere. Merging takes 3.2 to 4.7 ms instead of 1.7 to 2.3, and the event feed's thread
+(`outbound`) takes 1.5 to 1.7 with no consumer. `cache-loader` took 1.3 to 2.1 in six of the nine runs, and was not among 0.3.0's eleven busiest thread groups.
