@@ -1,7 +1,7 @@
 # Comparing the builds of 0.4.0
 
 The record fixes and the redesigns had been timed only on a saturated machine. These are three alternating runs each on 32 otherwise idle AMD EPYC CPUs, with
-`benchmarks/time-scenario`. Every run starts by restarting the nodes from a loaded copy, so ingestion is not yet compiled: 0.3.0's backfill takes 29 s here, and 19 s directly after loading.
+`benchmarks/time-scenario`. Every run starts by restarting the nodes from a loaded copy. That may be why 0.3.0's backfill takes 29 s here, against 19 s in an earlier measurement.
 
 ## What the record fixes cost
 
