@@ -82,7 +82,9 @@ public final class BackupReplay {
   /** A suspension is logged after the entry from which it applies. */
   private static void readSuspensionsAhead(LogTail preview, CatalogReplica catalog)
       throws IOException, InterruptedException, LogTruncatedException {
-    for (List<CommittedEntry> entries; !(entries = preview.poll(Duration.ZERO)).isEmpty(); ) {
+    for (List<CommittedEntry> entries = preview.poll(Duration.ZERO);
+        !entries.isEmpty();
+        entries = preview.poll(Duration.ZERO)) {
       for (CommittedEntry entry : entries) {
         ByteString topology = EntryControls.decode(entry).getTopology();
         if (!topology.isEmpty() && entry.index() > catalog.getProgress().index()) {
