@@ -48,14 +48,23 @@ every current voter had caught up. Only a reading in which a removed voter must 
 | No growth until the replaced voter has confirmed its removal | Rejected. A destroyed node never confirms, and one that has confirmed can roll back too |
 | Detect a copied directory by its inode or birth time | Rejected. A block snapshot keeps both |
 | Wait for all configured nodes but one | Rejected. A power cut during a zone's outage would need an operator on nine nodes |
-| Wait while the silent configured nodes are as many as a majority of the voters, in more than one zone | Chosen |
+| Wait while the silent configured nodes are as many as a majority of the voters, in more than one zone | Built in 3db125ff, and replaced. With voters {A,B,D}, D alone satisfies A2, and was not awaited |
+| Wait for every node only if there are three voters | Rejected. Five voters have the same loss with three rolled-back disks |
+| Proceed after a timeout | Rejected. D can be down for longer |
+| Wait for every configured node | Chosen |
+
+No rule avoids the wait. {A,B,C} read the same disks and replies whether the silent D replaced C or never voted, so they must wait in both cases or lose entries in one.
 
 One voter's newer configuration suffices, because its reply carries the nodes that it awaits. The test on real voters committed without the ten entries before the change, and now reads them back.
 
-**Cost.** After a restart of most voters, five voters wait if three other nodes are down, and three voters if two are, unless those share one of three zones. Up to four nodes, and up to seven with five voters, nothing changes.
+**Cost.** After most voters restart together, any configured node that is down delays them until it returns, or until an operator vouches for most voters. In 0.3.0 only a voter did.
+That includes a power cut during a zone's outage, a dead node that was never removed, and a removed node that a `node.json` still lists, as after `nodes remove` of 0.1.0 or 0.2.0.
+With three zones no zone has most voters, so the loss of one zone, with restarts one at a time, never causes this wait.
+`coldStartNeedsNoReplyFromANodeWhoseAdditionFailed` failed under this rule, because its voters' configuration listed the node that never joined.
+`nodes add` lists a node only after it has joined, so the test now omits it, with the same assertions. A listed node that never ran is awaited.
+`ProtocolModelTest` does not model the configured nodes; the evidence is `TwoRolledBackDisksTest`.
 
 **What remains.** If all the old voters also have their old `node.json`, nothing that they can read names a later node. That is K2, which was listed only for one voter.
-The rule also assumes a later majority that is no smaller than the old one. Five old disks of a cluster that has since shrunk to three voters proceed while only two other nodes are silent; at least three of them must have rolled back.
 
 ## What failed
 

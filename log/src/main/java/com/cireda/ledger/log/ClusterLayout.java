@@ -10,13 +10,8 @@ import java.util.List;
  * @param nodes the nodes that are or may become voters
  * @param isInPreferredZone whether this node is in the zone that should have the leader
  */
-public record ClusterLayout(List<Node> nodes, boolean isInPreferredZone) {
-  /** With fewer zones, every choice of voters loses its majority with one of them. */
-  public static final int MIN_ZONE_COUNT = 3;
-
+public record ClusterLayout(List<Peer> nodes, boolean isInPreferredZone) {
   public static final ClusterLayout EMPTY = new ClusterLayout(List.of(), false);
-
-  public record Node(Peer peer, String zone) {}
 
   public ClusterLayout {
     nodes = List.copyOf(nodes);

@@ -131,7 +131,7 @@ public final class ClusterView implements NodeMonitor {
       lastPollNanos = nowNanos;
       pollNonVoters();
       if (!ownStatus.getRecovered() && Protos.isMember(ownStatus.getVoters(), self.nodeId())) {
-        layout.nodes().forEach(node -> pollPeer(node.peer()));
+        layout.nodes().forEach(this::pollPeer);
       }
     }
   }

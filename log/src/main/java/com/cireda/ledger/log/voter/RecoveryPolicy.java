@@ -54,26 +54,19 @@ final class RecoveryPolicy {
   }
 
   /**
-   * Returns the silent non-voters if they could be the majority of a later set of voters: they are
-   * as many as a majority of {@code voters}, and not all in one of three or more zones. Old disks
-   * of {@code voters} look like a power cut, and only another node can tell the difference.
+   * Returns the non-voters of {@code layout} that are not in {@code repliedIds}. Any one of them
+   * may have replaced one of {@code voters}, and be the only member of a later quorum that kept its
+   * disk.
    */
   static List<String> listAwaitedNodeIds(
       ClusterLayout layout, VoterSet voters, Set<String> repliedIds) {
-    List<ClusterLayout.Node> silent =
-        layout.nodes().stream()
-            .filter(node ->
-                !repliedIds.contains(node.peer().nodeId())
-                    && !Protos.isMember(voters, node.peer().nodeId()))
-            .toList();
-    boolean isOneZone =
-        countZones(silent) == 1 && countZones(layout.nodes()) >= ClusterLayout.MIN_ZONE_COUNT;
     // A sole voter is never replaced within its history.
     return voters.getCurrentCount() == 1
-            || silent.size() <= voters.getCurrentCount() / 2
-            || isOneZone
         ? List.of()
-        : silent.stream().map(node -> node.peer().nodeId()).toList();
+        : layout.nodes().stream()
+            .map(Peer::nodeId)
+            .filter(id -> !repliedIds.contains(id) && !Protos.isMember(voters, id))
+            .toList();
   }
 
   /**
@@ -222,10 +215,6 @@ final class RecoveryPolicy {
               + (isEmpty(own) ? "" : VOUCH_HINT));
     }
     return new Decision.Proceed(terms);
-  }
-
-  private static long countZones(List<ClusterLayout.Node> nodes) {
-    return nodes.stream().map(ClusterLayout.Node::zone).distinct().count();
   }
 
   /** In a successor history, one voter has the initial state and the others copy it. */

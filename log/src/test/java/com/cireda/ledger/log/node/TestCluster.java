@@ -92,11 +92,7 @@ final class TestCluster implements AutoCloseable {
         bindHost,
         peers.subList(0, voterCount),
         new ClusterLayout(
-            peers.stream()
-                .limit(configuredNodeCount)
-                .map(peer -> new ClusterLayout.Node(peer, "zone"))
-                .toList(),
-            /* isInPreferredZone= */ false),
+            peers.stream().limit(configuredNodeCount).toList(), /* isInPreferredZone= */ false),
         getDirectory(node),
         tls,
         initialState,

@@ -129,6 +129,7 @@ class TwoRolledBackDisksTest {
   @Tag("slow")
   void coldStartNeedsNoReplyFromANodeWhoseAdditionFailed() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
+      cluster.configuredNodeCount = 3; // `nodes add` rewrites node.json only after it succeeds.
       cluster.startNodes(0, 1, 2);
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
       assertThatThrownBy(() -> cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3)))
@@ -189,15 +190,35 @@ class TwoRolledBackDisksTest {
     }
   }
 
-  /** One silent node cannot be a later majority, so the old voters do not wait for it. */
+  /** n3 is the only member of the later quorums that has kept its disk. */
   @Test
-  @KnownIssue("TL3")
   void replacedVoterAndTwoOldDisksDoNotCommitWithoutItsOnlyReplacement() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
-      var _ = replaceVoterAndRollBack(cluster, 0, 1, 3);
+      Map<String, Receipt> expected = replaceVoterAndRollBack(cluster, 0, 1, 3);
       cluster.startNodes(0, 1, 2);
 
       assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
+      cluster.waitUntilWaitingFor(0, "replies from the nodes [n3]");
+      cluster.startNodes(3);
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void restartedVotersCommitWithoutADeadNonVoterAfterAVouchOnAMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+      cluster.crashNodes(0, 1, 2, 3);
+      cluster.startNodes(0, 1, 2);
+      for (int node = 0; node < 3; node++) {
+        cluster.waitUntilWaitingFor(node, "replies from the nodes [n3]");
+      }
+
+      cluster.getLog(0).vouchForDisk();
+      assertNoCommit(cluster.getLog(0));
+      cluster.getLog(1).vouchForDisk();
+
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
     }
   }
 
@@ -268,6 +289,14 @@ class TwoRolledBackDisksTest {
     cluster.getLog(0).submitBarrier().join();
     cluster.getLog(0).setVoters(cluster.getPeers(voters));
     Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+    long lastIndex = cluster.getLog(0).submitBarrier().join().index();
+    TestCluster.waitUntil(
+        "n3 has stored the entries",
+        () ->
+            cluster.listReplies(3).stream()
+                .anyMatch(reply ->
+                    reply.getNodeId().equals("n3")
+                        && reply.getLastEntry().getIndex() >= lastIndex));
     cluster.crashNodes(voters);
     cluster.restoreDiskCopy(0);
     cluster.restoreDiskCopy(1);

@@ -10,9 +10,9 @@ import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RecoveryTerms;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -74,40 +74,32 @@ class RecoveryPolicyTest {
         .isInstanceOf(RecoveryPolicy.Decision.Proceed.class);
   }
 
-  /** Each character of {@code zones} is a node's zone, in upper case if that node is silent. */
   @ParameterizedTest
   @CsvSource({
-    "3, aaaA, 0",
-    "3, aaaAA, 2",
-    "3, aaaAa, 0",
-    "3, abcAA, 0",
-    "3, abaBB, 2",
-    "3, abcAB, 2",
-    "1, aAA, 0",
-    "5, abcabC, 0",
-    "5, abcabCAbc, 0",
-    "5, abcabCABc, 3",
-    "4, ababCCCab, 0"
+    "3, 4, n3, n3",
+    "3, 4, n2, ''",
+    "3, 5, n3 n4, n3 n4",
+    "1, 3, n1 n2, ''",
+    "5, 9, n2 n5 n8, n5 n8",
+    "4, 9, n4 n5 n6, n4 n5 n6"
   })
-  void silentNodesAreAwaitedOnlyIfTheyCouldBeALaterMajority(
-      int voterCount, String zones, int expectedCount) {
-    var nodes = new ArrayList<ClusterLayout.Node>();
-    var repliedIds = new HashSet<String>();
-    for (int index = 0; index < zones.length(); index++) {
-      char zone = zones.charAt(index);
-      nodes.add(
-          new ClusterLayout.Node(
-              new Peer("n" + index, "host", index),
-              Character.toString(Character.toLowerCase(zone))));
-      if (Character.isLowerCase(zone)) {
-        repliedIds.add("n" + index);
-      }
-    }
+  void everySilentNonVoterIsAwaitedExceptByASoleVoter(
+      int voterCount, int nodeCount, String silentIds, String expectedIds) {
+    List<Peer> nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new Peer("n" + index, "host", index))
+            .toList();
+    Set<String> repliedIds =
+        nodes.stream()
+            .map(Peer::nodeId)
+            .filter(id -> !silentIds.contains(id))
+            .collect(Collectors.toSet());
 
-    assertThat(
-            RecoveryPolicy.listAwaitedNodeIds(
-                new ClusterLayout(nodes, false), createVoters(voterCount).build(), repliedIds))
-        .hasSize(expectedCount);
+    List<String> awaitedIds =
+        RecoveryPolicy.listAwaitedNodeIds(
+            new ClusterLayout(nodes, false), createVoters(voterCount).build(), repliedIds);
+
+    assertThat(String.join(" ", awaitedIds)).isEqualTo(expectedIds);
   }
 
   @Test

@@ -154,9 +154,7 @@ final class NodeHistory {
         .withNetwork(
             config.bindHost(),
             new ClusterLayout(
-                config.initialNodes().stream()
-                    .map(node -> new ClusterLayout.Node(node.toLogPeer(), node.zone()))
-                    .toList(),
+                config.initialNodes().stream().map(NodeAddress::toLogPeer).toList(),
                 config.node().zone().equals(config.preferredLeaderZone())));
   }
 }
