@@ -175,6 +175,9 @@ class WriteAuditTest {
     checkWrite("putUser", "{'userId': 'new', 'role': 'auditor'}");
     checkWrite("issueSignInCode", "{'kind': 'user', 'id': 'new'}");
     checkWrite("revokeCredential", "{'kind': 'user', 'id': 'new'}");
+    checkWrite("setAccessLimit", "{'maxCount': 250}", "new");
+    checkWrite("putSubscription", "{'url': '" + node.config.node().toUrl() + "'}", "new");
+    checkWrite("deleteSubscription", null, "new");
     checkWrite("rotateSigningKeys", "{'generation': 1}");
     checkWrite("advanceClock", "{'advance': 'PT1S'}");
     checkLocalOperation("compact", null);
