@@ -50,12 +50,15 @@ public final class SyncMetrics implements AutoCloseable {
   }
 
   private static final class PauseBuckets implements MeterFilter {
+    // configure() runs under the registry's lock, which SyncStage's class initializer also takes.
+    private final double[] bucketNanos =
+        Stream.of(SyncStage.listBuckets()).mapToDouble(Duration::toNanos).toArray();
+
     @Override
     public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig config) {
       return id.getName().equals("jvm.gc.pause")
           ? DistributionStatisticConfig.builder()
-              .serviceLevelObjectives(
-                  Stream.of(SyncStage.listBuckets()).mapToDouble(Duration::toNanos).toArray())
+              .serviceLevelObjectives(bucketNanos)
               .build()
               .merge(config)
           : config;
