@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -13,6 +14,7 @@ import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -81,6 +83,52 @@ class LossAfterUpgradeTest {
     ingestFacts(createResult("OBX/1/", computeRevision(-1) + 1, 91, 96).setPatientId("b"));
 
     assertUpgradeResult(List.of(24.0), "another patient's result");
+  }
+
+  /** Steps: a and b repeat that patient's result, c corrects that of b, and s is the scan. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sab", "sba", "asb", "abs", "bas", "asc"})
+  void aReplacedResultIsRestoredOnce(String steps) {
+    assertThat(runReusedNumberSteps(steps)).containsExactly(24.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bsa", "sc", "cs", "sca"})
+  @KnownIssue("UR1")
+  void theOtherPatientsRowsLeaveAReplacedResultRestoredOnce(String steps) {
+    assertThat(runReusedNumberSteps(steps)).containsExactly(24.0);
+  }
+
+  /** Returns the effective values of patient a. */
+  private List<Double> runReusedNumberSteps(String steps) {
+    Fact.Builder replaced = createResult("OBX/1/", computeRevision(-3), 24, 0);
+    Fact.Builder other = createResult("OBX/1/", computeRevision(-2), 90, 96).setPatientId("b");
+    Fact.Builder correction = other.clone().setRevision(computeRevision(-1) + 1).setValue(91);
+    ingestFacts(replaced);
+    ingestFacts(other);
+    BundleUpgradeTest.upgradeCluster(scenario);
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var transactions = new Transactions(gateway, null);
+    for (int index = 0; index < steps.length(); index++) {
+      var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      switch (steps.charAt(index)) {
+        case 'a' -> ingestInstance(replaced, Role.ORIGINAL);
+        case 'b' -> ingestInstance(other, Role.ORIGINAL);
+        case 'c' -> ingestInstance(correction, Role.CORRECTION);
+        default -> new EarlierLosses(gateway).flagNextMembers();
+      }
+    }
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    return IdentityLedger.listEffective(snapshot, "a").stream().map(Fact::getValue).toList();
+  }
+
+  private void ingestInstance(Fact.Builder result, Role role) {
+    result.getFilingBuilder().getInstanceBuilder().setRole(role).setTime(result.getValidFrom());
+    result
+        .getFilingBuilder()
+        .getOrderBuilder()
+        .setSentAt(TimeUnit.SECONDS.toMicros(result.getRevision() % TIER / 4));
+    ingestFacts(result);
   }
 
   @Test

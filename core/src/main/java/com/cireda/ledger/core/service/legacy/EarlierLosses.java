@@ -14,6 +14,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.records.RecordConflicts;
+import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.claims.MergedClaims;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
@@ -183,7 +184,7 @@ public final class EarlierLosses implements ChartRepair {
         ingestion.commitDerivedFacts(
             Principal.ROOT,
             part.getFirst().fact().getSourceId(),
-            (_, proposal) -> proposeItems(part, proposal));
+            (current, proposal) -> proposeItems(current, part, proposal));
       }
     }
   }
@@ -223,7 +224,12 @@ public final class EarlierLosses implements ChartRepair {
   }
 
   /** Returns the restorations. A loss that a later revision has decided opens no item. */
-  private static List<Fact> proposeItems(List<SuspectedLoss> losses, Proposal proposal) {
+  private static List<Fact> proposeItems(
+      Snapshot snapshot, List<SuspectedLoss> suspected, Proposal proposal) {
+    var entries = new RecordEntries(snapshot, suspected.getFirst().fact().getSourceId(), proposal);
+    entries.loadEntries(suspected.stream().map(loss -> loss.fact().getRecordId()).toList());
+    List<SuspectedLoss> losses =
+        suspected.stream().filter(loss -> !ReusedNumbers.isRestated(loss.fact(), entries)).toList();
     losses.forEach(loss -> RecordConflicts.proposeItem(loss.createItem(), loss.fact(), proposal));
     return losses.stream().flatMap(loss -> loss.createRestoration().stream()).toList();
   }

@@ -5,6 +5,7 @@ import static com.cireda.ledger.records.versions.InstanceMatcher.select;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.versions.InstanceMatcher;
@@ -41,6 +42,26 @@ public record ReusedNumbers(
   /** Whether no row has been saved for the record of {@code instance} since it was separated. */
   public static boolean isOverwritten(RecordInstance instance) {
     return instance.getSentAt() == 0 && instance.getStoredSuffix().contains(SUFFIX_MARK);
+  }
+
+  /** Whether the source has repeated, changed or deleted {@code lost} under its separate id. */
+  static boolean isRestated(Fact lost, RecordEntries entries) {
+    String recordId = lost.getRecordId();
+    List<String> baseIds = List.of(recordId, recordId.replaceFirst("#[^#]*$", ""));
+    entries.loadEntries(baseIds);
+    List<String> separateIds =
+        baseIds.stream()
+            .flatMap(baseId ->
+                entries.getEntry(baseId).getInstancesList().stream()
+                    .filter(instance ->
+                        isOverwritten(instance)
+                            && recordId.equals(baseId + instance.getSentSuffix())
+                            && instance.getPatientId().equals(lost.getPatientId())
+                            && instance.getTime() == lost.getValidFrom())
+                    .map(instance -> baseId + instance.getStoredSuffix()))
+            .toList();
+    entries.loadEntries(separateIds);
+    return separateIds.stream().anyMatch(id -> entries.getEntry(id).getHoldersCount() > 0);
   }
 
   public static boolean isChange(Fact stored) {
