@@ -46,3 +46,16 @@ The median fell by a fifth, and the p99 did not move. ZGC removes the pauses and
 
 Planning saved 6.4 ms per sync, but over half of that went elsewhere. Merging takes 3.2 to 4.7 ms instead of 1.7 to 2.3, and the event feed's thread
 (`outbound`) takes 1.5 to 1.7 with no consumer. `cache-loader` took 1.3 to 2.1 in six of the nine runs, and was not among 0.3.0's eleven busiest thread groups.
+
+## All changes against 0.3.0
+
+The standard population at 1,800 syncs/s for 30 s beside 20,000 rows/s, directly after a restart. Each build used its own simulator. Only the third runs were checked, with no violation.
+
+| | 0.3.0 | `a7d48c24` | With charts, one run |
+|---|---|---|---|
+| Syncs served per second | 1,799 | 1,799 | 776 |
+| p99, ms | 70, 49, 73 | 165, 82, 82 | 40,953 |
+| Refused | 0, 0, 48 | 1,055, 0, 90 | 48,402 |
+| CPU per sync, µs | 4,991, 4,669, 4,596 | 5,777, 5,483, 5,356 | 15,316 |
+
+A sync costs 17% more than in 0.3.0; the event feed's thread takes 293 µs. With charts the cluster is overloaded: 99% of the replies leave the cached path, against under 2% without.
