@@ -174,6 +174,27 @@ class LossAfterUpgradeTest {
     assertUpgradeResult(List.of(0.0, 0.0, 0.0), "'RXE/1' was continued past its end");
   }
 
+  @Test
+  void aCurrentOrderThatOnlyADeniedRefillMayHaveStatedIsDisputed() {
+    ingestFacts(createOrder("RXE/1", TIER + 8));
+    // The first has ended, and the second has a new-order message, which arrives last.
+    ingestFacts(
+        createOrder("RXE/2", TIER + 8).setValidTo(scenario.getTime() - HOUR),
+        createOrder("RXE/3", TIER + 8));
+    ingestFacts(createOrder("RXE/3", 4));
+
+    assertUpgradeResult(List.of(0.0, 0.0, 0.0), "'RXE/1' has no new-order message");
+  }
+
+  /** The stored form of a denial with an RXD segment equals that of a fill. */
+  @Test
+  @KnownIssue("DF1")
+  void aFillThatADeniedRefillStatedIsDisputed() {
+    ingestFacts(createResult("RXD/1/1/K/20260301", 4, 0, 0).setType(Fact.Type.MEDICATION_DISPENSE));
+
+    assertUpgradeResult(List.of(0.0), "'RXD/1/1/K/20260301'");
+  }
+
   private static Fact.Builder createOrder(String recordId, long revision) {
     return createResult(recordId, revision, 0, 0).setType(Fact.Type.MEDICATION_ORDER);
   }

@@ -255,15 +255,18 @@ final class LossDetector {
         || getEndTime(latest) <= upgradeTime) {
       return Optional.empty();
     }
-    return history.getRevisions().stream()
-        .filter(version -> !mayBeDenial(version))
-        .max(REVISION_ORDER)
-        .filter(certain -> getEndTime(certain) < getEndTime(latest))
-        .map(_ ->
-            new SuspectedLoss(
-                latest,
-                latest,
-                "was continued past its end or cancellation, as an earlier release also did for a denied refill"));
+    Optional<Fact> certain =
+        history.getRevisions().stream()
+            .filter(version -> !mayBeDenial(version))
+            .max(REVISION_ORDER);
+    if (certain.isPresent() && getEndTime(certain.get()) >= getEndTime(latest)) {
+      return Optional.empty();
+    }
+    String cause =
+        certain.isPresent()
+            ? "was continued past its end or cancellation, as an earlier release also did for a denied refill"
+            : "has no new-order message, and an earlier release also stored such an order for a denied refill";
+    return Optional.of(new SuspectedLoss(latest, latest, cause));
   }
 
   /** Whether {@code order} is neither a new order nor a stop or cancellation. */
