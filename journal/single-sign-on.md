@@ -15,4 +15,7 @@ A refresh needs the current token too, so a revocation ends the refresh token.
 
 A sign-in replaces a forgotten passphrase, so the provider's cookie on a lost tablet would have unlocked it. `prompt=login` is not enough, because the holder can edit the URL. The node checks `auth_time`.
 
+A sign-in at first registered a revoked or expired user again, so an unexpired ID token or the provider's cookie undid the revocation. The registration's own plan now refuses that.
+Refusing every revoked user would lock out those who end their own token, so the credential records that case as `signed_out`.
+
 **Left over.** A disabled clinician's tablet syncs until it is revoked. Ending that by itself needs the cluster to store refresh tokens, or the provider to push changes (SCIM).

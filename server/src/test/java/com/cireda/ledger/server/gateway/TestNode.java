@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -74,6 +75,10 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode() throws Exception {
+    this(UnaryOperator.identity());
+  }
+
+  TestNode(UnaryOperator<NodeConfig> configurer) throws Exception {
     TestCertificate certificate = TestCertificate.create(directory);
     NodeAddress address =
         new NodeAddress(
@@ -86,16 +91,17 @@ final class TestNode implements AutoCloseable {
     TlsFiles tls =
         new TlsFiles(certificate.certFile(), certificate.certFile(), certificate.keyFile());
     config =
-        NodeConfig.withDefaults(
-                address,
-                directory.resolve("data"),
-                List.of(address),
-                List.of("n1"),
-                tls,
-                "cluster-secret-".repeat(4),
-                ADMIN)
-            .withSetting("partitionCount", 4)
-            .withSetting("simulatedClock", true);
+        configurer.apply(
+            NodeConfig.withDefaults(
+                    address,
+                    directory.resolve("data"),
+                    List.of(address),
+                    List.of("n1"),
+                    tls,
+                    "cluster-secret-".repeat(4),
+                    ADMIN)
+                .withSetting("partitionCount", 4)
+                .withSetting("simulatedClock", true));
     node = Node.start(config);
     client = HttpClient.newBuilder().sslContext(certificate.createClientContext()).build();
     new Polling(Duration.ofMillis(50), Duration.ofMinutes(2))

@@ -202,6 +202,31 @@ public final class AccessService {
     return registerCredential(admin, credential.setRole(role), snapshot -> new Proposal());
   }
 
+  /** As {@link #putUser}, but never undoes an administrator's revocation or an expiry. */
+  public Registration putProviderUser(String userId, Credential.Role role) {
+    var credential = Credential.newBuilder().setKind(Credential.Kind.USER).setId(userId);
+    return registerCredential(
+        Principal.ROOT,
+        credential.setRole(role),
+        snapshot -> {
+          Credential existing =
+              snapshot
+                  .catalog()
+                  .getCredentials()
+                  .get(Credential.Kind.USER, userId, snapshot.asOf());
+          if (existing != null
+              && !existing.getSignedOut()
+              && (existing.getRevoked() || Principal.hasExpired(existing, snapshot.asOf()))) {
+            throw new LedgerException(
+                Code.UNAUTHENTICATED,
+                "user '"
+                    + userId
+                    + "' is revoked or has expired; an administrator must register it again");
+          }
+          return new Proposal();
+        });
+  }
+
   /** Ends a token. Registering the same id again issues a new one. */
   public long revokeCredential(Principal admin, Credential.Kind kind, String id) {
     Function<Snapshot, Proposal> planner =
@@ -211,7 +236,14 @@ public final class AccessService {
             throw new LedgerException(Code.NOT_FOUND, kind + " '" + id + "' is not registered");
           }
           var proposal = new Proposal().markChanged(Registers.EPOCH);
-          proposal.editCatalog().setCredential(existing.toBuilder().setRevoked(true));
+          boolean isSignOut =
+              kind == Credential.Kind.USER
+                  && admin.equals(Principal.of(existing))
+                  && !existing.getRevoked()
+                  && existing.getExpiresAt() == 0;
+          proposal
+              .editCatalog()
+              .setCredential(existing.toBuilder().setRevoked(true).setSignedOut(isSignOut));
           String actor = Principal.of(existing).formatActor();
           return Transactions.addAudit(proposal, snapshot, admin, "revoke", "", actor);
         };

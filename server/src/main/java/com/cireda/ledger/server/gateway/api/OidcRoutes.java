@@ -143,7 +143,7 @@ public final class OidcRoutes {
         .findCredential(Credential.Kind.USER, userId)
         .filter(user -> !user.getRevoked() && user.getExpiresAt() == 0 && user.getRole() == role)
         .map(Principal::of)
-        .orElseGet(() -> ledger.getAccess().putUser(Principal.ROOT, userId, role).principal());
+        .orElseGet(() -> ledger.getAccess().putProviderUser(userId, role).principal());
   }
 
   /**
