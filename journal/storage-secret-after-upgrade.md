@@ -16,5 +16,5 @@ The options were compared by reasoning.
 The fingerprint has only 64 bits, so PBKDF2 adds 600,000 iterations, and a new cluster takes a random secret instead.
 An entry that the session's key cannot open now stays sealed.
 
-**Left over.** 0.2.0 and 0.1.0 recorded no fingerprint. Their restore takes it from `--definition`, and without that gets other keys (TT5).
+**Left over.** 0.2.0 and 0.1.0 recorded no fingerprint. Their restore takes it from `--definition`, and without that gets other keys, which [opens a review](tablet-encryption.md).
 Returning to the first `clusterSecret` between the backup and the upgrade reorders the fingerprints, with the same effect.

@@ -23,5 +23,7 @@ Reordering remains possible.
 
 **Other keys after a restore (TT5).** A backup of 0.2.0 without its definition shares no secret with the lost cluster. Deriving one from early system times would give about 40 bits, to every
 upgraded cluster. So the tablet keeps an undecryptable action past the 30 days, and queues it again when its author's passphrase opens it.
+At first only the tablet said so, to whoever held it next. The cluster now opens an `undecryptable` review per device, author and restore, before it answers the upload.
+No repair is possible: the private key existed only in the lost cluster, and anything in the old backup that could derive it is readable through the API.
 
 **Wrong guess.** Two browser tests that moved the clock began to time out, which looked like a rendering fault. The idle lock had rightly taken the jump for sleep.

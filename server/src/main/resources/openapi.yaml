@@ -3058,8 +3058,8 @@ components:
       allOf: [{$ref: "#/components/schemas/Review"}, {$ref: "#/components/schemas/FactChanges"}]
       required: [cause, severity, summary, action]
       properties:
-        cause: {enum: [conflict, split, retraction, restore, sequenceReuse]}
-        severity: {enum: [info, warning, critical, unknown], description: Unknown for the causes restore and sequenceReuse.}
+        cause: {enum: [conflict, split, retraction, restore, sequenceReuse, undecryptable]}
+        severity: {enum: [info, warning, critical, unknown], description: "Unknown for the causes restore, sequenceReuse and undecryptable."}
         summary: {type: string}
         action: {$ref: "#/components/schemas/DecidedAction"}
         omittedCount: {type: integer, description: "Earlier undermined actions that have no item of their own."}
@@ -3107,7 +3107,7 @@ components:
         sequence: {type: integer}
         action: {$ref: "#/components/schemas/DecidedAction"}
         reviewId: {type: string}
-        cause: {enum: [conflict, split, retraction, restore, sequenceReuse]}
+        cause: {enum: [conflict, split, retraction, restore, sequenceReuse, undecryptable]}
         omittedCount: {type: integer, description: "Earlier undermined actions that have no event."}
         resolution: {$ref: "#/components/schemas/Resolution"}
         task: {type: object, description: "An accepted recommendation as a FHIR R4 Task, whose id is actionId."}
@@ -3217,7 +3217,7 @@ components:
       required: [reviewId, memberId, systemTime, resolution]
       properties:
         reviewId: {type: string, description: "Changes when the item gains a cause."}
-        memberId: {$ref: "#/components/schemas/Id"}
+        memberId: {type: string, description: Empty if the action is a placeholder.}
         memberName: {type: string}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         resolution: {oneOf: [{$ref: "#/components/schemas/Resolution"}, {type: "null"}]}

@@ -19,6 +19,8 @@ const CAUSES = {
   restore: "The decision was rejected, because its package was lost in a restore from a backup.",
   sequenceReuse:
     "This is the device's first decision after a restore, and may have the number of a lost one. Ask its clinicians for their decisions since the backup.",
+  undecryptable:
+    "The tablet keeps these decisions. Have their author sign in on it with their earlier passphrase.",
 };
 
 function isFindingReview(review: Review): boolean {
@@ -77,7 +79,9 @@ function ReviewCause({ review }: { review: Review }) {
     <div class="stack">
       {review.cause === "conflict" ? <VerdictText verdict={review.action} /> : CAUSES[review.cause]}
       <VerdictCause action={review.action} />
-      {!["restore", "sequenceReuse"].includes(review.cause) && <ReviewAftermath review={review} />}
+      {!["restore", "sequenceReuse", "undecryptable"].includes(review.cause) && (
+        <ReviewAftermath review={review} />
+      )}
       {review.omittedCount && (
         <p>So were {formatCount(review.omittedCount, "earlier decision")}, which are not listed.</p>
       )}
@@ -132,7 +136,8 @@ function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
       getKey={(review) => review.key}
       emptyText="No reviews."
       columns={{
-        Member: (review) => <MemberLink memberId={review.memberId} name={review.memberName} />,
+        Member: ({ memberId, memberName }) =>
+          memberId ? <MemberLink memberId={memberId} name={memberName} /> : "Unknown",
         Subject: (review) => <ReviewSubject review={review} />,
         Cause: (review) => <ReviewCause review={review} />,
         Resolution: (row) =>

@@ -117,7 +117,8 @@ final class FixtureCoverage {
           "LOST_INTERVALS",
           "cireda.CatalogChange.restored_backup_time",
           "cireda.Verdict.Reason.CONFLICT_BEFORE_RESTORE",
-          "cireda.ReviewItem.Cause.RESTORE");
+          "cireda.ReviewItem.Cause.RESTORE",
+          "cireda.ReviewItem.Cause.UNDECRYPTABLE");
 
   /** Only a defect in evaluation stores this. */
   private static final String DEFECT_ONLY_NAME = "cireda.Cause.SUSPENSION";

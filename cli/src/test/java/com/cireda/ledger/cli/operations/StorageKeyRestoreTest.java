@@ -6,7 +6,6 @@ import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.cli.operations.Fixture.Part;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,16 +29,6 @@ class StorageKeyRestoreTest {
   @CsvSource({"0.3.0, false", "0.2.0, true"})
   void aBackupFromBeforeTheUpgradeGivesTheSameKeyUnderAnotherAdminToken(
       String release, boolean hasDefinition) throws IOException {
-    checkRestoredKey(release, hasDefinition);
-  }
-
-  @Test
-  @KnownIssue("TT5")
-  void aBackupWithoutAFingerprintGivesTheSameKeyWithoutTheDefinition() throws IOException {
-    checkRestoredKey("0.2.0", /* hasDefinition= */ false);
-  }
-
-  private void checkRestoredKey(String release, boolean hasDefinition) throws IOException {
     var fixture = new Fixture(Fixture.ROOT.resolve(release));
     Path backup = directory.resolve("backup");
     fixture.extractPart(Part.BACKUP, backup);

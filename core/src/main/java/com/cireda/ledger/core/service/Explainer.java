@@ -181,7 +181,8 @@ final class Explainer {
 
   private static boolean followsRestore(ReviewView review) {
     return review.cause() == ReviewItem.Cause.RESTORE
-        || review.cause() == ReviewItem.Cause.SEQUENCE_REUSE;
+        || review.cause() == ReviewItem.Cause.SEQUENCE_REUSE
+        || review.cause() == ReviewItem.Cause.UNDECRYPTABLE;
   }
 
   /** The cited version and the member may be lost too, and the version's number used again. */
@@ -195,9 +196,14 @@ final class Explainer {
                     ? Severity.UNKNOWN
                     : Severity.WARNING)
             .setSummary(
-                review.cause() == ReviewItem.Cause.RESTORE
-                    ? "The package that the clinician saw was lost in a restore from a backup."
-                    : "An installation of this device may hold decisions that a restore lost and that it has not resent.");
+                switch (review.cause()) {
+                  case RESTORE ->
+                      "The package that the clinician saw was lost in a restore from a backup.";
+                  case UNDECRYPTABLE ->
+                      "The tablet has decisions that this cluster cannot decrypt.";
+                  default ->
+                      "An installation of this device may hold decisions that a restore lost and that it has not resent.";
+                });
     return new Explanation(
         member == null ? Demographics.getDefaultInstance() : member.getDemographics(),
         cited.build(),

@@ -42,19 +42,22 @@ record SequenceReuseCheck(
     if (first != null) {
       var _ =
           new Transactions(cluster, getRequestId())
-              .commitPlan(Principal.ROOT, snapshot -> planReview(snapshot, first));
+              .commitPlan(
+                  Principal.ROOT,
+                  snapshot -> planReview(snapshot, ReviewItem.Cause.SEQUENCE_REUSE, first));
     }
   }
 
-  private Proposal planReview(Snapshot snapshot, ActionView action) {
+  /** Plans the review of an action that is already saved. */
+  static Proposal planReview(Snapshot snapshot, ReviewItem.Cause cause, ActionView action) {
     var proposal = new Proposal();
     proposal
         .editSlice(snapshot.catalog().getPartition(action.eventMemberId()))
         .getAccessReviewBuilder()
         .setMemberId(action.eventMemberId())
         .addItemsBuilder()
-        .setCause(ReviewItem.Cause.SEQUENCE_REUSE)
-        .setDeviceId(deviceId)
+        .setCause(cause)
+        .setDeviceId(action.deviceId())
         .setActionTime(action.systemTime())
         .setAction(
             DecidedAction.newBuilder().setAction(action.action()).setVerdict(action.verdict()));

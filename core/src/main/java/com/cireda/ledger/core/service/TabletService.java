@@ -1,15 +1,18 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.ReadNotice;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.legacy.UpgradedStorageSecret;
+import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
@@ -169,6 +172,42 @@ public final class TabletService {
                 List.of(),
                 false)
             .withLastVerdictTime(lastVerdictTime));
+  }
+
+  /**
+   * Opens a review for the saved {@code placeholder} of an action that was sealed with other keys,
+   * once per device, author and restore.
+   *
+   * @param statedAuthorId as the tablet states it, without proof; empty if it states none
+   */
+  public void reportUndecryptable(ActionView placeholder, String statedAuthorId) {
+    Snapshot latest = readLatest();
+    long restoreTime =
+        latest
+            .catalog()
+            .getLostIntervals()
+            .findLastInterval(latest.asOf())
+            .map(LostIntervals.Interval::restoreTime)
+            .orElse(0L);
+    String note =
+        statedAuthorId.isEmpty() ? "" : "The tablet names " + statedAuthorId + " as the author.";
+    var reviewed =
+        new ActionView(
+            placeholder.eventMemberId(),
+            placeholder.deviceId(),
+            "",
+            placeholder.systemTime(),
+            placeholder.action().toBuilder().setNote(note).build(),
+            placeholder.verdict());
+    String requestId =
+        "undecryptable/" + restoreTime + "/" + placeholder.deviceId() + "\n" + statedAuthorId;
+    var _ =
+        new Transactions(latest.cluster(), requestId)
+            .commitPlan(
+                Principal.ROOT,
+                snapshot ->
+                    SequenceReuseCheck.planReview(
+                        snapshot, ReviewItem.Cause.UNDECRYPTABLE, reviewed));
   }
 
   private Snapshot readLatest() {

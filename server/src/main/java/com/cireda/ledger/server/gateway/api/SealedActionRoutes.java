@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.TabletService.AuthoredAction;
+import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -20,9 +21,11 @@ import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -37,11 +40,11 @@ public final class SealedActionRoutes {
   private final Tokens tokens;
   private final String adminToken;
 
-  /** The sequences in {@code undecryptable} have placeholders in {@code actions}. */
+  /** {@code undecryptable} has the stated author of each sequence that became a placeholder. */
   private record Upload(
       String deviceId,
       List<AuthoredAction> actions,
-      List<Long> undecryptable,
+      Map<Long, String> undecryptable,
       long lastVerdictTime) {}
 
   public SealedActionRoutes(TabletService tablets, Tokens tokens, String adminToken) {
@@ -102,11 +105,18 @@ public final class SealedActionRoutes {
     SyncReply reply =
         tablets.relayActions(
             request.getCaller(), upload.deviceId(), upload.actions(), upload.lastVerdictTime());
+    var reportedAuthorIds = new HashSet<String>();
+    for (ActionView result : reply.results()) {
+      String authorId = upload.undecryptable().get(result.action().getSequence());
+      if (authorId != null && reportedAuthorIds.add(authorId)) {
+        tablets.reportUndecryptable(result, authorId);
+      }
+    }
     return Replies.ofCommit(
         reply.systemTime(),
         json -> {
           SyncJson.writeResults(json, reply);
-          json.putValue("undecryptable", upload.undecryptable());
+          json.putValue("undecryptable", List.copyOf(upload.undecryptable().keySet()));
         });
   }
 
@@ -132,7 +142,7 @@ public final class SealedActionRoutes {
 
   private Upload decodeUpload(JsonFields fields, String deviceId) {
     StorageKeys keys = getKeys();
-    var undecryptable = new ArrayList<Long>();
+    var undecryptable = new LinkedHashMap<Long, String>();
     List<AuthoredAction> actions =
         fields.getObjects(
             "actions",
@@ -146,7 +156,7 @@ public final class SealedActionRoutes {
                       .flatMap(bytes -> keys.unsealAction(deviceId, clinicianId, bytes))
                       .orElse(null);
               if (sealed.isPresent() && json == null) {
-                undecryptable.add(sequence);
+                undecryptable.put(sequence, clinicianId);
               }
               return new AuthoredAction(
                   json == null ? "" : clinicianId,
