@@ -40,3 +40,16 @@ facts that the rule reads is therefore limited to 2^18, and the rule is flagged 
 | A wrong future time in FHIR or CSV that has passed by its import (TW4) | Disputed if `versionId` or the exports' times give the opposite order, or if a correction is dated before its only original. Otherwise ordered by its time. | Disputing every late older version: two corrections without such evidence are byte for byte a reordered delivery, which must open no item. |
 | Equal finals with two times, then a deletion of one (TW11) | The other time moves to its own disputed record, in any order of arrival. | Keeping it unflagged: it may be one result whose time was restated. |
 | An undated final after a correction without an original (TW12) | A disputed reading at the correction's revision. If an equal original arrives late, the ledger withdraws that reading, unless a steward has chosen. | Storing it at its reissue revision would hide the correction. |
+
+### Why the rest of TW4 has neither a fix nor a flag
+
+Take two corrections of one record, with values 4.2 and 6.8, dated 100 and 106 hours ago and imported in that order, without `versionId` or an export time.
+
+| History | Right answer |
+|---|---|
+| The source's clock was right, and the older file was imported late | 4.2 |
+| The first was written 107 hours ago by a clock that was 7 hours ahead | 6.8 |
+
+The files, their order and their times of arrival are the same in both, so any function of the input gives both the same result. A repair is wrong for the first history. A flag is raised by
+every delivery out of order, which is ordinary input: a backfill that runs newest first would dispute each record with two corrections. `UnorderedVersionTest` has both histories, the second as a known issue.
+A source avoids the case by sending `versionId`, or by delivering a version before its time has passed.

@@ -25,10 +25,21 @@ waits; a delivery per connection would dispute a sender that reconnects for each
 
 **Mistakes.** The first commit never set the flag for a reset, and the catalog dropped the new settings. Their tests showed both.
 
-**Not covered.** Bytes that are still in the network when every socket is empty; and a connection that is made, written and closed between a stopping listener's last `accept` and its `close`,
+**Not covered.** A connection that is made, written and closed between a stopping listener's last `accept` and its `close`,
 after 200 ms without any.
 
-The first gap was examined again, by reading the code. A `ZWM` on the connection of its messages is safe, because TCP orders it. One on another connection or over HTTP can pass messages in the
+**Messages in transit (TM1).** A `ZWM` on the connection of its messages is safe, because TCP orders it. One on another connection or over HTTP can pass messages in the
 sender's buffer, until they arrive or a reset opens an item. A stalled link looks like an idle one, so a quiet period would only narrow the gap, and waiting for a further frame would stop the watermark of every idle sender.
+That first analysis missed that keepalive probes do tell the two apart, given time:
+
+| Option | Result |
+|---|---|
+| Write a byte, and wait for TCP to acknowledge it | Not built: a sender that never reads resets the connection when it closes, which discards its own unsent messages. |
+| Compare MSH-7 of the next message with the watermark | Not built: a source may send a result long after its time. |
+| **Wait for the connection's own `ZWM`, its close, or 4 minutes** | The fourth keepalive probe leaves 120 s after the last packet. If none is answered, the connection fails and an item holds the watermark. Otherwise the link worked by then, and the sender retransmits within 120 s. |
+
+The wait is below the 5 minutes after which a session opens an item. It also applies to a connection without any message, whose first may be in transit. The costs: such a source's
+watermark is 4 minutes older, and an outage fails its connection after 150 s instead of 300. No listener can detect a link that passes probes and drops data, a stall behind a tunnel that
+answers the probes, or a connection whose handshake has not arrived: it receives exactly the packets of a sender that has sent nothing.
 
 The tests of the waits now assert that the watermark is not effective before the messages are saved, instead of the order of commits.

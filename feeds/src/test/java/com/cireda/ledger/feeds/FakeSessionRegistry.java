@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds;
 import com.cireda.ledger.feeds.hl7.SessionRegistry;
 import com.google.common.collect.Comparators;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ final class FakeSessionRegistry implements SessionRegistry {
 
   @Override
   public synchronized SessionRegistry.Status readStatus() {
-    return new SessionRegistry.Status(statedWatermark, Map.copyOf(drainedThroughBySession), false);
+    return new SessionRegistry.Status(
+        statedWatermark, Map.copyOf(drainedThroughBySession), false, ZoneOffset.UTC);
   }
 
   @Override

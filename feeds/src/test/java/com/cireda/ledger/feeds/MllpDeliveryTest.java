@@ -44,6 +44,8 @@ class MllpDeliveryTest {
   private final List<String> saved = new CopyOnWriteArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
 
+  private Duration transitTimeout = Duration.ZERO;
+
   @TempDir Path directory;
 
   @AfterEach
@@ -221,6 +223,46 @@ class MllpDeliveryTest {
     assertThat(saved).hasSize(CONNECTION_COUNT_MAX + 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, close", "1, close", "1, watermark", "1, timeout"})
+  void aWatermarkFollowsAMessageInTransitOnAnotherConnection(int earlierMessageCount, String ending)
+      throws Exception {
+    transitTimeout = ending.equals("timeout") ? Duration.ofSeconds(8) : Duration.ofMinutes(4);
+    String delayed = createMessage("2", "NE|NE");
+    MllpServer server = startServer(new AtomicBoolean(true));
+    Socket socket = openConnection(server);
+    writeFrames(socket, Collections.nCopies(earlierMessageCount, createMessage("1", "NE|NE")));
+
+    // The acknowledgement follows the listener's attempt to confirm the watermark.
+    exchangeText(openConnection(server), toFrame(ANSWERED + "ZWM|20260305\r"));
+    assertThat(registry.isEffective(WATERMARK)).isFalse();
+
+    writeFrames(socket, List.of(delayed));
+    switch (ending) {
+      case "close" -> socket.close();
+      case "watermark" -> writeFrames(socket, List.of(createHeartbeat("20260305")));
+      default -> {}
+    }
+    awaitWatermark();
+    assertThat(saved).contains(delayed);
+  }
+
+  @Test
+  void aConnectionConfirmsOnlyTheWatermarkThatItHasStated() throws Exception {
+    transitTimeout = Duration.ofMinutes(4);
+    MllpServer server = startServer(new AtomicBoolean(true));
+    registry.stateWatermark(WATERMARK);
+    POLLING.waitUntil("the watermark is effective", () -> registry.isEffective(WATERMARK));
+    Socket socket = openConnection(server);
+    exchangeText(socket, toFrame(createHeartbeat("20260306")) + toFrame(ANSWERED));
+
+    registry.stateWatermark(WATERMARK.plus(Duration.ofDays(2)));
+    Instant expected = WATERMARK.plus(Duration.ofDays(1));
+    POLLING.waitUntil(
+        "the connection's watermark is effective", () -> registry.isEffective(expected));
+    assertThat(registry.isEffective(expected.plusSeconds(1))).isFalse();
+  }
+
   @Test
   void eachConnectionIsADeliveryThatSurvivesARestart() throws Exception {
     List<String> messages = Stream.of("1", "2", "3").map(id -> createMessage(id, "NE|NE")).toList();
@@ -344,7 +386,8 @@ class MllpDeliveryTest {
               }
               return List.of();
             },
-            registry);
+            registry,
+            transitTimeout);
     resources.add(server);
     var _ =
         Executors.newVirtualThreadPerTaskExecutor()
@@ -381,6 +424,13 @@ class MllpDeliveryTest {
         + controlId
         + "|P|2.5.1|||"
         + acknowledgementTypes
+        + "\r";
+  }
+
+  private static String createHeartbeat(String watermark) {
+    return createMessage("heartbeat", "NE|NE").replace("ORU^R01", "NMD^N02")
+        + "ZWM|"
+        + watermark
         + "\r";
   }
 

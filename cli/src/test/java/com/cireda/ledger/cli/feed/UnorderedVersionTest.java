@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.QuarantineClient;
 import com.cireda.ledger.client.QuarantineClient.Choice;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.OffsetDateTime;
@@ -252,6 +253,21 @@ class UnorderedVersionTest {
       assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
       assertThat(feed.readQuarantine()).hasSize(1);
     }
+  }
+
+  /**
+   * The first correction is dated six hours ahead. A fix needs further evidence in the input, which
+   * has the same form as in {@link #aLateCorrectionFromTheSameClockOpensNoItem}.
+   */
+  @ParameterizedTest
+  @CsvSource({"fhir", "csv"})
+  @KnownIssue("TW4")
+  void aFutureTimeThatPassedBeforeItsImportHidesNoCorrection(String format) throws IOException {
+    feed.createSource("lab");
+    importResult(format, -100, true, "4.2");
+    importResult(format, -106, true, "6.8");
+
+    assertThat(feed.readFactField("@a", "value")).contains("6.8");
   }
 
   @ParameterizedTest

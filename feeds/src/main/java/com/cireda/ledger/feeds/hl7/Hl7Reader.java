@@ -2,17 +2,22 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.UnterminatedRecord;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,6 +81,21 @@ public final class Hl7Reader implements FeedReader {
 
   public static boolean hasWatermark(String messages) {
     return WATERMARK_SEGMENT.matcher(messages).find();
+  }
+
+  /** Returns the highest watermark that {@code frame} states, or {@link Instant#MIN}. */
+  Instant parseWatermark(String frame) {
+    var records = new ArrayList<FeedRecord>();
+    try {
+      readRecords(new BufferedReader(new StringReader(frame)), records::add);
+    } catch (IOException _) {
+      return Instant.MIN;
+    }
+    return records.stream()
+        .flatMap(record -> record.translate().getInstructions().stream())
+        .map(instruction ->
+            instruction instanceof Instruction.Watermark(Instant time) ? time : Instant.MIN)
+        .reduce(Instant.MIN, Comparators::max);
   }
 
   /**

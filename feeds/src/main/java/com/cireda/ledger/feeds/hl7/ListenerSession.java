@@ -1,11 +1,13 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Queues;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -27,36 +29,57 @@ final class ListenerSession implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration END_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Waits until the frames that had arrived before the call are queued or saved. */
   interface SocketBarrier {
-    void awaitSockets() throws InterruptedException;
+    /**
+     * Waits until the frames that had arrived before the call are queued or saved. Returns the
+     * highest watermark that no frame in transit can precede.
+     */
+    Instant awaitSockets() throws InterruptedException;
   }
 
   private final String sessionId = UUID.randomUUID().toString();
   private final SessionRegistry registry;
   private final FrameCommitter committer;
   private final SessionFile file;
+  private final AgedWatermarks agedWatermarks;
   private final BlockingQueue<CompletableFuture<Void>> requests = new LinkedBlockingQueue<>();
   private final AtomicLong lossCount = new AtomicLong();
   private volatile long reportedLossCount;
   private volatile String lossEvent = "";
   private volatile boolean hasUnacknowledgedFrames;
   private volatile boolean isEnding;
+  private volatile @Nullable ZoneId sourceZone;
   private @Nullable Thread worker;
 
-  /** Call before the port is bound, because the kernel accepts bytes from then on. */
-  ListenerSession(SpoolDirectory spool, SessionRegistry registry, FrameCommitter committer)
+  /**
+   * Call before the port is bound, because the kernel accepts bytes from then on.
+   *
+   * @param transitTimeout within this time, a sent frame arrives or its connection fails
+   */
+  ListenerSession(
+      SpoolDirectory spool,
+      SessionRegistry registry,
+      FrameCommitter committer,
+      Duration transitTimeout)
       throws IOException {
     this.registry = registry;
     this.committer = committer;
     file = new SessionFile(spool.resolveSessions(), sessionId);
-    if (!registry.readStatus().isAcknowledged()) {
+    agedWatermarks = new AgedWatermarks(transitTimeout);
+    SessionRegistry.Status status = registry.readStatus();
+    sourceZone = status.zone();
+    if (!status.isAcknowledged()) {
       registry.saveSession(sessionId, null);
     }
   }
 
   void startWorker(SocketBarrier barrier) {
     worker = Thread.startVirtualThread(() -> runWorker(barrier));
+  }
+
+  /** Returns the highest watermark that {@code frame} states, or {@link Instant#MIN}. */
+  Instant parseWatermark(String frame) {
+    return new Hl7Reader(sourceZone, true).parseWatermark(frame);
   }
 
   void markUnacknowledged() {
@@ -124,6 +147,8 @@ final class ListenerSession implements AutoCloseable {
     // Listed first, so that the status has every session that they registered.
     List<SessionFile.Orphan> orphans = file.listOrphans();
     SessionRegistry.Status status = registry.readStatus();
+    sourceZone = status.zone();
+    Instant confirmable = agedWatermarks.recordWatermark(status.statedWatermark());
     Instant drainedThrough = status.drainedThroughBySession().get(sessionId);
     boolean mayLoseFrames = !status.isAcknowledged() || hasUnacknowledgedFrames;
     if (drainedThrough == null && (mayLoseFrames || committer.hasSpooledFrames())) {
@@ -135,7 +160,9 @@ final class ListenerSession implements AutoCloseable {
     }
     boolean isBehind = drainedThrough != null && status.statedWatermark().isAfter(drainedThrough);
     if (isBehind || isLast) {
-      barrier.awaitSockets();
+      confirmable =
+          Comparators.min(
+              status.statedWatermark(), Comparators.max(confirmable, barrier.awaitSockets()));
       committer.commitSpooled();
     }
     long count = lossCount.get();
@@ -146,8 +173,8 @@ final class ListenerSession implements AutoCloseable {
     if (isLast) {
       registry.endSession(sessionId);
       file.delete();
-    } else if (isBehind) {
-      registry.saveSession(sessionId, status.statedWatermark());
+    } else if (drainedThrough != null && confirmable.isAfter(drainedThrough)) {
+      registry.saveSession(sessionId, confirmable);
     }
   }
 

@@ -8,11 +8,13 @@ import com.cireda.ledger.client.api.Observation.Delivery;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
@@ -22,6 +24,16 @@ import org.slf4j.LoggerFactory;
 final class MllpConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpConnection.class);
   private static final int KEEPALIVE_SECONDS = 30;
+  private static final int KEEPALIVE_PROBE_COUNT = 4;
+  private static final Duration RETRANSMISSION_TIMEOUT_MAX = Duration.ofMinutes(2);
+
+  /**
+   * A link that answers no keepalive probe fails the connection. Otherwise it worked at the last
+   * probe, and the sender's next retransmission delivers its frames.
+   */
+  static final Duration TRANSIT_TIMEOUT =
+      RETRANSMISSION_TIMEOUT_MAX.plusSeconds((long) KEEPALIVE_SECONDS * KEEPALIVE_PROBE_COUNT);
+
   private static final int CONFIRMATION_TIMEOUT_SECONDS = 10;
   private static final int UNWRITTEN_REPLY_COUNT_MAX = 256;
   private static final Pattern COMPLETE_HEADER = Pattern.compile("MSH[^\\r\\n]{0,4096}[\\r\\n]");
@@ -36,7 +48,8 @@ final class MllpConnection {
   /** Replies are written in the background, so a sender that reads none blocks no other. */
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
-  private long frameCount;
+  private final AtomicLong frameCount = new AtomicLong();
+  private volatile Instant statedWatermark = Instant.MIN;
   private volatile long readStartNanos = System.nanoTime();
   private volatile boolean hasUnacknowledgedFrames;
 
@@ -55,6 +68,14 @@ final class MllpConnection {
         : Duration.ZERO;
   }
 
+  /**
+   * Returns the highest watermark that no frame in transit can precede. TCP orders the frames of a
+   * connection, and a sender that waits for acknowledgements knows which have arrived.
+   */
+  Instant getWatermarkLimit() {
+    return isKnownToResend() ? Instant.MAX : statedWatermark;
+  }
+
   BacklogInputStream getBacklog() {
     return frames.getBacklog();
   }
@@ -66,6 +87,7 @@ final class MllpConnection {
       socket.setKeepAlive(true);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
       socket.setTcpNoDelay(true);
       for (String frame = frames.readFrame(); frame != null; frame = frames.readFrame()) {
         acceptFrame(frame);
@@ -78,7 +100,7 @@ final class MllpConnection {
       Thread.currentThread().interrupt();
     } finally {
       // A health check sends nothing, and may end with a reset.
-      boolean isProbe = frameCount == 0 && frames.isAborted() && !socket.isClosed();
+      boolean isProbe = frameCount.get() == 0 && frames.isAborted() && !socket.isClosed();
       if (!isComplete && !isProbe && !isKnownToResend()) {
         session.reportLoss(
             "the MLLP connection from "
@@ -102,7 +124,7 @@ final class MllpConnection {
   }
 
   private boolean isKnownToResend() {
-    return frameCount > 0 && !hasUnacknowledgedFrames;
+    return frameCount.get() > 0 && !hasUnacknowledgedFrames;
   }
 
   private void acceptFrame(String frame) throws InterruptedException {
@@ -113,9 +135,18 @@ final class MllpConnection {
       }
       return;
     }
-    var delivery = new Delivery(deliveryId, frameCount++);
-    if (!new Acknowledgements(frame).isSuccessAnswered()) {
+    boolean isUnacknowledged = !new Acknowledgements(frame).isSuccessAnswered();
+    // Set before frameCount, so that isKnownToResend is not true in between.
+    if (isUnacknowledged) {
       hasUnacknowledgedFrames = true;
+    }
+    var delivery = new Delivery(deliveryId, frameCount.getAndIncrement());
+    if (hasUnacknowledgedFrames
+        && !MllpFrames.isIncomplete(frame)
+        && Hl7Reader.hasWatermark(frame)) {
+      statedWatermark = session.parseWatermark(frame);
+    }
+    if (isUnacknowledged) {
       session.markUnacknowledged();
       committer.acceptFrame(frame, delivery, this::sendReplies);
     } else if (!isInterrupted) { // Its sender repeats an interrupted frame.

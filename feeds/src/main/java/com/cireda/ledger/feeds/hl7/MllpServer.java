@@ -1,7 +1,9 @@
 package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.client.api.Observation.Delivery;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,6 +12,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -70,8 +73,25 @@ public final class MllpServer implements AutoCloseable {
   public MllpServer(
       InetSocketAddress address, Path spoolDirectory, Handler handler, SessionRegistry registry)
       throws IOException {
+    this(address, spoolDirectory, handler, registry, MllpConnection.TRANSIT_TIMEOUT);
+  }
+
+  /**
+   * {@code transitTimeout} is the time for which a watermark waits for an open connection without
+   * acknowledgements that has not stated it.
+   */
+  @VisibleForTesting
+  public MllpServer(
+      InetSocketAddress address,
+      Path spoolDirectory,
+      Handler handler,
+      SessionRegistry registry,
+      Duration transitTimeout)
+      throws IOException {
     committer = new FrameCommitter(spoolDirectory, handler);
-    session = new ListenerSession(new SpoolDirectory(spoolDirectory), registry, committer);
+    session =
+        new ListenerSession(
+            new SpoolDirectory(spoolDirectory), registry, committer, transitTimeout);
     session.startWorker(this::awaitSockets);
     try {
       serverSocket.setSoTimeout(ACCEPT_TIMEOUT_MILLIS);
@@ -177,17 +197,22 @@ public final class MllpServer implements AutoCloseable {
         .filter(connection -> connection.getIdleTime().compareTo(IDLE_TIME_MIN) >= 0);
   }
 
-  private void awaitSockets() throws InterruptedException {
+  private Instant awaitSockets() throws InterruptedException {
     long startNanos = System.nanoTime();
     while (acceptedThroughNanos < startNanos && !serverSocket.isClosed()) {
       Thread.sleep(POLL_INTERVAL);
     }
+    Instant watermarkLimit = Instant.MAX;
     for (MllpConnection connection : connections) {
       while (connections.contains(connection)
           && !connection.getBacklog().isDrainedSince(startNanos)) {
         Thread.sleep(POLL_INTERVAL);
       }
+      if (connections.contains(connection)) {
+        watermarkLimit = Comparators.min(watermarkLimit, connection.getWatermarkLimit());
+      }
     }
+    return watermarkLimit;
   }
 
   /** A connection that its sender leaves open reports a possible loss as it is closed. */

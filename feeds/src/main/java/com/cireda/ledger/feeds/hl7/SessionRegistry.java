@@ -1,6 +1,7 @@
 package com.cireda.ledger.feeds.hl7;
 
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ public interface SessionRegistry {
   record Status(
       Instant statedWatermark,
       Map<String, Instant> drainedThroughBySession,
-      boolean isAcknowledged) {}
+      boolean isAcknowledged,
+      @Nullable ZoneId zone) {}
 
   Status readStatus();
 

@@ -8,6 +8,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -36,7 +37,8 @@ public final class SessionClient implements SessionRegistry {
                 Collectors.toMap(
                     session -> session.required("sessionId").asText(),
                     session -> SourceSession.parseTimeOrMin(session.path("drainedThrough")))),
-        status.path("acknowledgedMllp").asBoolean());
+        status.path("acknowledgedMllp").asBoolean(),
+        status.hasNonNull("timeZone") ? ZoneId.of(status.get("timeZone").asText()) : null);
   }
 
   @Override
