@@ -15,14 +15,20 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.testing.KnownIssue;
+import com.google.common.base.Joiner;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upgrade flags the losses that show in the revisions that release 0.2.0 stored. */
@@ -85,45 +91,93 @@ class LossAfterUpgradeTest {
     assertUpgradeResult(List.of(24.0), "another patient's result");
   }
 
-  /** Steps: a and b repeat that patient's result, c corrects that of b, and s is the scan. */
-  @ParameterizedTest
-  @ValueSource(strings = {"sab", "sba", "asb", "abs", "bas", "asc"})
-  void aReplacedResultIsRestoredOnce(String steps) {
-    assertThat(runReusedNumberSteps(steps)).containsExactly(24.0);
+  /**
+   * Steps: s is the scan. The steps a and b repeat the replaced and the replacing result, c
+   * corrects the replacing one, d deletes it, and e corrects the replaced one.
+   */
+  private static Stream<Arguments> listHistories() {
+    return Stream.of(Reuse.values())
+        .flatMap(reuse ->
+            Stream.of("s", "sab", "sc", "ssc", "sac", "sd", "se")
+                .flatMap(steps -> Collections2.permutations(Lists.charactersOf(steps)).stream())
+                .map(Joiner.on("")::join)
+                .distinct()
+                .map(steps -> Arguments.of(reuse, steps)));
+  }
+
+  enum Reuse {
+    RESULT_OF_OTHER_PATIENT("OBX/1/", "b", 96),
+    RESULT_OF_OTHER_DRAW("OBX/1/", "a", 10),
+    POSTED_RESOURCE("Observation/1", "b", 96);
+
+    final String recordId;
+    final String patientId;
+    final int drawHour;
+
+    Reuse(String recordId, String patientId, int drawHour) {
+      this.recordId = recordId;
+      this.patientId = patientId;
+      this.drawHour = drawHour;
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bsa", "sc", "cs", "sca"})
-  @KnownIssue("UR1")
-  void theOtherPatientsRowsLeaveAReplacedResultRestoredOnce(String steps) {
-    assertThat(runReusedNumberSteps(steps)).containsExactly(24.0);
-  }
-
-  /** Returns the effective values of patient a. */
-  private List<Double> runReusedNumberSteps(String steps) {
-    Fact.Builder replaced = createResult("OBX/1/", computeRevision(-3), 24, 0);
-    Fact.Builder other = createResult("OBX/1/", computeRevision(-2), 90, 96).setPatientId("b");
-    Fact.Builder correction = other.clone().setRevision(computeRevision(-1) + 1).setValue(91);
+  @MethodSource("listHistories")
+  void aReplacedResultIsRestoredOnceInAnyOrderOfLaterRows(Reuse reuse, String steps) {
+    Fact.Builder replaced = createResult(reuse.recordId, computeRevision(-4), 24, 0);
+    Fact.Builder other =
+        createResult(reuse.recordId, computeRevision(-3), 90, reuse.drawHour)
+            .setPatientId(reuse.patientId);
     ingestFacts(replaced);
     ingestFacts(other);
     BundleUpgradeTest.upgradeCluster(scenario);
     Cluster gateway = scenario.cluster.connectGateway(_ -> {});
     var transactions = new Transactions(gateway, null);
+    Role changeRole = reuse == Reuse.POSTED_RESOURCE ? Role.UPDATE : Role.CORRECTION;
     for (int index = 0; index < steps.length(); index++) {
       var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      Fact.Builder change = other.clone().setRevision(computeRevision(-2) + 1);
       switch (steps.charAt(index)) {
         case 'a' -> ingestInstance(replaced, Role.ORIGINAL);
         case 'b' -> ingestInstance(other, Role.ORIGINAL);
-        case 'c' -> ingestInstance(correction, Role.CORRECTION);
+        case 'c' -> ingestInstance(change.setValue(91), changeRole);
+        case 'd' -> ingestInstance(change.setStatus(Fact.Status.RETRACTED), changeRole);
+        case 'e' ->
+            ingestInstance(
+                replaced.clone().setRevision(computeRevision(-1) + 1).setValue(25), changeRole);
         default -> new EarlierLosses(gateway).flagNextMembers();
       }
     }
+
+    var expected = new ArrayList<>(List.of(steps.contains("e") ? "a=25.0" : "a=24.0"));
+    if (!steps.contains("d")) {
+      expected.add(reuse.patientId + (steps.contains("c") ? "=91.0" : "=90.0"));
+    }
     Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
-    return IdentityLedger.listEffective(snapshot, "a").stream().map(Fact::getValue).toList();
+    assertThat(
+            Stream.of("a", "b").flatMap(id -> IdentityLedger.listEffective(snapshot, id).stream()))
+        .map(fact -> fact.getPatientId() + "=" + fact.getValue())
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aResultIsRestoredAfterTheThirdReleaseStoredTheOtherPatientsCorrection() {
+    ingestFacts(createResult("OBX/1/", computeRevision(-3), 24, 0));
+    Fact.Builder other = createResult("OBX/1/", computeRevision(-2), 90, 96).setPatientId("b");
+    ingestFacts(other);
+    scenario.cluster.getLog().raiseEngineVersion(3);
+    ingestInstance(other.setRevision(computeRevision(-1) + 1).setValue(91), Role.CORRECTION);
+
+    assertUpgradeResult(List.of(24.0), "another patient's result");
   }
 
   private void ingestInstance(Fact.Builder result, Role role) {
-    result.getFilingBuilder().getInstanceBuilder().setRole(role).setTime(result.getValidFrom());
+    result
+        .getFilingBuilder()
+        .getInstanceBuilder()
+        .setRole(role)
+        .setTime(result.getValidFrom())
+        .setRecurring(result.getRecordId().startsWith("Observation/"));
     result
         .getFilingBuilder()
         .getOrderBuilder()

@@ -16,10 +16,13 @@ import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.claims.MergedClaims;
+import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.records.FactContents;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -226,11 +229,47 @@ public final class EarlierLosses implements ChartRepair {
   /** Returns the restorations. A loss that a later revision has decided opens no item. */
   private static List<Fact> proposeItems(
       Snapshot snapshot, List<SuspectedLoss> suspected, Proposal proposal) {
-    var entries = new RecordEntries(snapshot, suspected.getFirst().fact().getSourceId(), proposal);
+    String sourceId = suspected.getFirst().fact().getSourceId();
+    var entries = new RecordEntries(snapshot, sourceId, proposal);
     entries.loadEntries(suspected.stream().map(loss -> loss.fact().getRecordId()).toList());
-    List<SuspectedLoss> losses =
-        suspected.stream().filter(loss -> !ReusedNumbers.isRestated(loss.fact(), entries)).toList();
-    losses.forEach(loss -> RecordConflicts.proposeItem(loss.createItem(), loss.fact(), proposal));
-    return losses.stream().flatMap(loss -> loss.createRestoration().stream()).toList();
+    var overwritten = new OverwrittenResults(snapshot, sourceId, entries, proposal);
+    var restorations = new ArrayList<Fact>();
+    for (SuspectedLoss loss : suspected) {
+      if (loss.isSeparateResult()) {
+        overwritten
+            .restoreResult(loss.fact(), loss.latest())
+            .ifPresent(copy -> {
+              restorations.add(copy);
+              RecordConflicts.proposeItem(
+                  loss.createItem(copy.getRecordId(), copy.getRevision()), copy, proposal);
+            });
+      } else {
+        RecordConflicts.proposeItem(
+            loss.createItem(loss.fact().getRecordId(), loss.latest().getRevision()),
+            loss.fact(),
+            proposal);
+        loss.createRestoration().ifPresent(restorations::add);
+        protectRestoration(loss, entries);
+      }
+    }
+    entries.proposeChanges();
+    return restorations;
+  }
+
+  /** Keeps the later versions of another patient's resource from withdrawing the record again. */
+  private static void protectRestoration(SuspectedLoss loss, RecordEntries entries) {
+    if (loss.latest().getStatus() != Fact.Status.REASSIGNED) {
+      return;
+    }
+    Fact restored = loss.fact().toBuilder().setRevision(loss.latest().getRevision()).build();
+    Multimaps.index(entries.readRevisions(List.of(restored.getRecordId())), Fact::getPatientId)
+        .asMap()
+        .forEach((patientId, revisions) -> {
+          List<Fact> versions = revisions.stream().filter(FactContents::isActive).toList();
+          if (!patientId.equals(restored.getPatientId()) && !versions.isEmpty()) {
+            new RestoredRecord(List.of(), restored, patientId, versions, false)
+                .addRestorations(entries);
+          }
+        });
   }
 }

@@ -9,7 +9,6 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.records.FactContents;
-import com.cireda.ledger.records.versions.InstanceMatcher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,8 +32,6 @@ final class LossDetector {
   /** Release 0.1.0 used a lower one, which a repeated import raises to this. */
   private static final long UNDATED_REFUTATION_REVISION = (1 << 20) + 2;
 
-  private static final Pattern FHIR_RECORD_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
-  private static final Pattern HL7_RESULT_ID = Pattern.compile("(.*\\^)?OBX/.+");
   private static final Pattern HL7_ORDER_ID = Pattern.compile("(.*\\^)?RXE/.+");
   private static final Comparator<Fact> REVISION_ORDER =
       Comparator.comparingLong(Fact::getRevision);
@@ -69,15 +66,27 @@ final class LossDetector {
     records.forEach((key, history) -> {
       List<Fact> versions = history.getRevisions().stream().filter(FactContents::isActive).toList();
       Fact latest = Collections.max(history.getRevisions(), REVISION_ORDER);
-      if (!versions.isEmpty() && latest.getSystemTime() < upgradeTime) {
+      if (versions.isEmpty()) {
+        return;
+      }
+      Optional<SuspectedLoss> loss = Optional.empty();
+      if (history.isWithdrawn()) {
         RecordHistory list =
             records.get(
                 new RecordKey(key.sourceId(), key.patientId(), "allergy/" + key.patientId() + "/"));
-        (history.isWithdrawn()
-                ? inspectWithdrawn(versions, latest, list)
-                : inspectEffective(versions, latest).or(() -> inspectOrder(history, latest)))
-            .ifPresent(losses::add);
+        loss = inspectWithdrawn(history, versions, latest, list);
+      } else if (latest.getSystemTime() < upgradeTime) {
+        loss = inspectEffective(versions, latest).or(() -> inspectOrder(history, latest));
       }
+      loss.ifPresent(losses::add);
+      OverwrittenResults.listReplacedDraws(history.getRevisions(), upgradeTime)
+          .forEach(draw ->
+              losses.add(
+                  new SuspectedLoss(
+                      draw,
+                      latest,
+                      "was replaced by an unmarked report with another time and value, and is effective again",
+                      /* isSeparateResult= */ true)));
     });
     return losses;
   }
@@ -107,22 +116,16 @@ final class LossDetector {
                     .build(),
                 "was confirmed after its refutation, with no time, and is effective again"));
       }
-      if (isOtherDraw(version, latest)) {
-        return Optional.of(
-            new SuspectedLoss(
-                version,
-                latest,
-                "was replaced by an unmarked report with another time and value, and is effective again"));
-      }
     }
     return Optional.empty();
   }
 
   private Optional<SuspectedLoss> inspectWithdrawn(
-      List<Fact> versions, Fact latest, @Nullable RecordHistory list) {
+      RecordHistory history, List<Fact> versions, Fact latest, @Nullable RecordHistory list) {
     Fact version = Collections.max(versions, REVISION_ORDER);
     if (list != null
         && version.equals(latest)
+        && version.getSystemTime() < upgradeTime
         && version.getType() == Fact.Type.ALLERGY
         && !version.hasValidTo()) {
       return Optional.of(Collections.max(list.getRevisions(), REVISION_ORDER))
@@ -133,14 +136,25 @@ final class LossDetector {
                   retraction,
                   "was retracted by \"no known allergies\", which an earlier release applied to every allergen type"));
     }
-    if (latest.getStatus() == Fact.Status.REASSIGNED && isEarlyResult(latest)) {
+    // Each later version of the other patient's record has added a withdrawal.
+    List<Fact> withdrawals =
+        history.getRevisions().stream()
+            .filter(stored -> stored.getRevision() > version.getRevision())
+            .sorted(REVISION_ORDER)
+            .toList();
+    if (withdrawals.isEmpty()
+        || !withdrawals.stream().allMatch(stored -> stored.getStatus() == Fact.Status.REASSIGNED)) {
+      return Optional.empty();
+    }
+    if (isEarlyResult(withdrawals.getFirst())) {
       return Optional.of(
           new SuspectedLoss(
               version,
               latest,
-              "was withdrawn by an earlier release for another patient's result with its accession number, and is effective again"));
+              "was withdrawn by an earlier release for another patient's result with its accession number, and is effective again",
+              /* isSeparateResult= */ true));
     }
-    if (latest.getStatus() != Fact.Status.REASSIGNED || !isEarlyResource(latest)) {
+    if (!isEarlyResource(withdrawals.getFirst())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -162,9 +176,11 @@ final class LossDetector {
     var entries = new RecordEntries(snapshot, version.getSourceId(), new Proposal());
     entries.loadEntries(List.of(version.getRecordId()));
     List<Fact> revisions = entries.readRevisions(List.of(version.getRecordId()));
-    if (isEarlyResult(loss.latest())) {
-      return ReusedNumbers.findWrongPatients(revisions).contains(RecordKey.of(version))
-          || !hasReusedNumber(version, revisions);
+    if (ReusedNumbers.findWrongPatients(revisions).contains(RecordKey.of(version))) {
+      return true;
+    }
+    if (loss.isSeparateResult()) {
+      return !hasReusedNumber(version, revisions);
     }
     // A history bundle lists the newest version first.
     boolean isHistory =
@@ -182,7 +198,7 @@ final class LossDetector {
                 : isHistory);
   }
 
-  /** Whether another patient's different, uncorrected result first withdrew {@code version}. */
+  /** Whether a different, uncorrected result first replaced or withdrew {@code version}. */
   private static boolean hasReusedNumber(Fact version, List<Fact> revisions) {
     long withdrawalRevision =
         revisions.stream()
@@ -202,15 +218,14 @@ final class LossDetector {
   private static boolean followsFutureVersion(Fact version, Fact latest) {
     return version.getRevision() % ReusedNumbers.RANK_COUNT
             >= latest.getRevision() % ReusedNumbers.RANK_COUNT
-        && (!HL7_RESULT_ID.matcher(version.getRecordId()).matches()
-            || ReusedNumbers.isChange(version))
+        && (!OverwrittenResults.isResult(version) || ReusedNumbers.isChange(version))
         && isFuture(latest)
         && !isFuture(version);
   }
 
   private static boolean isFuture(Fact version) {
     long time =
-        FHIR_RECORD_ID.matcher(version.getRecordId()).matches()
+        ReusedNumbers.RESOURCE_ID.matcher(version.getRecordId()).matches()
             ? TimeUnit.MILLISECONDS.toMicros(version.getRevision() / ReusedNumbers.RANK_COUNT)
             : TimeUnit.SECONDS.toMicros(
                 version.getRevision() % ReusedNumbers.TIER / ReusedNumbers.RANK_COUNT);
@@ -227,24 +242,11 @@ final class LossDetector {
 
   private boolean isEarlyResource(Fact stored) {
     return stored.getSystemTime() < thirdReleaseTime
-        && FHIR_RECORD_ID.matcher(stored.getRecordId()).matches();
+        && ReusedNumbers.RESOURCE_ID.matcher(stored.getRecordId()).matches();
   }
 
   private boolean isEarlyResult(Fact stored) {
-    return stored.getSystemTime() < thirdReleaseTime
-        && HL7_RESULT_ID.matcher(stored.getRecordId()).matches();
-  }
-
-  private static boolean isOtherDraw(Fact version, Fact latest) {
-    long distanceMicros = Math.abs(version.getValidFrom() - latest.getValidFrom());
-    return HL7_RESULT_ID.matcher(version.getRecordId()).matches()
-        && version.getRevision() >= 2 * ReusedNumbers.TIER
-        && version.getRevision() / ReusedNumbers.TIER == latest.getRevision() / ReusedNumbers.TIER
-        && !ReusedNumbers.isChange(version)
-        && !ReusedNumbers.isChange(latest)
-        && version.getValue() != latest.getValue()
-        && distanceMicros > 0
-        && distanceMicros <= InstanceMatcher.TIME_TOLERANCE_MICROS;
+    return stored.getSystemTime() < thirdReleaseTime && OverwrittenResults.isResult(stored);
   }
 
   /** Releases before 0.3.0 stored a refill's request or denial exactly like a change. */

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.legacy;
 import static com.cireda.ledger.records.versions.InstanceMatcher.select;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.records.RecordEntries;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,12 +32,13 @@ public record ReusedNumbers(
     boolean isRecurring,
     BiPredicate<RecordInstance, Fact> hasSameMember) {
   /** No digest starts with this letter. */
-  private static final String SUFFIX_MARK = "~r";
+  static final String SUFFIX_MARK = "~r";
 
   // The earlier releases' ids of results, orders and visits, and their revisions: a multiple of
   // TIER
   // for the status, four for each second, and a rank that is 0 for a first report.
   private static final Pattern RECORD_ID = Pattern.compile("(^|\\^)(OBX|RXE|PV1)/");
+  static final Pattern RESOURCE_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
   static final long TIER = 2_000_000_000_000L;
   static final int RANK_COUNT = 4;
 
@@ -44,24 +47,31 @@ public record ReusedNumbers(
     return instance.getSentAt() == 0 && instance.getStoredSuffix().contains(SUFFIX_MARK);
   }
 
-  /** Whether the source has repeated, changed or deleted {@code lost} under its separate id. */
-  static boolean isRestated(Fact lost, RecordEntries entries) {
-    String recordId = lost.getRecordId();
-    List<String> baseIds = List.of(recordId, recordId.replaceFirst("#[^#]*$", ""));
-    entries.loadEntries(baseIds);
-    List<String> separateIds =
-        baseIds.stream()
-            .flatMap(baseId ->
-                entries.getEntry(baseId).getInstancesList().stream()
-                    .filter(instance ->
-                        isOverwritten(instance)
-                            && recordId.equals(baseId + instance.getSentSuffix())
-                            && instance.getPatientId().equals(lost.getPatientId())
-                            && instance.getTime() == lost.getValidFrom())
-                    .map(instance -> baseId + instance.getStoredSuffix()))
-            .toList();
-    entries.loadEntries(separateIds);
-    return separateIds.stream().anyMatch(id -> entries.getEntry(id).getHoldersCount() > 0);
+  /**
+   * A posted FHIR resource never changes its patient. The different ones that an earlier release
+   * stored under {@code recordId} keep that id, and no longer withdraw each other.
+   */
+  public static void separatePostedResources(String recordId, RecordEntries entries) {
+    if (!RESOURCE_ID.matcher(recordId).matches()) {
+      return;
+    }
+    RecordHolders entry = entries.getEntry(recordId);
+    var restorations = new LinkedHashSet<>(entry.getRestorationsList());
+    for (RecordInstance own : entry.getInstancesList()) {
+      for (RecordInstance other : entry.getInstancesList()) {
+        if (!own.getPatientId().equals(other.getPatientId())
+            && (own.getTime() != other.getTime()
+                || own.getContentDigest() != other.getContentDigest())) {
+          restorations.add(
+              RecordHolders.Restoration.newBuilder()
+                  .setPatientId(own.getPatientId())
+                  .setOtherPatientId(other.getPatientId())
+                  .build());
+        }
+      }
+    }
+    entries.putEntry(
+        recordId, entry.toBuilder().clearRestorations().addAllRestorations(restorations).build());
   }
 
   public static boolean isChange(Fact stored) {

@@ -15,8 +15,14 @@ import java.util.Optional;
  * @param fact the version that was lost or is in doubt
  * @param latest the record's highest revision, which caused that
  * @param cause continues the sentence that starts with the record's id
+ * @param isSeparateResult whether {@code fact} is another result than {@code latest}, and so is
+ *     restored as one of the {@link OverwrittenResults}
  */
-record SuspectedLoss(Fact fact, Fact latest, String cause) {
+record SuspectedLoss(Fact fact, Fact latest, String cause, boolean isSeparateResult) {
+  SuspectedLoss(Fact fact, Fact latest, String cause) {
+    this(fact, latest, cause, false);
+  }
+
   /**
    * Returns the fact that makes the lost version effective beside {@code latest}, if it needs one.
    */
@@ -39,10 +45,11 @@ record SuspectedLoss(Fact fact, Fact latest, String cause) {
     return !latest.getPrefix();
   }
 
-  QuarantineItem createItem() {
+  /** A revision of {@code recordId} above {@code disputedRevision} closes the item. */
+  QuarantineItem createItem(String recordId, long disputedRevision) {
     QuarantineItem item =
         RecordConflicts.createItem(
-            "upgrade-" + Keys.computeDigest(fact.getPatientId() + '\0' + fact.getRecordId()),
+            "upgrade-" + Keys.computeDigest(fact.getPatientId() + '\0' + recordId),
             fact,
             List.of(),
             "record '"
@@ -54,8 +61,8 @@ record SuspectedLoss(Fact fact, Fact latest, String cause) {
                     : ". If it is current, send it again with a later time; then resolve this item"));
     return isDispute()
         ? item.toBuilder()
-            .addDisputedRecordIds(fact.getRecordId())
-            .setDisputedRevision(latest.getRevision())
+            .addDisputedRecordIds(recordId)
+            .setDisputedRevision(disputedRevision)
             .build()
         : item;
   }

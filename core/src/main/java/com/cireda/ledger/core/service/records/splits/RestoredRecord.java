@@ -98,7 +98,8 @@ public record RestoredRecord(
         || otherFacts.stream().allMatch(other -> other.getCode().equals(sample.getCode()));
   }
 
-  private void addRestorations(RecordEntries entries) {
+  /** Keeps the rows of the other patient from withdrawing the record again. */
+  public void addRestorations(RecordEntries entries) {
     RecordHolders entry = entries.getEntry(sample.getRecordId());
     RecordHolders.Builder updated = entry.toBuilder();
     RecordHolders.Restoration.Builder restoration =
@@ -114,7 +115,10 @@ public record RestoredRecord(
           .setPatientId(otherPatientId)
           .setOtherPatientId(sample.getPatientId());
     }
-    entries.putEntry(sample.getRecordId(), updated.build());
+    List<RecordHolders.Restoration> distinct =
+        updated.getRestorationsList().stream().distinct().toList();
+    entries.putEntry(
+        sample.getRecordId(), updated.clearRestorations().addAllRestorations(distinct).build());
   }
 
   private QuarantineItem createItem() {

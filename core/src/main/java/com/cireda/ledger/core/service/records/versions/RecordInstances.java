@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.OverwrittenResults;
 import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import com.cireda.ledger.core.service.records.PatientConflicts;
 import com.cireda.ledger.core.service.records.RecordConflicts;
@@ -27,7 +28,10 @@ import com.cireda.ledger.records.WithdrawalPolicy.Order;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.records.versions.Reissues;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,6 +67,9 @@ public final class RecordInstances {
 
   /** The records that a row reached under another id of its member. */
   private final Set<String> joinedIds = new LinkedHashSet<>();
+
+  /** The base ids whose replaced draws have their own records. */
+  private final Set<String> checkedBaseIds = new HashSet<>();
 
   private final List<Fact> result = new ArrayList<>();
 
@@ -646,7 +653,7 @@ public final class RecordInstances {
   }
 
   /** The instances of a record that was stored without any are derived from its charts. */
-  private List<RecordInstance> listInstances(String baseId, Fact row) {
+  public List<RecordInstance> listInstances(String baseId, Fact row) {
     RecordHolders entry = entries.getEntry(baseId);
     if (entry.getInstancesCount() == 0 && entry.getHoldersCount() > 0) {
       var recordIds = new ArrayList<>(List.of(baseId));
@@ -678,8 +685,37 @@ public final class RecordInstances {
       new ReusedNumbers(releases, row.getFiling().getInstance().getRecurring(), this::isOwn)
           .separateRecords(instances, entries.readRevisions(recordIds))
           .forEach(instance -> addInstance(baseId, instance));
+      if (row.getFiling().getInstance().getRecurring()) {
+        ReusedNumbers.separatePostedResources(baseId, entries);
+      }
+    }
+    if (checkedBaseIds.add(baseId)) {
+      separateReplacedDraws(baseId);
     }
     return entries.getEntry(baseId).getInstancesList();
+  }
+
+  /** Releases before 0.4.0 stored two draws under one number as the revisions of one result. */
+  private void separateReplacedDraws(String baseId) {
+    List<RecordInstance> instances = entries.getEntry(baseId).getInstancesList();
+    if (instances.size() < 2) {
+      return;
+    }
+    var timesBySuffix = LinkedHashMultimap.<String, Long>create();
+    select(instances, known -> known.getRole() == Role.ORIGINAL)
+        .forEach(known -> timesBySuffix.put(known.getStoredSuffix(), known.getTime()));
+    List<String> recordIds =
+        timesBySuffix.keySet().stream()
+            .filter(suffix -> timesBySuffix.get(suffix).size() > 1)
+            .map(baseId::concat)
+            .toList();
+    entries.loadEntries(recordIds);
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    for (Collection<Fact> revisions :
+        Multimaps.index(entries.readRevisions(recordIds), RecordKey::of).asMap().values()) {
+      OverwrittenResults.listReplacedDraws(List.copyOf(revisions), upgradeTime)
+          .forEach(draw -> OverwrittenResults.separateVersion(draw, baseId, entries));
+    }
   }
 
   /** Keeps the earliest sending of equal instances. */

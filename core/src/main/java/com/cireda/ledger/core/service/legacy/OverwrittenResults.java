@@ -1,0 +1,181 @@
+package com.cireda.ledger.core.service.legacy;
+
+import com.cireda.ledger.core.model.Derivation;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.records.PatientConflicts;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.versions.RecordInstances;
+import com.cireda.ledger.records.Derivations;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.InstanceMatcher;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Restores an HL7 result that an earlier release replaced with another one of the same number. It
+ * becomes a record of its own, so the later rows of either result leave the other unchanged.
+ */
+public final class OverwrittenResults {
+  private static final Pattern RESULT_ID = Pattern.compile("(.*\\^)?OBX/.+");
+
+  /** The occurrence within a message, and the suffix of a reused number. */
+  private static final Pattern SUFFIX = Pattern.compile("(#\\d+)?(~r\\d+|~\\p{XDigit}{12})*$");
+
+  /** Exceeds the error of a time that release 0.1.0 read in the wrong zone. */
+  private static final long MAX_SHIFT_SECONDS = TimeUnit.DAYS.toSeconds(2);
+
+  private final RecordEntries entries;
+  private final EarlierReleases releases;
+  private final RecordInstances instances;
+
+  OverwrittenResults(Snapshot snapshot, String sourceId, RecordEntries entries, Proposal proposal) {
+    this.entries = entries;
+    releases = new EarlierReleases(snapshot, sourceId, new SourceZones(snapshot, sourceId));
+    instances = new RecordInstances(snapshot, entries, releases, proposal);
+  }
+
+  static boolean isResult(Fact stored) {
+    return RESULT_ID.matcher(stored.getRecordId()).matches();
+  }
+
+  /**
+   * Returns the final results among one record's {@code revisions} that an unmarked report with
+   * another time and value replaced before {@code upgradeTime}.
+   */
+  public static List<Fact> listReplacedDraws(List<Fact> revisions, long upgradeTime) {
+    if (revisions.size() < 2 || !isResult(revisions.getFirst())) {
+      return List.of();
+    }
+    List<Fact> earlier =
+        revisions.stream()
+            .filter(stored -> stored.getSystemTime() < upgradeTime)
+            .sorted(Comparator.comparingLong(Fact::getRevision))
+            .toList();
+    List<Fact> draws = earlier.stream().filter(stored -> !ReusedNumbers.isChange(stored)).toList();
+    if (draws.isEmpty()) {
+      return List.of();
+    }
+    Fact last = draws.getLast();
+    // A later correction of another time, or a withdrawal, may be meant for any of the draws.
+    if (earlier.stream()
+        .anyMatch(stored ->
+            stored.getRevision() > last.getRevision()
+                && stored.getValidFrom() != last.getValidFrom())) {
+      return List.of();
+    }
+    var latestByTime = new TreeMap<Long, Fact>();
+    earlier.stream()
+        .filter(FactContents::isActive)
+        .forEach(stored -> latestByTime.put(stored.getValidFrom(), stored));
+    return latestByTime.values().stream().filter(draw -> isOtherDraw(draw, last)).toList();
+  }
+
+  private static boolean isOtherDraw(Fact draw, Fact last) {
+    long distanceMicros = Math.abs(draw.getValidFrom() - last.getValidFrom());
+    return draw.getRevision() >= 2 * ReusedNumbers.TIER
+        && draw.getRevision() < last.getRevision()
+        && draw.getRevision() / ReusedNumbers.TIER == last.getRevision() / ReusedNumbers.TIER
+        && !ReusedNumbers.isChange(draw)
+        && draw.getValue() != last.getValue()
+        && distanceMicros > 0
+        && distanceMicros <= InstanceMatcher.TIME_TOLERANCE_MICROS;
+  }
+
+  /**
+   * Gives the instances of {@code version} a suffix of their own, unless they have one, and returns
+   * the id of their record.
+   */
+  public static String separateVersion(Fact version, String baseId, RecordEntries entries) {
+    RecordHolders.Builder entry = entries.getEntry(baseId).toBuilder();
+    String storedSuffix = version.getRecordId().substring(baseId.length());
+    int digest = FactContents.hashEssentials(version).asInt();
+    String separateSuffix = null;
+    for (int index = 0; index < entry.getInstancesCount(); index++) {
+      RecordInstance instance = entry.getInstances(index);
+      if (!instance.getPatientId().equals(version.getPatientId())
+          || (instance.getTime() != version.getValidFrom()
+              && instance.getContentDigest() != digest)) {
+        continue;
+      }
+      if (instance.getStoredSuffix().startsWith(storedSuffix + ReusedNumbers.SUFFIX_MARK)) {
+        separateSuffix = instance.getStoredSuffix();
+      } else if (instance.getStoredSuffix().equals(storedSuffix)) {
+        separateSuffix =
+            separateSuffix == null ? findFreeSuffix(entry, storedSuffix) : separateSuffix;
+        entry.getInstancesBuilder(index).setStoredSuffix(separateSuffix);
+      }
+    }
+    if (separateSuffix == null) {
+      // The number has more instances than its entry holds.
+      separateSuffix = storedSuffix + ReusedNumbers.SUFFIX_MARK + version.getRevision();
+    }
+    entries.putEntry(baseId, entry.build());
+    return baseId + separateSuffix;
+  }
+
+  private static String findFreeSuffix(RecordHolders.Builder entry, String storedSuffix) {
+    return IntStream.rangeClosed(0, entry.getInstancesCount())
+        .mapToObj(number -> storedSuffix + ReusedNumbers.SUFFIX_MARK + number)
+        .filter(suffix ->
+            entry.getInstancesList().stream()
+                .noneMatch(instance -> instance.getStoredSuffix().equals(suffix)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the restored copy of {@code lost}, or nothing if its separate record has a revision,
+   * from an earlier scan or from the source.
+   */
+  Optional<Fact> restoreResult(Fact lost, Fact cause) {
+    String baseId = SUFFIX.matcher(lost.getRecordId()).replaceFirst("");
+    entries.loadEntries(List.of(baseId));
+    Fact.Builder row = lost.toBuilder().setGroupPrefix(findGroupPrefix(baseId));
+    row.getFilingBuilder().getInstanceBuilder().setBaseId(baseId).setTime(lost.getValidFrom());
+    var _ = instances.listInstances(baseId, row.build());
+    String recordId = separateVersion(lost, baseId, entries);
+    entries.loadEntries(List.of(recordId));
+    RecordHolders entry = entries.getEntry(recordId);
+    if (entry.getHoldersCount() > 0) {
+      return Optional.empty();
+    }
+    // A repeat, which this release may read differently, must replace the copy.
+    long leadSeconds = releases.isFromFirstRelease(lost) ? MAX_SHIFT_SECONDS : 1;
+    Fact copy =
+        lost.toBuilder()
+            .clearSystemTime()
+            .clearReissueRevision()
+            .clearFormerReading()
+            .setRecordId(recordId)
+            .setRevision(Math.max(0, lost.getRevision() - leadSeconds * ReusedNumbers.RANK_COUNT))
+            .setDerivation(Derivations.of(Derivation.Kind.RESTORATION, cause))
+            .build();
+    entries.putEntry(
+        recordId, entry.toBuilder().addHolders(PatientConflicts.toHolder(copy)).build());
+    return Optional.of(copy);
+  }
+
+  /** A stored fact does not name its group, and the parts of an id may contain slashes. */
+  private String findGroupPrefix(String recordId) {
+    List<String> prefixes =
+        IntStream.range(recordId.indexOf("OBX/") + "OBX/".length(), recordId.length())
+            .filter(index -> recordId.charAt(index) == '/')
+            .mapToObj(index -> recordId.substring(0, index + 1))
+            .toList();
+    entries.loadEntries(prefixes);
+    return prefixes.stream()
+        .filter(prefix -> entries.getEntry(prefix).getGroupedRecordIdsList().contains(recordId))
+        .findFirst()
+        .orElse("");
+  }
+}
