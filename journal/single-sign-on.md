@@ -18,4 +18,13 @@ A sign-in replaces a forgotten passphrase, so the provider's cookie on a lost ta
 A sign-in at first registered a revoked or expired user again, so an unexpired ID token or the provider's cookie undid the revocation. The registration's own plan now refuses that.
 Refusing every revoked user would lock out those who end their own token, so the credential records that case as `signed_out`.
 
-**Left over.** A disabled clinician's tablet syncs until it is revoked. Ending that by itself needs the cluster to store refresh tokens, or the provider to push changes (SCIM).
+**A disabled clinician** at first kept syncing until an administrator revoked the tablet. The options were compared by reasoning.
+
+| Option | Outcome |
+|---|---|
+| The provider pushes changes (SCIM, back-channel logout) | Keycloak has no SCIM client, and disabling a user there sends no logout. |
+| The tablet's token expires, and the tablet refreshes it | One more round trip per sync on a rural link, and a lost reply loses a rotated refresh token. |
+| The leader redeems each tablet's refresh token in the background | Chosen. A sync does nothing more. 40,000 tablets cost 44 requests and log entries a second. |
+
+Only `invalid_grant`, or an ID token without the group, ends a token; an outage or a wrong client secret does not. The token expires instead of being revoked, because a revocation would also
+end the upload grant. If the leader dies between a rotation and its write, the provider may refuse the old token, and that clinician signs in again.

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { createHmac, sign } from "node:crypto";
 import { after, type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { createCaseload } from "./caseload";
@@ -123,6 +124,26 @@ test("a disabled user's session ends, and they cannot sign in", async (context) 
   await waitForText(page, "Account is disabled");
   await page.goto(CONSOLE_URL.href);
   await assert.rejects(callAsAdmin(page, "/v1/session", undefined, issued), /session has expired/);
+});
+
+test("a disabled clinician's tablet stops syncing", async (context) => {
+  const { page, path, issued, username } = await openAs(context, "clinician", TABLET_URL);
+  await waitForText(page, `Signed in as ${username}`);
+  const isAccepted = () =>
+    callAsAdmin(page, `/v1/devices/${issued.id}/sync`, {}, issued).then(
+      () => true,
+      (error) => (/"status":401/.test(String(error)) ? false : Promise.reject(error)),
+    );
+  // The end of the provider's session must not end the refresh token.
+  await callKeycloak("/hospital", { ssoSessionMaxLifespan: 2 }, "PUT");
+  await setTimeout(6000);
+  assert(await isAccepted());
+  await callKeycloak("/hospital", { ssoSessionMaxLifespan: 36000 }, "PUT");
+
+  await callKeycloak(path, { enabled: false }, "PUT");
+  for (const deadlineMs = Date.now() + 60_000; await isAccepted(); await setTimeout(200)) {
+    assert(Date.now() < deadlineMs, "the token did not expire");
+  }
 });
 
 test("a tablet always asks for the password, and syncs while the provider is down", async (context) => {

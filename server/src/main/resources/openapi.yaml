@@ -2055,6 +2055,7 @@ components:
       type: object
       properties:
         authorizationUrl: {type: string, description: "Absent without single sign-on. Append redirect_uri, state, nonce and an S256 code_challenge."}
+        tabletAuthorizationUrl: {type: string, description: "The same for a tablet, whose scope asks for a lasting refresh token."}
     ProviderSignIn:
       description: Has either idToken, or code, redirectUri, codeVerifier and nonce.
       type: object

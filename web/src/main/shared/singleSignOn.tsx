@@ -19,7 +19,9 @@ function fetchProvider(): Promise<Schemas["Provider"]> {
 }
 
 async function startFlow(subject: Subject): Promise<void> {
-  const { authorizationUrl } = await fetchProvider();
+  const provider = await fetchProvider();
+  const authorizationUrl =
+    subject.kind === "device" ? provider.tabletAuthorizationUrl : provider.authorizationUrl;
   const state = generateSecret();
   const request = {
     ...subject,

@@ -28,6 +28,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.model.PatientReply;
+import com.cireda.ledger.core.model.ProviderGrant;
 import com.cireda.ledger.core.model.QuarantineIds;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
@@ -120,6 +121,13 @@ final class FixtureCoverage {
           "cireda.ReviewItem.Cause.RESTORE",
           "cireda.ReviewItem.Cause.UNDECRYPTABLE");
 
+  /** A fixture's cluster has no identity provider. */
+  private static final Set<String> PROVIDER_ONLY_NAMES =
+      Set.of(
+          "PROVIDER_GRANTS",
+          "cireda.RowWrite.Target.PROVIDER_GRANTS",
+          "cireda.Credential.signed_out");
+
   /** Only a defect in evaluation stores this. */
   private static final String DEFECT_ONLY_NAME = "cireda.Cause.SUSPENSION";
 
@@ -146,7 +154,7 @@ final class FixtureCoverage {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
-        .filter(name -> !name.equals(DEFECT_ONLY_NAME))
+        .filter(name -> !name.equals(DEFECT_ONLY_NAME) && !PROVIDER_ONLY_NAMES.contains(name))
         .filter(name -> !FORMAT_1_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
         .toList();
   }
@@ -251,6 +259,7 @@ final class FixtureCoverage {
       case FEED -> parseMessage(Decision.parser(), value);
       case WORKLIST -> List.of();
       case SUBSCRIPTIONS -> parseMessage(Subscription.parser(), value);
+      case PROVIDER_GRANTS -> parseMessage(ProviderGrant.parser(), value);
       case DECISION_COUNTS -> parseMessage(DecisionCounts.parser(), value);
       case EARLIER_CHARTS -> List.of();
       case REFUSAL_COUNTS -> parseMessage(RefusalCount.parser(), value);

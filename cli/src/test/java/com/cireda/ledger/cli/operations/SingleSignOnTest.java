@@ -30,7 +30,7 @@ class SingleSignOnTest {
               directory.resolve("oidc.json"),
               """
               {"issuer": "https://127.0.0.1:%d/realms/hospital", "clientId": "cireda",
-               "clientSecretFile": "client-secret", "caFile": "certificate.pem",
+               "clientSecretFile": "client-secret", "caFile": "certificate.pem", "recheckSeconds": 1,
                "groups": {"admin": ["admins"], "steward": ["stewards"], "auditor": ["auditors"],
                           "scheduler": ["schedulers"], "clinician": ["clinicians"]}}
               """

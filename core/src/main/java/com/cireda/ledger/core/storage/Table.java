@@ -42,6 +42,8 @@ public enum Table {
   SUBSCRIPTIONS(122),
   /** System time to {@code DecisionCounts}. */
   DECISION_COUNTS(123),
+  /** Device id to its {@code ProviderGrant}. */
+  PROVIDER_GRANTS(124),
   /** Settings of a state machine. */
   SETTINGS(13),
   /** Member and system time to {@code InheritedActions}. */

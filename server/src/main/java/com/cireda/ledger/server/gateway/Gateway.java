@@ -12,6 +12,8 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
+import com.cireda.ledger.server.gateway.oidc.ClinicianChecker;
+import com.cireda.ledger.server.gateway.oidc.IdentityProvider;
 import com.cireda.ledger.server.gateway.outbound.OutboundTasks;
 import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
@@ -47,6 +49,7 @@ public final class Gateway implements AutoCloseable {
   private final NewsDispatcher news;
   private final VersionLoader versionLoader;
   private final OutboundTasks outbound;
+  private final @Nullable ClinicianChecker clinicians;
 
   private Gateway(NodeConfig config, NodeRuntime runtime) throws IOException {
     Ledger ledger = new Ledger(runtime.getCluster());
@@ -64,6 +67,14 @@ public final class Gateway implements AutoCloseable {
     NodeMetrics.registerMeters(meters, runtime, admission);
     VersionCache versionCache = new VersionCache(runtime::getCacheGeneration);
     news = new NewsDispatcher(new NewsDetector(runtime.getCluster())::readNews, runtime::isReady);
+    clinicians =
+        config.oidcFile() == null
+            ? null
+            : new ClinicianChecker(
+                new IdentityProvider(config.oidcFile()),
+                runtime.getCluster(),
+                new ClusterSecret(config.clusterSecret()),
+                () -> OutboundTasks.isReadyLeader(runtime));
     server =
         new HttpsServer(
             new HttpsServer.Binding(
@@ -78,6 +89,7 @@ public final class Gateway implements AutoCloseable {
                 versionCache,
                 news,
                 tokens,
+                clinicians,
                 meters,
                 admission,
                 healthChecks),
@@ -108,6 +120,9 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     healthChecks.announceShutdown();
     outbound.close();
+    if (clinicians != null) {
+      clinicians.close();
+    }
     versionLoader.close();
     server.close();
     news.close();

@@ -34,6 +34,7 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.cds.CdsHooksRoutes;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.oidc.ClinicianChecker;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
@@ -43,6 +44,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every route of a node. {@code openapi.yaml} describes each one, and a test compares them. */
 final class RoutingTable {
@@ -55,6 +57,7 @@ final class RoutingTable {
       VersionCache versionCache,
       NewsDispatcher news,
       Tokens tokens,
+      @Nullable ClinicianChecker clinicians,
       PrometheusMeterRegistry meters,
       Admission admission,
       HealthChecks healthChecks)
@@ -78,7 +81,7 @@ final class RoutingTable {
             new AccessLimitRoutes(ledger).getRoutes(),
             new AuditRoutes(ledger).getRoutes(),
             sessions.getRoutes(),
-            new OidcRoutes(ledger, tokens, config.oidcFile()).getRoutes(),
+            new OidcRoutes(ledger, tokens, clinicians).getRoutes(),
             confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),
             new IdentityRoutes(ledger).getRoutes(),
             new PatientRoutes(ledger, tokens).getRoutes(),

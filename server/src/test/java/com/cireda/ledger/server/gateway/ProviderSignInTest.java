@@ -2,8 +2,13 @@ package com.cireda.ledger.server.gateway;
 
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.testing.Polling;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -13,19 +18,38 @@ import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.oauth2.sdk.util.URLUtils;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Console sign-ins with the ID tokens of a mock identity provider. */
+/** Sign-ins through a mock identity provider. */
 class ProviderSignInTest {
+  private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(1));
+
+  /** By user: a group, or an error of the token endpoint. */
+  private static final Map<String, String> STATES = new ConcurrentHashMap<>();
+
+  /** By user, the number of the only valid refresh token. */
+  private static final Map<String, Integer> ROTATION_COUNTS = new ConcurrentHashMap<>();
+
+  private static final Multiset<String> REQUEST_COUNTS = ConcurrentHashMultiset.create();
+
   private static HttpServer provider;
   private static String issuer;
   private static RSAKey key;
@@ -40,15 +64,18 @@ class ProviderSignInTest {
     serveJson(
         "/.well-known/openid-configuration",
         """
-        {"issuer": "%s", "jwks_uri": "%s/keys", "subject_types_supported": ["public"]}
+        {"issuer": "%s", "jwks_uri": "%s/keys", "token_endpoint": "%s/token",
+         "authorization_endpoint": "%s/authorize", "subject_types_supported": ["public"]}
         """
-            .formatted(issuer, issuer));
+            .formatted(issuer, issuer, issuer, issuer));
+    provider.createContext("/token", ProviderSignInTest::redeemGrant);
     provider.start();
     Path settings =
         Files.writeString(
             directory.resolve("oidc.json"),
             """
-            {"issuer": "%s", "clientId": "cireda", "groups": {"admin": ["admins"], "auditor": ["auditors"]}}
+            {"issuer": "%s", "clientId": "cireda", "recheckSeconds": 1,
+             "groups": {"admin": ["admins"], "auditor": ["auditors"], "clinician": ["nurses"]}}
             """
                 .formatted(issuer));
     node = new TestNode(config -> config.withSetting("oidcFile", settings));
@@ -93,11 +120,90 @@ class ProviderSignInTest {
     signIn("temporary", "auditors").assertProblem(401, "unauthenticated");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"invalid_grant", "auditors"})
+  void aRefusedCliniciansTokenExpiresAndStillUploads(String state) throws Exception {
+    String username = "refused-" + state;
+    Response session = signInTablet(username);
+    String path = "/v1/devices/" + session.getText("/id");
+    String token = session.getText("/token");
+    String uploadGrant = node.post(path + "/storage-key", token, "").getText("/uploadGrant");
+
+    STATES.put(username, state);
+    POLLING.waitUntil(
+        "the token expires", () -> node.tryPost(path + "/sync", token, "{}").status() == 401);
+
+    node.post("/v1/sealed-actions", null, "{'uploadGrant': '" + uploadGrant + "', 'actions': []}");
+    assertThat(node.get("/v1/audit?order=newestFirst", ADMIN).json().toString())
+        .contains("the identity provider refuses clinician " + username);
+    Response renewed = signInTablet(username);
+    node.post("/v1/devices/" + renewed.getText("/id") + "/sync", renewed.getText("/token"), "{}");
+  }
+
+  @Test
+  void rotationsAndFailuresOfTheProviderEndNoToken() throws Exception {
+    Response session = signInTablet("accepted");
+    for (String state : List.of("nurses", "temporarily_unavailable", "invalid_client", "nurses")) {
+      STATES.put("accepted", state);
+      int expectedCount = REQUEST_COUNTS.count("accepted") + 2;
+      POLLING.waitUntil("two rechecks", () -> REQUEST_COUNTS.count("accepted") >= expectedCount);
+
+      node.post("/v1/devices/" + session.getText("/id") + "/sync", session.getText("/token"), "{}");
+    }
+  }
+
+  private static Response signInTablet(String username) {
+    STATES.put(username, "nurses");
+    return node.post(
+        "/v1/oidc/sessions",
+        null,
+        "{'kind': 'device', 'code': '%s', 'redirectUri': 'https://ledger.example/tablet/', 'codeVerifier': '%s', 'nonce': 'n'}"
+            .formatted(username, "v".repeat(43)));
+  }
+
+  /** A code is a user name, and a refresh token is a user name and a number. Each works once. */
+  private static void redeemGrant(HttpExchange exchange) throws IOException {
+    Map<String, List<String>> form =
+        URLUtils.parseParameters(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    List<String> parts =
+        Splitter.on('.')
+            .splitToList(form.getOrDefault("code", form.get("refresh_token")).getFirst());
+    String username = parts.getFirst();
+    boolean isReused =
+        parts.size() > 1 && !parts.getLast().equals(ROTATION_COUNTS.get(username).toString());
+    String state = isReused ? "invalid_grant" : STATES.get(username);
+    try (exchange) {
+      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      boolean isError = state.contains("_");
+      exchange.sendResponseHeaders(
+          state.equals("temporarily_unavailable") ? 503 : isError ? 400 : 200, 0);
+      String json =
+          isError
+              ? "{'error': '" + state + "'}"
+              : "{'token_type': 'Bearer', 'access_token': 'a', 'id_token': '%s', 'refresh_token': '%s.%d'}"
+                  .formatted(
+                      signIdToken(username, state),
+                      username,
+                      ROTATION_COUNTS.merge(username, 1, Integer::sum));
+      exchange.getResponseBody().write(json.replace('\'', '"').getBytes(UTF_8));
+    } catch (JOSEException e) {
+      throw new IOException(e);
+    }
+    REQUEST_COUNTS.add(username);
+  }
+
   private static void revokeUser(String userId) {
     node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'user', 'id': '" + userId + "'}");
   }
 
   private static Response signIn(String username, String group) throws JOSEException {
+    return node.tryPost(
+        "/v1/oidc/sessions",
+        null,
+        "{'kind': 'user', 'idToken': '" + signIdToken(username, group) + "'}");
+  }
+
+  private static String signIdToken(String username, String group) throws JOSEException {
     long now = Instant.now().getEpochSecond();
     var idToken =
         new SignedJWT(
@@ -107,13 +213,14 @@ class ProviderSignInTest {
                 .audience("cireda")
                 .subject(username)
                 .claim("iat", now)
+                .claim("auth_time", now)
+                .claim("nonce", "n")
                 .claim("exp", now + 300)
                 .claim("preferred_username", username)
                 .claim("groups", group)
                 .build());
     idToken.sign(new RSASSASigner(key));
-    return node.tryPost(
-        "/v1/oidc/sessions", null, "{'kind': 'user', 'idToken': '" + idToken.serialize() + "'}");
+    return idToken.serialize();
   }
 
   private static void serveJson(String path, String json) {

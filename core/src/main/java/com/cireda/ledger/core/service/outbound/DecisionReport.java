@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.RowWrites;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Keys;

@@ -12,11 +12,10 @@ import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.oidc.ClinicianChecker;
 import com.cireda.ledger.server.gateway.oidc.IdentityProvider;
 import com.cireda.ledger.server.gateway.oidc.IdentityProvider.Identity;
 import com.cireda.ledger.server.gateway.problem.Problem;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -36,7 +35,6 @@ public final class OidcRoutes {
   /** Keeps the provider's users apart from those that an administrator registers. */
   private static final String ID_PREFIX = "sso:";
 
-  private static final String CLINICIAN_ROLE = "clinician";
   private static final int MAX_BODY_BYTES = 32 << 10;
 
   /** Bounds how long a disabled user keeps a console session. */
@@ -47,12 +45,13 @@ public final class OidcRoutes {
 
   private final Ledger ledger;
   private final Tokens tokens;
-  private final @Nullable IdentityProvider provider;
+  private final @Nullable ClinicianChecker clinicians;
 
-  public OidcRoutes(Ledger ledger, Tokens tokens, @Nullable Path settingsFile) throws IOException {
+  /** {@code clinicians} is null without an identity provider. */
+  public OidcRoutes(Ledger ledger, Tokens tokens, @Nullable ClinicianChecker clinicians) {
     this.ledger = ledger;
     this.tokens = tokens;
-    provider = settingsFile == null ? null : new IdentityProvider(settingsFile);
+    this.clinicians = clinicians;
   }
 
   public List<Route> getRoutes() {
@@ -65,15 +64,22 @@ public final class OidcRoutes {
   }
 
   private IdentityProvider getProvider() {
-    if (provider == null) {
+    if (clinicians == null) {
       throw Problem.NOT_FOUND.toException("This node has no oidcFile");
     }
-    return provider;
+    return clinicians.getProvider();
   }
 
   private Reply describeProvider() {
-    String url = provider == null ? "" : provider.getAuthorizationUrl();
-    return Reply.ofJson(json -> json.putIfNotEmpty("authorizationUrl", url));
+    if (clinicians == null) {
+      return Reply.ofJson(_ -> {});
+    }
+    String consoleUrl = getProvider().getAuthorizationUrl(/* isForTablet= */ false);
+    String tabletUrl = getProvider().getAuthorizationUrl(/* isForTablet= */ true);
+    return Reply.ofJson(json -> {
+      json.put("authorizationUrl", consoleUrl);
+      json.put("tabletAuthorizationUrl", tabletUrl);
+    });
   }
 
   private Reply signIn(Request request) {
@@ -126,7 +132,7 @@ public final class OidcRoutes {
 
   private static Credential.Role getConsoleRole(Identity identity) {
     return identity.roles().stream()
-        .filter(role -> !role.equals(CLINICIAN_ROLE))
+        .filter(role -> !role.equals(IdentityProvider.CLINICIAN_ROLE))
         .map(role -> Credential.Role.valueOf(role.toUpperCase(Locale.ROOT)))
         .findFirst()
         .orElseThrow(() ->
@@ -150,7 +156,7 @@ public final class OidcRoutes {
    * Keeps {@code previousId} if it is the clinician's, or a generated id that a restore has lost.
    */
   private Principal registerDevice(Identity identity, String previousId) {
-    if (!identity.roles().contains(CLINICIAN_ROLE)) {
+    if (!identity.roles().contains(IdentityProvider.CLINICIAN_ROLE)) {
       throw Problem.FORBIDDEN.toException(identity.username() + " is in no group of clinicians");
     }
     if (identity.authenticatedAt().plus(MAX_TABLET_AUTHENTICATION_AGE).isBefore(Instant.now())) {
@@ -168,7 +174,12 @@ public final class OidcRoutes {
         keepsId
             ? previousId
             : ID_PREFIX + Long.toHexString(UUID.randomUUID().getMostSignificantBits());
-    return ledger.getAccess().putDevice(Principal.ROOT, deviceId, clinicianId).principal();
+    Principal device =
+        ledger.getAccess().putDevice(Principal.ROOT, deviceId, clinicianId).principal();
+    if (identity.refreshToken() != null) {
+      Objects.requireNonNull(clinicians).watchDevice(device, identity.refreshToken());
+    }
+    return device;
   }
 
   private static String checkId(String id) {

@@ -18,12 +18,13 @@ import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationRequest;
 import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.OAuth2Error;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
-import com.nimbusds.oauth2.sdk.TokenErrorResponse;
 import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.TokenResponse;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
 import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
@@ -34,6 +35,7 @@ import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
+import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
@@ -44,11 +46,13 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,8 @@ import org.jspecify.annotations.Nullable;
  * Redeems grants at the provider and verifies its ID tokens. Nothing contacts it before a sign-in.
  */
 public final class IdentityProvider {
+  public static final String CLINICIAN_ROLE = "clinician";
+
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int MAX_DOCUMENT_BYTES = 1 << 20;
   private static final int MIN_KEY_FETCH_INTERVAL_MILLIS = 1000;
@@ -99,11 +105,11 @@ public final class IdentityProvider {
    * Returns the start of a code flow. The browser appends its redirect URI, state, nonce and
    * challenge.
    */
-  public String getAuthorizationUrl() {
+  public String getAuthorizationUrl(boolean isForTablet) {
     URI endpoint = getDiscovery().metadata().getAuthorizationEndpointURI();
     return new AuthorizationRequest.Builder(ResponseType.CODE, clientId)
         .endpointURI(endpoint)
-        .scope(Scope.parse(settings.scope()))
+        .scope(Scope.parse(isForTablet ? settings.tabletScope() : settings.scope()))
         .build()
         .toURI()
         .toString();
@@ -126,6 +132,35 @@ public final class IdentityProvider {
 
   public Identity redeemRefreshToken(String refreshToken) {
     return redeemGrant(new RefreshTokenGrant(new RefreshToken(refreshToken)), null);
+  }
+
+  Duration getRecheckInterval() {
+    return Duration.ofSeconds(settings.recheckSeconds());
+  }
+
+  /**
+   * Returns false only if the provider refuses {@code refreshToken}, or no longer describes its
+   * user as the clinician {@code username}. Any other failure is thrown.
+   *
+   * @param onRotated gets the refresh token for the next check, if that is another
+   */
+  boolean recheckClinician(String username, String refreshToken, Consumer<String> onRotated) {
+    TokenResponse response = sendGrant(new RefreshTokenGrant(new RefreshToken(refreshToken)));
+    if (!response.indicatesSuccess()
+        && OAuth2Error.INVALID_GRANT.equals(response.toErrorResponse().getErrorObject())) {
+      return false;
+    }
+    OIDCTokens tokens = requireTokens(response);
+    RefreshToken next = tokens.getRefreshToken();
+    if (next != null && !next.getValue().equals(refreshToken)) {
+      onRotated.accept(next.getValue());
+    }
+    // The ID token is optional in the response to a refresh.
+    if (tokens.getIDTokenString() == null) {
+      return true;
+    }
+    Identity identity = verifyIdToken(tokens.getIDTokenString());
+    return identity.username().equals(username) && identity.roles().contains(CLINICIAN_ROLE);
   }
 
   public Identity verifyIdToken(String idToken) {
@@ -161,6 +196,21 @@ public final class IdentityProvider {
   }
 
   private Identity redeemGrant(AuthorizationGrant grant, @Nullable Nonce nonce) {
+    OIDCTokens tokens = requireTokens(sendGrant(grant));
+    return verifyIdToken(
+        Objects.requireNonNullElse(tokens.getIDTokenString(), ""), nonce, tokens.getRefreshToken());
+  }
+
+  private static OIDCTokens requireTokens(TokenResponse response) {
+    if (response instanceof OIDCTokenResponse success) {
+      return success.getOIDCTokens();
+    }
+    throw Problem.UNAUTHENTICATED.toException(
+        "The identity provider refused the sign-in: "
+            + response.toErrorResponse().getErrorObject().getCode());
+  }
+
+  private TokenResponse sendGrant(AuthorizationGrant grant) {
     URI endpoint = getDiscovery().metadata().getTokenEndpointURI();
     try {
       HTTPRequest request =
@@ -176,16 +226,7 @@ public final class IdentityProvider {
       request.setSSLSocketFactory(socketFactory);
       HTTPResponse response = request.send();
       response.ensureStatusCode(200, 400, 401, 403);
-      if (!response.indicatesSuccess()) {
-        throw Problem.UNAUTHENTICATED.toException(
-            "The identity provider refused the sign-in: "
-                + TokenErrorResponse.parse(response).getErrorObject().getCode());
-      }
-      OIDCTokens tokens = OIDCTokenResponse.parse(response).getOIDCTokens();
-      return verifyIdToken(
-          Objects.requireNonNullElse(tokens.getIDTokenString(), ""),
-          nonce,
-          tokens.getRefreshToken());
+      return OIDCTokenResponseParser.parse(response);
     } catch (IOException | ParseException e) {
       throw toUnavailableProblem(e);
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The content of a node's {@code oidcFile}. File names are relative to its directory.
  *
  * @param caFile the authorities that issue the provider's certificate; by default the JDK's
+ * @param recheckSeconds the interval at which the provider is asked about each tablet's clinician
  * @param groups by role, the provider's groups that have it
  */
 record OidcSettings(
@@ -25,6 +26,8 @@ record OidcSettings(
     @Nullable String clientSecretFile,
     @Nullable String caFile,
     String scope,
+    String tabletScope,
+    Integer recheckSeconds,
     String usernameClaim,
     String groupsClaim,
     Map<String, List<String>> groups) {
@@ -44,6 +47,11 @@ record OidcSettings(
           "groups must map roles of " + ROLES + " to lists: " + groups);
     }
     scope = Objects.requireNonNullElse(scope, "openid profile");
+    tabletScope = Objects.requireNonNullElse(tabletScope, scope + " offline_access");
+    recheckSeconds = Objects.requireNonNullElse(recheckSeconds, 900);
+    if (recheckSeconds < 1) {
+      throw new IllegalArgumentException("recheckSeconds must be positive: " + recheckSeconds);
+    }
     usernameClaim = Objects.requireNonNullElse(usernameClaim, "preferred_username");
     groupsClaim = Objects.requireNonNullElse(groupsClaim, "groups");
   }

@@ -61,6 +61,11 @@ public final class OutboundTasks implements AutoCloseable {
     repeatEverySecond(this::maintainIndexes);
   }
 
+  public static boolean isReadyLeader(NodeRuntime runtime) {
+    NodeStatus status = runtime.getStatus();
+    return status.ready() && status.nodeId().equals(status.leaderId());
+  }
+
   @Override
   public void close() {
     scheduler.shutdownNow();
@@ -101,8 +106,7 @@ public final class OutboundTasks implements AutoCloseable {
   }
 
   private void reconcileSenders() {
-    NodeStatus status = runtime.getStatus();
-    isLeader = status.ready() && status.nodeId().equals(status.leaderId());
+    isLeader = isReadyLeader(runtime);
     List<String> ids =
         isLeader
             ? new Subscriptions(cluster, null)

@@ -1,0 +1,157 @@
+package com.cireda.ledger.core.service.access;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.ProviderGrant;
+import com.cireda.ledger.core.model.RowWrite;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.service.RowWrites;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.FluentIterable;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The refresh tokens of the devices that signed in through the identity provider. */
+public final class ProviderGrants {
+  private final Transactions transactions;
+
+  public ProviderGrants(Cluster cluster) {
+    transactions = new Transactions(cluster, null);
+  }
+
+  /** Replaces the device's grant. */
+  public void putGrant(ProviderGrant grant) {
+    commitChange(grant, snapshot -> planPut(snapshot, grant));
+  }
+
+  /** Reads on demand, without a barrier. */
+  public Iterable<ProviderGrant> scanGrants() {
+    int partitionCount = transactions.getLocalSnapshot().catalog().getPartitionCount();
+    return FluentIterable.from(IntStream.range(0, partitionCount).boxed().toList())
+        .transformAndConcat(partition ->
+            RowScanner.parseRows(
+                ProviderGrant.parser(),
+                RowScanner.scanRows(
+                    new Read.Scan(
+                        partition,
+                        Table.PROVIDER_GRANTS,
+                        Keys.FIRST,
+                        Keys.LAST,
+                        ScanLimit.BATCH,
+                        false),
+                    read -> transactions.getLocalSnapshot().readRows(read))));
+  }
+
+  /**
+   * Returns the credential of the token for which {@code grant} was stored, unless that has ended.
+   */
+  public @Nullable Credential findDevice(ProviderGrant grant) {
+    return findDevice(transactions.getLocalSnapshot(), grant);
+  }
+
+  /**
+   * Returns the successor of {@code redeemed}, which is stored unless a sign-in has replaced that.
+   */
+  public ProviderGrant replaceGrant(ProviderGrant redeemed, String sealedRefreshToken) {
+    ProviderGrant next = redeemed.toBuilder().setSealedRefreshToken(sealedRefreshToken).build();
+    commitIfStored(redeemed, snapshot -> planPut(snapshot, next));
+    return next;
+  }
+
+  public void deleteGrant(ProviderGrant grant) {
+    commitIfStored(grant, snapshot -> planDeletion(snapshot, grant));
+  }
+
+  /**
+   * Deletes {@code grant} and lets its device's token expire, unless a sign-in has replaced the
+   * grant. Unlike a revocation, an expiry still lets the tablet upload its sealed actions.
+   */
+  public void endGrant(ProviderGrant grant) {
+    commitIfStored(
+        grant,
+        snapshot -> {
+          Proposal proposal = planDeletion(snapshot, grant);
+          Credential device = findDevice(snapshot, grant);
+          if (device == null) {
+            return proposal;
+          }
+          proposal
+              .markChanged(Registers.EPOCH)
+              .editCatalog()
+              .setCredential(device.toBuilder().setExpiresAt(snapshot.asOf()));
+          String detail =
+              Principal.of(device).formatActor()
+                  + ", because the identity provider refuses clinician "
+                  + device.getClinicianId();
+          return Transactions.addAudit(proposal, snapshot, Principal.ROOT, "expire", "", detail);
+        });
+  }
+
+  private void commitIfStored(ProviderGrant grant, Function<Snapshot, Proposal> planner) {
+    commitChange(
+        grant,
+        snapshot -> {
+          var read =
+              new Read.Get(
+                  snapshot.catalog().getPartition(grant.getDeviceId()),
+                  Table.PROVIDER_GRANTS,
+                  Keys.encode(grant.getDeviceId()));
+          return grant.equals(Messages.parseFirst(ProviderGrant.parser(), snapshot.readRows(read)))
+              ? planner.apply(snapshot)
+              : new Proposal();
+        });
+  }
+
+  private void commitChange(ProviderGrant grant, Function<Snapshot, Proposal> planner) {
+    var _ =
+        transactions.commitExclusive(
+            Principal.ROOT,
+            Registers.formatCredential(Credential.Kind.DEVICE, grant.getDeviceId()),
+            planner);
+  }
+
+  private static @Nullable Credential findDevice(Snapshot snapshot, ProviderGrant grant) {
+    Credential device =
+        snapshot
+            .catalog()
+            .getCredentials()
+            .get(Credential.Kind.DEVICE, grant.getDeviceId(), snapshot.asOf());
+    return device == null
+            || device.getRevoked()
+            || device.getGeneration() != grant.getGeneration()
+            || Principal.hasExpired(device, snapshot.asOf())
+        ? null
+        : device;
+  }
+
+  private static Proposal planPut(Snapshot snapshot, ProviderGrant grant) {
+    var proposal = new Proposal();
+    addWrite(proposal, snapshot, grant).setValue(grant.toByteString());
+    return proposal;
+  }
+
+  private static Proposal planDeletion(Snapshot snapshot, ProviderGrant grant) {
+    var proposal = new Proposal();
+    var _ = addWrite(proposal, snapshot, grant);
+    return proposal;
+  }
+
+  private static RowWrite.Builder addWrite(
+      Proposal proposal, Snapshot snapshot, ProviderGrant grant) {
+    return RowWrites.addWrite(
+        proposal,
+        snapshot.catalog().getPartition(grant.getDeviceId()),
+        RowWrite.Target.PROVIDER_GRANTS,
+        Keys.encode(grant.getDeviceId()));
+  }
+}
