@@ -94,8 +94,11 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
       await profile.close();
 
       // The field name shows that the search can read the database's files.
-      const texts = ["passphraseSalt", "Berger", "etformin", NOTE, token, PASSPHRASE];
-      assert.deepEqual(findInFiles(directory, texts), ["passphraseSalt"]);
+      assert.deepEqual(findInFiles(join(directory, "Default/IndexedDB"), ["passphraseSalt"]), [
+        "passphraseSalt",
+      ]);
+      const texts = ["Berger", "etformin", NOTE, token, PASSPHRASE];
+      assert.deepEqual(findInFiles(directory, texts), []);
     });
   }
 
@@ -138,6 +141,13 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     await clickButton(tablet, "Recent decisions");
     await waitForText(tablet, `Note: ${NOTE}`);
     assert.deepEqual(await listActions(), [[id, "applied", NOTE]]);
+  });
+
+  test("a revocation between two polls erases an unlocked tablet", async (context) => {
+    const { tablet, callApi, id } = await openCaseload(context, browser);
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    await tablet.context().unroute("**/news");
+    await waitForText(tablet, "This tablet needs a new token");
   });
 
   test("a revocation erases a locked tablet", async (context) => {

@@ -52,7 +52,8 @@ export class NewsListener {
       })
         .then((response) => response.json())
         .catch(() => null);
-      if (reply?.news === true && after === this.#downloadTime) {
+      const hasNews = reply?.news === true || reply?.code === "unauthenticated";
+      if (hasNews && after === this.#downloadTime) {
         controller.abort();
         return this.onNews();
       }

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
@@ -36,6 +37,7 @@ public final class DeviceClient {
   private final Transport transport;
   private final String deviceId;
   private final String token;
+  private final AtomicBoolean wasPollUnauthenticated = new AtomicBoolean();
 
   public DeviceClient(Transport transport, String deviceId, String token) {
     this.transport = transport;
@@ -155,7 +157,8 @@ public final class DeviceClient {
   /**
    * Waits until the device has urgent news after the system time {@code after}, and returns false
    * after {@code timeout}. A failed poll is repeated after a random delay, so that devices that
-   * lost their connections together return apart.
+   * lost their connections together return apart. The first of consecutive 401 replies is news,
+   * because the token has ended between two polls.
    */
   public boolean awaitNews(Instant after, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
@@ -181,6 +184,11 @@ public final class DeviceClient {
                 .reply();
       } catch (ExecutionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+      }
+      if (reply != null
+          && !wasPollUnauthenticated.getAndSet(reply.status() == 401)
+          && reply.status() == 401) {
+        return true;
       }
       if (reply == null || reply.status() != 200) {
         failureCount++;

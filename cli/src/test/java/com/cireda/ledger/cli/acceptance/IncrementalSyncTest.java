@@ -321,6 +321,19 @@ class IncrementalSyncTest {
   }
 
   @Test
+  void aRevocationBeforeThePollIsNewsOnce() throws InterruptedException {
+    ledger.skipChecker(); // It does not model revocations.
+    downloadCaseload(1);
+    ledger.getAdmin().post("/v1/credentials/revocations", Map.of("kind", "device", "id", deviceId));
+
+    assertThat(tablet.awaitNews(Duration.ofSeconds(10))).isTrue();
+
+    assertThat(tablet.sync().failure()).hasMessageContaining("401");
+    assertThat(tablet.getPackages()).isEmpty();
+    assertThat(tablet.awaitNews(Duration.ofSeconds(1))).isFalse();
+  }
+
+  @Test
   void syncCarriesAnUnscheduledAccessUpToTheCliniciansLimit() {
     ledger.skipChecker(); // Its schedule does not know an access inside a sync.
     downloadCaseload(1);
