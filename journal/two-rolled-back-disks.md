@@ -51,20 +51,50 @@ every current voter had caught up. Only a reading in which a removed voter must 
 | Wait while the silent configured nodes are as many as a majority of the voters, in more than one zone | Built in 3db125ff, and replaced. With voters {A,B,D}, D alone satisfies A2, and was not awaited |
 | Wait for every node only if there are three voters | Rejected. Five voters have the same loss with three rolled-back disks |
 | Proceed after a timeout | Rejected. D can be down for longer |
-| Wait for every configured node | Chosen |
+| Wait for every configured node | Built in 46f7b74e, and replaced. Any dead node made a full restart need an operator, which 0.3.0 did not |
+| Wait only if the logs' ends show a rollback | Rejected. They can show one rollback, which is harmless and needed no operator, but never two |
+| Trust a restart that is shorter than `deadNodeTimeoutSeconds` | Rejected. It makes safety depend on wall clocks, and a longer power cut would still wait |
+| Load a second copy of the known voters from outside `dataDir` | Rejected. After a deliberate restore of all disks, its position would outrank every later change |
+| Wait for the nodes that such a copy names, and 10 s for any other | Chosen |
 
-No rule avoids the wait. {A,B,C} read the same disks and replies whether the silent D replaced C or never voted, so they must wait in both cases or lose entries in one.
+### Why a rule needs something that does not roll back
 
-One voter's newer configuration suffices, because its reply carries the nodes that it awaits. The test on real voters committed without the ten entries before the change, and now reads them back.
+Take nodes A, B, C and D, with voters {A,B,C}.
 
-**Cost.** After most voters restart together, any configured node that is down delays them until it returns, or until an operator vouches for most voters. In 0.3.0 only a voter did.
-That includes a power cut during a zone's outage, a dead node that was never removed, and a removed node that a `node.json` still lists, as after `nodes remove` of 0.1.0 or 0.2.0.
-With three zones no zone has most voters, so the loss of one zone, with restarts one at a time, never causes this wait.
-`coldStartNeedsNoReplyFromANodeWhoseAdditionFailed` failed under this rule, because its voters' configuration listed the node that never joined.
-`nodes add` lists a node only after it has joined, so the test now omits it, with the same assertions. A listed node that never ran is awaited.
-`ProtocolModelTest` does not model the configured nodes; the evidence is `TwoRolledBackDisksTest`.
+1. D is dead, and the power fails. 0.3.0 serves once A, B and C run.
+2. C dies and D replaces it. 0.3.0 does that by itself, and must, or a power cut during C's outage would need an operator. {A,B,D} commit. A and B return to the moment of C's death, C starts, and D is down.
 
-**What remains.** If all the old voters also have their old `node.json`, nothing that they can read names a later node. That is K2, which was listed only for one voter.
+If the rollback covers all of A's and B's storage, the three read the same bytes and get the same replies in both cases, for as long as D is down.
+A rule that serves in the first loses entries in the second. So no rule both closes every such rollback and needs no more operators than 0.3.0.
+The same argument keeps the wait for a dead *voter*, which 0.3.0 has too: it may have committed entries with one voter whose disk is now older.
+
+### The rule
+
+Each node copies its known voters to `voterRecordFile`, after writing the original. Without a rollback the copy is never the newer one, so it never causes a wait.
+A newer copy proves a rollback, and its voters are awaited without a timeout. One voter's copy suffices, because its reply carries the nodes that it awaits.
+The other configured nodes get 10 s, which covers a rollback of whole machines when any informed node starts with them.
+
+| Sequence, ending in a restart of all running nodes | 0.3.0 | 46f7b74e | Now |
+|---|---|---|---|
+| A non-voter is dead, or was removed and is still in `node.json` | serves | vouch | serves after 10 s |
+| A node or zone is dead, and its votes have moved | serves | vouch | serves after 10 s |
+| A current voter is dead | vouch | vouch | vouch |
+| Case 2; `dataDir` rolled back | **loss** | waits for D | waits for D |
+| Case 2; `dataDir` rolled back; D is in no `node.json` of theirs | **loss** | **loss** | waits for D |
+| Case 2; whole machines rolled back; another informed node starts within 10 s | **loss** | waits for D | waits for D |
+| Case 2; whole machines rolled back; no informed node starts | **loss** | waits for D if `node.json` listed it; otherwise **loss** | **loss** (K2) |
+
+The last row is the price of the first two. By default the record lies beside `dataDir`, so a snapshot of the volume with both is a whole machine in this sense.
+
+### The model
+
+The model now has the record, and a third assumption: any disks may roll back while one current voter keeps every committed entry. Its new schedules alternate changes of voters
+with power cuts, at which most nodes return to one earlier moment. On six layouts of four to seven nodes, 30,000 such schedules and 30,000 of single random actions lost nothing.
+Without the record, 48 to 96 of each layout's first 1,000 power-cut schedules lost an entry, with no script. Without rollbacks the record never named a node.
+The 10 s wait is not modelled; `TwoRolledBackDisksTest` has it.
+
+The first schedules diverged once in 2,000, for another reason. A whole election quorum was rolled back and its terms were used again; a later restore then moved one disk *forward*, to an abandoned copy
+whose uncommitted entry had a higher term than the committed ones. A2 excludes that, since a whole quorum lost its disks. The schedules now restore only a disk's own past.
 
 ## What failed
 

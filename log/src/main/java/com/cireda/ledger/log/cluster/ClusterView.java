@@ -132,6 +132,7 @@ public final class ClusterView implements NodeMonitor {
       pollNonVoters();
       if (!ownStatus.getRecovered() && Protos.isMember(ownStatus.getVoters(), self.nodeId())) {
         layout.nodes().forEach(this::pollPeer);
+        knownVoters.listForgottenVoters().forEach(this::pollPeer);
       }
     }
   }

@@ -19,14 +19,17 @@ public final class KnownVoters {
   private static final Logger LOG = LoggerFactory.getLogger(KnownVoters.class);
 
   private final Path file;
+  private final VoterRecord record;
   private final Object fileLock = new Object();
   private volatile VoterSet voters;
   private volatile VoterSet committedVoters;
   private volatile VoterSet savedVoters;
 
-  public KnownVoters(Path file, List<Peer> initialVoters) throws IOException {
+  public KnownVoters(Path file, LogConfig config) throws IOException {
     this.file = file;
-    voters = VoterSet.newBuilder().addAllCurrent(Protos.toAddresses(initialVoters)).build();
+    record = new VoterRecord(config);
+    voters =
+        VoterSet.newBuilder().addAllCurrent(Protos.toAddresses(config.initialVoters())).build();
     savedVoters = voters;
     committedVoters = voters;
     ChecksummedFile stored = ChecksummedFile.readFile(file);
@@ -60,6 +63,18 @@ public final class KnownVoters {
   /** Returns the voters after the last change that is known to be complete. */
   public List<Peer> listCommittedVoters() {
     return Protos.toPeers(committedVoters.getCurrentList());
+  }
+
+  /** Returns the nodes that this node has recorded as later voters than the known ones. */
+  public List<Peer> listForgottenVoters() {
+    return record.listForgottenVoters(voters);
+  }
+
+  /** Discards a later record. A recovered voter calls this, since a vouch may have ended it. */
+  public void resetRecord() {
+    synchronized (fileLock) {
+      record.replaceVoters(savedVoters);
+    }
   }
 
   public Announcement getSavedAnnouncement() {
@@ -107,6 +122,7 @@ public final class KnownVoters {
           || !latest.getAnnouncement().equals(savedVoters.getAnnouncement())
           || !Protos.listMembers(latest).equals(Protos.listMembers(savedVoters))) {
         ChecksummedFile.writeFile(file, latest.toByteArray());
+        record.addVoters(latest);
         savedVoters = latest;
       }
     }

@@ -80,7 +80,7 @@ public final class RatisLog implements ReplicatedLog {
     Thread.ofPlatform().name("log-read-ahead").daemon().start(directory::readSegmentsAhead);
     RpcTransport transport = null;
     try {
-      KnownVoters knownVoters = new KnownVoters(directory.getVotersFile(), config.initialVoters());
+      KnownVoters knownVoters = new KnownVoters(directory.getVotersFile(), config);
       transport =
           new RpcTransport(
               config.historyId().qualifyClusterId(config.clusterId()),

@@ -1,7 +1,6 @@
 package com.cireda.ledger.log.voter;
 
 import com.cireda.ledger.io.rpc.Peer;
-import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,16 +54,14 @@ final class RecoveryPolicy {
   }
 
   /**
-   * Returns the non-voters of {@code layout} that are not in {@code repliedIds}. Any one of them
-   * may have replaced one of {@code voters}, and be the only member of a later quorum that kept its
-   * disk.
+   * Returns the ids of the {@code nodes} that are neither {@code voters} nor {@code repliedIds}.
    */
-  static List<String> listAwaitedNodeIds(
-      ClusterLayout layout, VoterSet voters, Set<String> repliedIds) {
+  static List<String> listSilentNonVoters(
+      List<Peer> nodes, VoterSet voters, Set<String> repliedIds) {
     // A sole voter is never replaced within its history.
     return voters.getCurrentCount() == 1
         ? List.of()
-        : layout.nodes().stream()
+        : nodes.stream()
             .map(Peer::nodeId)
             .filter(id -> !repliedIds.contains(id) && !Protos.isMember(voters, id))
             .toList();
@@ -173,12 +171,22 @@ final class RecoveryPolicy {
       boolean hasLeader,
       HistoryId history,
       RecoveryTerms terms) {
+    VoterSet voters = own.getVoters();
+    // A majority stores each change of voters, so only the restart of a majority can erase one.
+    boolean hasMajorityRestarted = hasQuorum(voters, statuses, status -> !status.getRecovered());
+    List<String> forgottenIds = collectIds(statuses, NodeStatus::getForgottenVoterIdsList);
+    if (!forgottenIds.isEmpty() && hasMajorityRestarted) {
+      return new Decision.Wait(
+          "replies from the nodes "
+              + forgottenIds
+              + ", which a voterRecordFile lists as later voters than those on the disks"
+              + (isEmpty(own) ? "" : VOUCH_HINT));
+    }
     if (hasNeverCommitted(own, statuses, terms.target())) {
       return isEmpty(own)
           ? decideCreation(own, statuses, history, terms)
           : new Decision.Proceed(terms);
     }
-    VoterSet voters = own.getVoters();
     boolean quorumLost =
         listVoterLists(voters)
             .anyMatch(list ->
@@ -200,21 +208,19 @@ final class RecoveryPolicy {
               + ", which are empty or damaged and may have held the only copies of acknowledged entries;"
               + " or for an operator to vouch for the most complete remaining disk");
     }
-    List<String> awaitedIds =
-        statuses.stream()
-            .flatMap(status -> status.getAwaitedNodeIdsList().stream())
-            .distinct()
-            .sorted()
-            .toList();
-    // A majority stores each change of voters, so only the restart of a majority can erase one.
-    if (!awaitedIds.isEmpty() && hasQuorum(voters, statuses, status -> !status.getRecovered())) {
+    List<String> awaitedIds = collectIds(statuses, NodeStatus::getAwaitedNodeIdsList);
+    if (!awaitedIds.isEmpty() && hasMajorityRestarted) {
       return new Decision.Wait(
           "replies from the nodes "
               + awaitedIds
-              + ", because most log voters have restarted and cannot determine whether these have replaced them"
-              + (isEmpty(own) ? "" : VOUCH_HINT));
+              + ", for a few seconds, because most log voters have restarted");
     }
     return new Decision.Proceed(terms);
+  }
+
+  private static List<String> collectIds(
+      List<NodeStatus> statuses, Function<NodeStatus, List<String>> listIds) {
+    return statuses.stream().map(listIds).flatMap(List::stream).distinct().sorted().toList();
   }
 
   /** In a successor history, one voter has the initial state and the others copy it. */

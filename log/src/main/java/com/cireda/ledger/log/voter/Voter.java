@@ -45,6 +45,9 @@ public final class Voter implements AutoCloseable {
   /** How long after a leader's last request a node outside the voter set keeps its copy. */
   private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How long after its start a run waits for non-voters, which may know of later voters. */
+  private static final long NON_VOTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Long enough to notice that a voter has just become silent, and to exclude it. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
@@ -139,8 +142,13 @@ public final class Voter implements AutoCloseable {
     Set<String> repliedIds = view.findNodeIds(NodeStatus::getAvailable);
     VoterSet voters = view.getKnownVoters().getVoterSet();
     if (!status.getRecovered()) {
-      status.addAllAwaitedNodeIds(
-          RecoveryPolicy.listAwaitedNodeIds(config.layout(), voters, repliedIds));
+      status.addAllForgottenVoterIds(
+          RecoveryPolicy.listSilentNonVoters(
+              view.getKnownVoters().listForgottenVoters(), voters, repliedIds));
+      if (nanoClock.getAsLong() - run.getStartNanos() < NON_VOTER_TIMEOUT_NANOS) {
+        status.addAllAwaitedNodeIds(
+            RecoveryPolicy.listSilentNonVoters(config.layout().nodes(), voters, repliedIds));
+      }
     }
     return status
         .setNodeId(config.self().nodeId())
@@ -280,6 +288,9 @@ public final class Voter implements AutoCloseable {
     retainedBytes = directory.countRaftBytes();
     try {
       view.getKnownVoters().saveVoterSet();
+      if (state instanceof VoterState.Voting) {
+        view.getKnownVoters().resetRecord(); // Retries a failed write.
+      }
       if (current != null) {
         truncator.truncateIfDue(current);
       }
@@ -386,6 +397,7 @@ public final class Voter implements AutoCloseable {
       return new VoterState.CatchingUp(run, session);
     }
     directory.markComplete(() -> session.getLastEntry().getIndex());
+    view.getKnownVoters().resetRecord();
     waitReason = null;
     return new VoterState.Voting(run, session);
   }

@@ -50,7 +50,6 @@ final class TestCluster implements AutoCloseable {
   HistoryId history = new HistoryId("test");
   LogState initialState = LogState.INITIAL;
   int voterCount;
-  int configuredNodeCount = Integer.MAX_VALUE;
   Duration submitTimeout = TIMEOUT;
   String bindHost = HOST;
   TlsFiles tls;
@@ -92,7 +91,7 @@ final class TestCluster implements AutoCloseable {
         bindHost,
         peers.subList(0, voterCount),
         new ClusterLayout(
-            peers.stream().limit(configuredNodeCount).toList(), /* isInPreferredZone= */ false),
+            peers, /* isInPreferredZone= */ false, getVoterRecordFile(node)),
         getDirectory(node),
         tls,
         initialState,
@@ -169,6 +168,10 @@ final class TestCluster implements AutoCloseable {
 
   Path getDirectory(int node) {
     return directory.resolve("n" + node);
+  }
+
+  Path getVoterRecordFile(int node) {
+    return directory.resolve("n" + node + ".voters");
   }
 
   List<Peer> getPeers(int... selectedNodes) {

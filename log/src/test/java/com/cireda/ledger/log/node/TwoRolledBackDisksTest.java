@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +130,6 @@ class TwoRolledBackDisksTest {
   @Tag("slow")
   void coldStartNeedsNoReplyFromANodeWhoseAdditionFailed() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
-      cluster.configuredNodeCount = 3; // `nodes add` rewrites node.json only after it succeeds.
       cluster.startNodes(0, 1, 2);
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
       assertThatThrownBy(() -> cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3)))
@@ -181,7 +181,7 @@ class TwoRolledBackDisksTest {
       cluster.startNodes(0, 1, 2);
 
       for (int node = 0; node < 3; node++) {
-        cluster.waitUntilWaitingFor(node, "replies from the nodes [n3, n4, n5]");
+        cluster.waitUntilWaitingFor(node, "[n3, n4, n5], which a voterRecordFile lists");
       }
       assertNoCommit(cluster.getLog(0));
       cluster.startNodes(3, 4, 5);
@@ -198,37 +198,71 @@ class TwoRolledBackDisksTest {
       cluster.startNodes(0, 1, 2);
 
       assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
-      cluster.waitUntilWaitingFor(0, "replies from the nodes [n3]");
+      cluster.waitUntilWaitingFor(0, "[n3], which a voterRecordFile lists");
       cluster.startNodes(3);
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
   }
 
   @Test
-  void restartedVotersCommitWithoutADeadNonVoterAfterAVouchOnAMajority() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+  void restartedVotersCommitWithoutADeadNonVoterOrADeadReplacedVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5, 3).startAll()) {
+      cluster.crashNodes(2);
+      cluster.getLog(0).submitBarrier().join();
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3));
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
-      cluster.crashNodes(0, 1, 2, 3);
+      cluster.crashNodes(0, 1, 3, 4);
+
+      cluster.startNodes(0, 1, 3);
+
+      assertThat(readTexts(cluster.getLog(3), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void vouchOnAMajorityEndsTheWaitForARecordedVoterAlsoAtTheNextStart() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      var _ = replaceVoterAndRollBack(cluster, 0, 1, 3);
       cluster.startNodes(0, 1, 2);
       for (int node = 0; node < 3; node++) {
-        cluster.waitUntilWaitingFor(node, "replies from the nodes [n3]");
+        cluster.waitUntilWaitingFor(node, "[n3], which a voterRecordFile lists");
+        cluster.getLog(node).vouchForDisk();
+      }
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "later entry", 10);
+      for (int node = 0; node < 2; node++) {
+        var view = (ClusterView) cluster.getLog(node).getMonitor();
+        TestCluster.waitUntil(
+            "the record is reset", () -> view.getKnownVoters().listForgottenVoters().isEmpty());
       }
 
-      cluster.getLog(0).vouchForDisk();
-      assertNoCommit(cluster.getLog(0));
-      cluster.getLog(1).vouchForDisk();
+      cluster.crashNodes(0, 1, 2);
+      cluster.startNodes(0, 1, 2);
 
       assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
     }
   }
 
-  /** Nothing that the three nodes can read differs from a cluster that never had others. */
+  @Test
+  void oldDisksWithoutRecordsWaitForANodeThatStartsLater() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      Map<String, Receipt> expected = replaceVoterAndRollBack(cluster, 0, 1, 3);
+      deleteVoterRecords(cluster);
+      cluster.startNodes(0, 1, 2);
+
+      cluster.waitUntilWaitingFor(0, "[n3], for a few seconds");
+      cluster.startNodes(3);
+
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+    }
+  }
+
+  /** Nothing that the three nodes can read differs from a power cut that n3 did not survive. */
   @Test
   @KnownIssue("K2")
-  void oldDisksWithOldConfigurationsDoNotCommitWithoutTheAddedNodes() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 6, 3).startAll()) {
-      var _ = replaceVoterAndRollBack(cluster, 0, 1, 3, 4, 5);
-      cluster.configuredNodeCount = 3;
+  void oldDisksWithoutRecordsDoNotCommitWithoutTheLaterVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      var _ = replaceVoterAndRollBack(cluster, 0, 1, 3);
+      deleteVoterRecords(cluster);
       cluster.startNodes(0, 1, 2);
 
       assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
@@ -361,6 +395,11 @@ class TwoRolledBackDisksTest {
         followerId + " acknowledges the entry",
         () -> appender.getFollower().getMatchIndex() >= textIndex.get());
     ((Executor) readField(appender, "stream", "eventLoop")).execute(resumption::join);
+  }
+
+  private static void deleteVoterRecords(TestCluster cluster) throws IOException {
+    Files.delete(cluster.getVoterRecordFile(0));
+    Files.delete(cluster.getVoterRecordFile(1));
   }
 
   /** Leaves the polls of {@code peer} unanswered until the returned connection is closed. */

@@ -3,16 +3,20 @@ package com.cireda.ledger.log.voter;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.cluster.ExclusionWitness;
 import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.cluster.VoterRecord;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.Announcement;
 import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RecoveryTerms;
 import com.cireda.ledger.log.raft.VoteGate;
 import com.cireda.ledger.log.raft.VoterSteps;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One process of a node in {@link ProtocolModel}. */
@@ -25,6 +29,10 @@ final class ModelNode {
           Protos.ANNOUNCEMENT_ORDER.compare(other.announcement, announcement) > 0
               ? other.announcement
               : announcement);
+    }
+
+    VoterSet toVoterSet() {
+      return log.toVoterSet().setAnnouncement(announcement).build();
     }
   }
 
@@ -74,6 +82,9 @@ final class ModelNode {
   Knowledge savedKnowledge;
   @Nullable LeaderState leaderState;
 
+  /** The content of {@code voterRecordFile}, which is not part of the {@link Disk}. */
+  VoterSet recordedVoters = VoterSet.getDefaultInstance();
+
   ModelNode(Peer peer, long runId, Disk disk) {
     this.peer = peer;
     this.runId = runId;
@@ -92,6 +103,24 @@ final class ModelNode {
   void setLog(ModelEntry newLog) {
     log = newLog;
     knowledge = knowledge.mergeWith(new Knowledge(log, knowledge.announcement()));
+  }
+
+  void saveKnowledge() {
+    savedKnowledge = knowledge;
+    recordedVoters =
+        gate.isRecovered()
+            ? knowledge.toVoterSet()
+            : VoterRecord.mergeVoters(recordedVoters, knowledge.toVoterSet());
+  }
+
+  List<String> listForgottenVoterIds() {
+    VoterSet known = knowledge.toVoterSet();
+    return gate.isRecovered()
+        ? List.of()
+        : RecoveryPolicy.listSilentNonVoters(
+            VoterRecord.listForgottenVoters(recordedVoters, known),
+            known,
+            reports.keySet().stream().map(Peer::nodeId).collect(Collectors.toSet()));
   }
 
   void stepDown() {
@@ -125,6 +154,7 @@ final class ModelNode {
         .setLastEntry(log.position)
         .setRecovered(gate.isRecovered())
         .setLeader(isReadyLeader())
+        .addAllForgottenVoterIds(listForgottenVoterIds())
         .build();
   }
 }

@@ -4,6 +4,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.voter.ModelNode.Disk;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -95,12 +96,20 @@ final class ModelSchedule {
 
   /**
    * Runs a command such as {@code POLL A BC}: an action, its node, and the peers with each of which
-   * it is applied. {@code ROLL_BACK} restores the initial disk.
+   * it is applied. {@code ROLL_BACK} restores the initial disk, and {@code REPLACE A CD} plans to
+   * replace the unreachable C with D.
    */
   void runCommand(String command) {
     String[] words = command.strip().split(" ", -1);
-    Action action = Action.valueOf(words[0]);
     int nodeIndex = words[1].charAt(0) - 'A';
+    if (words[0].equals("REPLACE")) {
+      List<Peer> changed = words[2].chars().mapToObj(peer -> model.peers.get(peer - 'A')).toList();
+      Set<String> reachableIds = new HashSet<>(listConnectedIds(nodeIndex));
+      reachableIds.remove(changed.getFirst().nodeId());
+      model.planChange(model.getNode(nodeIndex), changed, reachableIds);
+      return;
+    }
+    Action action = Action.valueOf(words[0]);
     if (action == Action.ROLL_BACK) {
       model.restartNode(model.getNode(nodeIndex), diskHistories.get(nodeIndex).getFirst());
     } else if (action == Action.EXCLUDE || action == Action.EXCLUDE_WITH_LEASE) {
@@ -142,6 +151,35 @@ final class ModelSchedule {
             .filter(_ -> random.nextInt(omissionDivisor) > 0)
             .forEach(action -> runRound(action, 4 * omissionDivisor));
       }
+    }
+  }
+
+  /**
+   * Alternates changes of voters with restarts of all nodes. If {@code rollsBack}, each node then
+   * has either its current disk or the one from the start of an earlier episode.
+   */
+  void runRandomPowerCuts(int episodeCount, boolean rollsBack) {
+    List<List<Disk>> snapshots = new ArrayList<>();
+    for (int count = 0; count < episodeCount && !model.hasDiverged(); count++) {
+      snapshots.add(
+          IntStream.range(0, nodeCount).mapToObj(i -> model.getNode(i).getDisk()).toList());
+      partitionMask =
+          random.nextInt(3) == 0 ? 0 : random.nextInt() & random.nextInt(1 << nodeCount);
+      if (random.nextInt(3) == 0) {
+        // A later copy may have a term that the rollback lets another leader use again.
+        snapshots.subList(random.nextInt(snapshots.size()) + 1, snapshots.size()).clear();
+        List<Disk> snapshot = snapshots.getLast();
+        for (int index = 0; index < nodeCount; index++) {
+          ModelNode node = model.getNode(index);
+          model.restartNode(node, node.getDisk());
+          if (rollsBack && isConnected(index, 0) && random.nextInt(4) > 0) {
+            model.restartNode(model.getNode(index), snapshot.get(index));
+          }
+        }
+      }
+      Stream.of(RECOVERY_ROUNDS, COMMIT_ROUNDS, RECOVERY_ROUNDS, CHANGE_ROUNDS)
+          .flatMap(List::stream)
+          .forEach(action -> runRound(action, 32));
     }
   }
 
@@ -233,7 +271,7 @@ final class ModelSchedule {
       case FINISH_CHANGE -> model.finishChange(node);
       case WITHDRAW -> model.withdrawAnnouncement(node);
       case DISCARD_LOG -> model.discardRemovedLog(node, peer);
-      case SAVE_VOTERS -> node.savedKnowledge = node.knowledge;
+      case SAVE_VOTERS -> node.saveKnowledge();
       case POLL -> {
         model.sendPoll(node, peer);
         model.receiveReply(node, peer.peer);

@@ -59,7 +59,9 @@ final class ProtocolModel {
     /** A witness confirms an exclusion after its lease. */
     IGNORED_LEASE,
     /** A voter starts an exclusion while one with other witnesses still binds it. */
-    OVERLAPPING_EXCLUSIONS
+    OVERLAPPING_EXCLUSIONS,
+    /** The voter record is lost with the disk, which is the known issue K2. */
+    NO_VOTER_RECORD
   }
 
   /** Which disks may roll back. */
@@ -70,7 +72,9 @@ final class ProtocolModel {
      * No majority of the current voters. That is weaker than A2, and suffices for four nodes except
      * while two voters replace the third, which this mode omits.
      */
-    CURRENT_MAJORITY
+    CURRENT_MAJORITY,
+    /** Any disks, while one current voter keeps every committed entry. */
+    ONE_COPY
   }
 
   static final long LEASE_NANOS = 10_000;
@@ -88,6 +92,7 @@ final class ProtocolModel {
 
   private ModelEntry committed;
   private boolean hasDiverged;
+  private boolean hasAwaitedForgottenVoter;
   private long logicalTime;
   private int exclusionRecoveryCount;
 
@@ -125,6 +130,10 @@ final class ProtocolModel {
   /** Whether a leader has committed a log that lacks an entry which was committed before. */
   boolean hasDiverged() {
     return hasDiverged;
+  }
+
+  boolean hasAwaitedForgottenVoter() {
+    return hasAwaitedForgottenVoter;
   }
 
   /** Returns how many recoveries would have waited without an exclusion. */
@@ -283,7 +292,7 @@ final class ProtocolModel {
         VoterSteps.planSteps(node.log.voters, target, node.peer.nodeId(), reachableIds).getFirst();
     Peer added = step.added();
     state.plannedStep =
-        assumption == Assumption.A2
+        assumption != Assumption.CURRENT_MAJORITY
             ? step
             : new VoterSteps.Step(step.voters(), added, step.voters());
     state.informedIds.clear();
@@ -302,7 +311,7 @@ final class ProtocolModel {
     ModelEntry barrier = state.barrier;
     for (ModelNode node : List.of(leader, voter)) {
       node.knowledge = node.knowledge.mergeWith(leader.knowledge);
-      node.savedKnowledge = node.knowledge;
+      node.saveKnowledge();
       if (node.knowledge.announcement().getTerm() == leader.term
           && (barrier == null
               || (state.committed.containsEntry(barrier) && node.log.containsEntry(barrier)))) {
@@ -355,6 +364,9 @@ final class ProtocolModel {
   /** Restarts the node from {@code disk}, unless the assumption excludes that rollback. */
   void restartNode(ModelNode node, Disk disk) {
     var restarted = new ModelNode(node.peer, ++logicalTime, disk);
+    if (mutant != Mutant.NO_VOTER_RECORD) {
+      restarted.recordedVoters = node.recordedVoters;
+    }
     int index = peers.indexOf(node.peer);
     nodes.set(index, restarted);
     if (!disk.equals(node.getDisk())) {
@@ -362,8 +374,7 @@ final class ProtocolModel {
       var logs = new ArrayList<>(losses.getOrDefault(node.peer, List.of()));
       logs.add(node.log);
       losses.put(node.peer, logs);
-      if (losesCurrentMajority(losses.keySet())
-          || (assumption == Assumption.A2 && losesStoredEntry(losses))) {
+      if (violatesAssumption(losses)) {
         nodes.set(index, node);
         return;
       }
@@ -383,10 +394,12 @@ final class ProtocolModel {
         && node.log.index >= 0
         && !leader.log.hasMember(node.peer)
         && !node.knowledge.log().hasMember(node.peer)) {
-      nodes.set(
-          peers.indexOf(node.peer),
+      node.saveKnowledge();
+      var removed =
           new ModelNode(
-              node.peer, ++logicalTime, new Disk(emptyDisk.log(), 0, null, node.knowledge)));
+              node.peer, ++logicalTime, new Disk(emptyDisk.log(), 0, null, node.knowledge));
+      removed.recordedVoters = node.recordedVoters;
+      nodes.set(peers.indexOf(node.peer), removed);
     }
   }
 
@@ -441,13 +454,14 @@ final class ProtocolModel {
       voters.setAnnouncement(node.knowledge.announcement());
     }
     NodeStatus own = node.getStatus().toBuilder().setVoters(voters).build();
+    hasAwaitedForgottenVoter |= own.getForgottenVoterIdsCount() > 0;
     List<StatusReport> reports = List.copyOf(node.reports.values());
     List<NodeStatus> replies = reports.stream().map(StatusReport::status).toList();
     if ((mutant == Mutant.STALE_REPLIES
             || RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports))
         && RecoveryPolicy.decideRecovery(own, replies, node.earlyReporters.isEmpty(), HISTORY)
             instanceof RecoveryPolicy.Decision.Proceed(RecoveryTerms terms)) {
-      node.savedKnowledge = node.knowledge;
+      node.saveKnowledge();
       if (node.gate.getTerms() == null) {
         if (mutant != Mutant.NO_INHERITANCE) {
           runUnchecked(() ->
@@ -507,6 +521,19 @@ final class ProtocolModel {
             .addAllAdded(Protos.toAddresses(added))
             .build();
     node.knowledge = node.knowledge.mergeWith(new Knowledge(node.log, announcement));
+  }
+
+  private boolean violatesAssumption(Map<Peer, List<ModelEntry>> losses) {
+    return switch (assumption) {
+      case A2 -> losesCurrentMajority(losses.keySet()) || losesStoredEntry(losses);
+      case CURRENT_MAJORITY -> losesCurrentMajority(losses.keySet());
+      case ONE_COPY ->
+          nodes.stream()
+              .noneMatch(node ->
+                  committed.voters.contains(node.peer)
+                      && !losses.containsKey(node.peer)
+                      && node.log.containsEntry(committed));
+    };
   }
 
   /** Considers the committed voters and those of every entry that may still commit. */

@@ -138,6 +138,18 @@ class ProtocolModelTest {
         RESTART B; POLL B AA; DECIDE B; APPEND A; REPLICATE A B; COMMIT A;
         ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
         START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    OLD_DISKS_JOIN_REPLACED_VOTER(
+        Mutant.NO_VOTER_RECORD,
+        4,
+        3,
+        Assumption.ONE_COPY,
+        """
+        POLL D ABAB; DECIDE D; REPLICATE A D; CHECK_CAUGHT_UP D; REPLACE A CD;
+        CONFIRM A B; REPLICATE A B; COMMIT A; CONFIRM A B; START_CHANGE A; REPLICATE A BD; COMMIT A;
+        FINISH_CHANGE A; REPLICATE A BD; COMMIT A; ROLL_BACK A; ROLL_BACK B;
+        POLL B ACAC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
         """);
 
     private final Mutant mutant;
@@ -193,7 +205,8 @@ class ProtocolModelTest {
     "4, 3, true, CURRENT_MAJORITY",
     "4, 3, true, A2",
     "5, 4, true, A2",
-    "6, 5, true, A2"
+    "6, 5, true, A2",
+    "4, 3, true, ONE_COPY"
   })
   void randomSchedulesLoseNoCommittedEntry(
       int nodeCount, int voterCount, boolean changesVoters, Assumption assumption) {
@@ -250,6 +263,41 @@ class ProtocolModelTest {
             LongStream.range(0, 20_000)
                 .anyMatch(seed -> runEpisodes(3, 3, mutant, seed).hasDiverged()))
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 3", "5, 3", "5, 4", "6, 5"})
+  void powerCutsWithOldDisksLoseACommittedEntryOnlyWithoutTheVoterRecord(
+      int nodeCount, int voterCount) {
+    assertThat(
+            findDivergingSeeds(
+                SEED_COUNT / 4,
+                seed -> runPowerCuts(nodeCount, voterCount, Mutant.NONE, true, seed)))
+        .isEmpty();
+    assertThat(
+            LongStream.range(0, 2_000)
+                .mapToObj(
+                    seed -> runPowerCuts(nodeCount, voterCount, Mutant.NO_VOTER_RECORD, true, seed))
+                .anyMatch(ProtocolModel::hasDiverged))
+        .isTrue();
+  }
+
+  /** So a restart without a rollback waits for no node that 0.3.0 did not wait for. */
+  @ParameterizedTest
+  @CsvSource({"4, 3, false", "4, 3, true", "6, 5, false", "6, 5, true"})
+  void voterRecordAwaitsANodeOnlyAfterARollback(int nodeCount, int voterCount, boolean rollsBack) {
+    assertThat(
+            LongStream.range(0, SEED_COUNT / 4)
+                .mapToObj(seed -> runPowerCuts(nodeCount, voterCount, Mutant.NONE, rollsBack, seed))
+                .anyMatch(ProtocolModel::hasAwaitedForgottenVoter))
+        .isEqualTo(rollsBack);
+  }
+
+  private static ProtocolModel runPowerCuts(
+      int nodeCount, int voterCount, Mutant mutant, boolean rollsBack, long seed) {
+    var model = new ProtocolModel(nodeCount, voterCount, Assumption.ONE_COPY, mutant);
+    new ModelSchedule(model, seed).runRandomPowerCuts(EPISODE_COUNT / 2, rollsBack);
+    return model;
   }
 
   private static ProtocolModel runEpisodes(

@@ -3,7 +3,6 @@ package com.cireda.ledger.log.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.io.rpc.Peer;
-import com.cireda.ledger.log.ClusterLayout;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
@@ -61,10 +60,13 @@ class RecoveryPolicyTest {
         .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
   }
 
-  @Test
-  void oneVotersNewerConfigurationDelaysTheRestartOfAMajorityOnly() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void oneVotersRecordOrConfigurationDelaysTheRestartOfAMajorityOnly(boolean isRecorded) {
     NodeStatus.Builder informed =
-        createRecovering(1).addAwaitedNodeIds("n3").addAwaitedNodeIds("n4");
+        isRecorded
+            ? createRecovering(1).addForgottenVoterIds("n5")
+            : createRecovering(1).addAwaitedNodeIds("n5");
 
     assertThat(decideRecovery(3, true, informed, createLeader(2)))
         .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
@@ -96,8 +98,7 @@ class RecoveryPolicyTest {
             .collect(Collectors.toSet());
 
     List<String> awaitedIds =
-        RecoveryPolicy.listAwaitedNodeIds(
-            new ClusterLayout(nodes, false), createVoters(voterCount).build(), repliedIds);
+        RecoveryPolicy.listSilentNonVoters(nodes, createVoters(voterCount).build(), repliedIds);
 
     assertThat(String.join(" ", awaitedIds)).isEqualTo(expectedIds);
   }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node this node; one that is absent from {@code initialNodes} waits until it is added
  * @param logDir holds the log instead of {@code dataDir}, in a directory with the id of the node
+ * @param voterRecordFile a copy of the voters, which reveals a rolled-back {@code dataDir}; beside
+ *     that directory if absent
  * @param bindHost interface to listen on and to connect to other nodes from
  * @param initialNodes the members at cluster creation, identical on all of them; later membership
  *     changes are recorded in the log
@@ -54,6 +56,7 @@ public record NodeConfig(
     NodeAddress node,
     Path dataDir,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path logDir,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path voterRecordFile,
     String bindHost,
     List<NodeAddress> initialNodes,
     List<String> initialVoters,
@@ -156,6 +159,9 @@ public record NodeConfig(
       if (parsed.logDir != null) {
         parsed = parsed.withSetting("logDir", directory.resolve(parsed.logDir));
       }
+      if (parsed.voterRecordFile != null) {
+        parsed = parsed.withSetting("voterRecordFile", directory.resolve(parsed.voterRecordFile));
+      }
       if (parsed.oidcFile != null) {
         parsed = parsed.withSetting("oidcFile", directory.resolve(parsed.oidcFile));
       }
@@ -176,6 +182,10 @@ public record NodeConfig(
   public NodeConfig withSetting(String name, Object value) {
     ObjectNode fields = MAPPER.valueToTree(this);
     return MAPPER.convertValue(fields.set(name, MAPPER.valueToTree(value)), NodeConfig.class);
+  }
+
+  public Path resolveVoterRecordFile() {
+    return Objects.requireNonNullElse(voterRecordFile, Path.of(dataDir.normalize() + ".voters"));
   }
 
   public HistoryId resolveHistoryId() {

@@ -155,6 +155,7 @@ final class NodeHistory {
             config.bindHost(),
             new ClusterLayout(
                 config.initialNodes().stream().map(NodeAddress::toLogPeer).toList(),
-                config.node().zone().equals(config.preferredLeaderZone())));
+                config.node().zone().equals(config.preferredLeaderZone()),
+                config.resolveVoterRecordFile()));
   }
 }
