@@ -129,6 +129,14 @@ public final class Reports implements Liveness {
     return contacts.containsKey(nodeId);
   }
 
+  /**
+   * Whether the node has had {@code duration} to send a report, since its last one or this start.
+   */
+  boolean isSilentFor(String nodeId, Duration duration) {
+    Contact contact = contacts.get(nodeId);
+    return contact != null && getSilenceNanos(contact) > duration.toNanos();
+  }
+
   /** Returns the node's report, or null if it is unreachable. */
   private @Nullable NodeReport findCurrent(String nodeId) {
     Contact contact = contacts.get(nodeId);

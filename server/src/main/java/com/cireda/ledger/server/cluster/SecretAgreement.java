@@ -3,12 +3,16 @@ package com.cireda.ledger.server.cluster;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.cireda.ledger.server.topology.Topology;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Decides which cluster secret is in force while the nodes' configurations differ. */
 public final class SecretAgreement {
+  /** A node that is starting, or whose first poll failed, must not count as stopped. */
+  static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(30);
+
   private SecretAgreement() {}
 
   /** Until the topology records a secret, one is in force only if no node reports another. */
@@ -29,14 +33,26 @@ public final class SecretAgreement {
       return topology;
     }
     Map<Long, List<String>> idsByFingerprint = groupMembers(topology, reports);
+    long unreportedCount =
+        topology.members().stream()
+            .map(Topology.Member::id)
+            .filter(id ->
+                !reports.getLast(id).hasSecretFingerprint()
+                    && !reports.isSilentFor(id, FIRST_REPORT_TIMEOUT))
+            .count();
     for (var group : idsByFingerprint.entrySet()) {
       // An unreachable node may have changed its secret since its last report.
       List<String> nodeIds = group.getValue().stream().filter(reports::isReachable).toList();
       boolean wasReplaced = topology.replacedFingerprints().contains(group.getKey());
+      int largestOtherCount =
+          idsByFingerprint.values().stream()
+              .filter(other -> !other.equals(group.getValue()))
+              .mapToInt(List::size)
+              .max()
+              .orElse(0);
       if ((!wasReplaced || nodeIds.size() > topology.members().size() / 2)
           && nodeIds.stream().filter(voterIds::contains).count() > voterIds.size() / 2
-          && idsByFingerprint.values().stream()
-              .allMatch(other -> other.equals(group.getValue()) || other.size() < nodeIds.size())) {
+          && largestOtherCount + unreportedCount < nodeIds.size()) {
         return topology.withSecretFingerprint(group.getKey());
       }
     }

@@ -192,6 +192,21 @@ class ReportDecisionsTest {
   }
 
   @Test
+  void soleVoterWithAnotherSecretWaitsForANodeWhoseFirstPollFailed() {
+    Topology recorded =
+        PlacementPlanner.planInitial(TestNodes.createAddresses(2, 1), Set.of(), 1)
+            .withSecretFingerprint(1);
+    reports.recordReport(createReport("n1", 0).setSecretFingerprint(2).build());
+    reports.recordFailure("n2");
+    assertThat(SecretAgreement.planSecret(recorded, Set.of("n1"), reports)).isEqualTo(recorded);
+
+    nowNanos += SecretAgreement.FIRST_REPORT_TIMEOUT.toNanos() + 1;
+    reports.recordReport(createReport("n1", 0).setSecretFingerprint(2).build());
+    assertThat(SecretAgreement.planSecret(recorded, Set.of("n1"), reports).secretFingerprint())
+        .isEqualTo(2);
+  }
+
+  @Test
   void voterWithAReplacedSecretDoesNotServeBeforeTheOthersReport() {
     reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).build());
     reports.recordFailure("n2");
