@@ -45,6 +45,8 @@ A, B, C are three voters; AB, CD, E are the zones of five. The lost voters do no
 | AB cut off; C lost; AB returns | serves | serves |
 | AB cut off; CD, or D and E, lost; AB returns | serves | **operator** |
 | 2+2 voters: A lost; B restarts | vouch | serves |
+| A non-voter is dead, or a zone whose votes have moved; all others restart together | serves | serves after 10 s ([why](two-rolled-back-disks.md#the-rule)) |
+| A lost; B's polls of C fail for a moment while B stops gracefully | serves | serves |
 
 Both new operator steps follow the simultaneous loss of voters in two zones: two of three, or four of five. Neither is needed if a witness returns, even restarted.
 
@@ -64,3 +66,5 @@ Each is a mutant in `ProtocolModelTest`, with a script that loses an entry.
   schedules, and the overlapping exclusions only later. On five voters 500 schedules found two of the six, so that evidence is weaker.
 - A voter that was stopped just after the leader's crash chose that leader as its witness, from a reply that was still current. The model checks only safety; `ReturningVoterTest` found it.
   A stop now uses only replies that were requested after it began.
+- Removing the graceful stop's record also removed the test in which a stopping voter's last polls fail. Its equivalent failed: with no reply at all, the voter took its stop for a full one
+  and withdrew its exclusion, so its next start needed a vouch. It now waits for a voter that was running within the last 5 s.

@@ -25,6 +25,7 @@ public final class LossyProxy implements AutoCloseable {
   private final AtomicLong discardedByteCount = new AtomicLong();
   private final AtomicInteger cutCount = new AtomicInteger();
   private volatile boolean discarding;
+  private volatile boolean discardsFromFullBuffer;
   private volatile Duration delay = Duration.ZERO;
   private volatile long maxUploadBytes = UNLIMITED;
   private volatile long maxDownloadBytes = UNLIMITED;
@@ -56,6 +57,11 @@ public final class LossyProxy implements AutoCloseable {
     discarding = true;
   }
 
+  /** Calls {@link #startDiscarding} at the first large message, which is lost too. */
+  public void discardFromLargeMessage() {
+    discardsFromFullBuffer = true;
+  }
+
   /** Delays each chunk of bytes, in both directions. */
   public void setDelay(Duration delay) {
     this.delay = delay;
@@ -66,6 +72,7 @@ public final class LossyProxy implements AutoCloseable {
   }
 
   public void resetConnections() {
+    discardsFromFullBuffer = false;
     discarding = false;
     try {
       for (Socket client : clients) {
@@ -119,6 +126,9 @@ public final class LossyProxy implements AutoCloseable {
       long remainingBytes = maxBytes;
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
         LockSupport.parkNanos(delay.toNanos());
+        if (discardsFromFullBuffer && length == buffer.length) {
+          startDiscarding();
+        }
         if (discarding) {
           discardedByteCount.addAndGet(length);
           continue;

@@ -29,8 +29,13 @@ final class ExclusionPolicy {
   /** After this, a slow restart is likelier than the witness's loss and the other's return. */
   static final Duration LONG_OUTAGE = Duration.ofMinutes(5);
 
+  /** A stopping voter waits for the others, unless all have been silent for this long. */
+  static final Duration MAX_ISOLATION = Duration.ofSeconds(5);
+
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private int excludedCount;
+  private boolean hasSeenRunningVoterLast;
+  private boolean isBrieflyIsolated;
 
   /** Whether a voter was unreachable at the last proposal. */
   boolean hasSilentVoter() {
@@ -40,6 +45,11 @@ final class ExclusionPolicy {
   /** Whether the voters that were unreachable at the last proposal are excluded if they stay so. */
   boolean isExclusionPending() {
     return excludedCount > 0 && silentSinceNanos.size() == excludedCount;
+  }
+
+  /** Whether no voter was reachable at the last proposal, although one has just been running. */
+  boolean isBrieflyIsolated() {
+    return isBrieflyIsolated;
   }
 
   /**
@@ -65,7 +75,15 @@ final class ExclusionPolicy {
     otherIds.forEach(id -> silentSinceNanos.putIfAbsent(id, nowNanos));
     reachable.forEach(reply -> silentSinceNanos.remove(reply.getNodeId()));
     int witnessCount = voters.getCurrentCount() / 2;
-    boolean isFullStop = own.getStopping() && reachable.stream().allMatch(NodeStatus::getStopping);
+    boolean reachesRunningVoter = !reachable.stream().allMatch(NodeStatus::getStopping);
+    if (!reachable.isEmpty()) {
+      hasSeenRunningVoterLast = reachesRunningVoter;
+    }
+    isBrieflyIsolated =
+        reachable.isEmpty()
+            && hasSeenRunningVoterLast
+            && !otherIds.stream().allMatch(id -> isSilentFor(id, MAX_ISOLATION, nowNanos));
+    boolean isFullStop = own.getStopping() && !reachesRunningVoter && !isBrieflyIsolated;
     excludedCount = isFullStop ? 0 : otherIds.size() - witnessCount;
     if (excludedCount <= 0
         || !Protos.isMember(voters, own.getNodeId())

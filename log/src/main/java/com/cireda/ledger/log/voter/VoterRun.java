@@ -113,6 +113,7 @@ final class VoterRun {
           "An operator has ended this voter's exclusions by deleting {}", exclusionFile.path());
     }
     return isAdvertised
+        && !policy.isBrieflyIsolated()
         && (proposal.getExcludedIdsCount() > 0 || !policy.isExclusionPending())
         && replies.stream()
             .filter(reply ->

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -64,14 +65,17 @@ class NetworkFaultTest {
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
       startBehindProxies(cluster);
       int leader = cluster.findLeader();
-      LossyProxy followerProxy = proxies.get((leader + 1) % 3);
-      followerProxy.startDiscarding();
-      proxies.get((leader + 2) % 3).startDiscarding();
+      // Discarding earlier could end the leader's term before it has the entry.
+      proxies.get((leader + 1) % 3).discardFromLargeMessage();
+      proxies.get((leader + 2) % 3).discardFromLargeMessage();
       String text = Entries.createFiller(100_000);
       CompletableFuture<Receipt> receipt = cluster.getLog(3).submit(Entries.createEntry(text));
       TestCluster.waitUntil(
           "the entry is lost in flight",
-          () -> followerProxy.getDiscardedByteCount() > text.length());
+          // The entry is compressed to seven eighths.
+          () ->
+              proxies.stream()
+                  .anyMatch(proxy -> proxy.getDiscardedByteCount() > text.length() * 7 / 8));
       proxies.forEach(LossyProxy::resetConnections);
       assertThat(Map.of(text, receipt.join())).isEqualTo(readTexts(cluster.getLog(3), 1));
 
@@ -83,6 +87,29 @@ class NetworkFaultTest {
         assertThat(workload.stopAndGetReceipts())
             .isEqualTo(readTexts(cluster.getLog(3), receipt.join().index() + 1));
       }
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void voterThatStopsWhileItsPollsFailRejoinsBesideADeadOneAfterTheLease() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3)) {
+      startBehindProxies(cluster);
+      cluster.crashNodes(0);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
+      cluster.waitUntilWitnessed(1);
+      proxies.get(2).setLimits(0, 0);
+      proxies.get(2).resetConnections();
+      TestCluster.waitUntil("no voter answers n1", () -> cluster.listReplies(1).size() == 1);
+
+      var stop = CompletableFuture.runAsync(() -> cluster.stopNode(1));
+      Thread.sleep(Duration.ofMillis(500));
+      proxies.get(2).setLimits(LossyProxy.UNLIMITED, LossyProxy.UNLIMITED);
+      stop.join();
+      Thread.sleep(Duration.ofSeconds(14));
+      cluster.startNodes(1);
+
+      assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
     }
   }
 

@@ -51,6 +51,7 @@ final class TestCluster implements AutoCloseable {
   LogState initialState = LogState.INITIAL;
   int voterCount;
   Duration submitTimeout = TIMEOUT;
+  Duration electionTimeout = Duration.ofMillis(300);
   String bindHost = HOST;
   TlsFiles tls;
 
@@ -90,12 +91,11 @@ final class TestCluster implements AutoCloseable {
         peers.get(node),
         bindHost,
         peers.subList(0, voterCount),
-        new ClusterLayout(
-            peers, /* isInPreferredZone= */ false, getVoterRecordFile(node)),
+        new ClusterLayout(peers, /* isInPreferredZone= */ false, getVoterRecordFile(node)),
         getDirectory(node),
         tls,
         initialState,
-        Duration.ofMillis(300),
+        electionTimeout,
         submitTimeout,
         clocks.getOrDefault(node, Clock.systemUTC()));
   }

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.StreamSupport;
@@ -192,6 +194,7 @@ class TwoRolledBackDisksTest {
 
   /** n3 is the only member of the later quorums that has kept its disk. */
   @Test
+  @Tag("slow")
   void replacedVoterAndTwoOldDisksDoNotCommitWithoutItsOnlyReplacement() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
       Map<String, Receipt> expected = replaceVoterAndRollBack(cluster, 0, 1, 3);
@@ -229,11 +232,6 @@ class TwoRolledBackDisksTest {
         cluster.getLog(node).vouchForDisk();
       }
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "later entry", 10);
-      for (int node = 0; node < 2; node++) {
-        var view = (ClusterView) cluster.getLog(node).getMonitor();
-        TestCluster.waitUntil(
-            "the record is reset", () -> view.getKnownVoters().listForgottenVoters().isEmpty());
-      }
 
       cluster.crashNodes(0, 1, 2);
       cluster.startNodes(0, 1, 2);
@@ -270,10 +268,13 @@ class TwoRolledBackDisksTest {
   }
 
   @Test
+  @Tag("slow")
   void replyThatPredatesTheLeadersRestartDoesNotEndRecovery() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 5, 5).startAll();
+    try (TestCluster cluster = new TestCluster(directory, 5, 5);
         var silentSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      int leader = cluster.findLeader();
+      // The entry can commit only in its leader's term, which a pause of this JVM must not end.
+      cluster.electionTimeout = Duration.ofSeconds(2);
+      int leader = cluster.startAll().findLeader();
       int follower = (leader + 1) % 5;
       int holder = (leader + 2) % 5;
       laggingIds.addAll(List.of("n" + (leader + 3) % 5, "n" + (leader + 4) % 5));
@@ -300,7 +301,9 @@ class TwoRolledBackDisksTest {
         cluster.crashNodes(holder);
         laggingIds.clear();
 
-        assertNoCommit(cluster.getLog(follower));
+        assertThat(cluster.getLog(follower).submitBarrier())
+            .failsWithin(cluster.electionTimeout.multipliedBy(5))
+            .withThrowableOfType(TimeoutException.class);
       }
       cluster.startNodes(holder);
       assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
