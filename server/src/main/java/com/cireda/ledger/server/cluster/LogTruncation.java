@@ -27,7 +27,7 @@ public final class LogTruncation {
   static final long MAX_ENTRY_COUNT = Math.max(1 << 18, Runtime.getRuntime().maxMemory() >> 12);
 
   /** Beyond this, a log that cannot be truncated takes no more requests. */
-  private static final long FULL_ENTRY_COUNT = 3 * MAX_ENTRY_COUNT;
+  static final long FULL_ENTRY_COUNT = 3 * MAX_ENTRY_COUNT;
 
   private LogTruncation() {}
 
@@ -43,11 +43,7 @@ public final class LogTruncation {
         });
   }
 
-  public static boolean isFull(LogStatus status) {
-    return countEntries(status) > FULL_ENTRY_COUNT;
-  }
-
-  private static long countEntries(LogStatus status) {
+  static long countEntries(LogStatus status) {
     return status.firstRetainedIndex() == 0
         ? 0
         : status.committedIndex() - status.firstRetainedIndex();

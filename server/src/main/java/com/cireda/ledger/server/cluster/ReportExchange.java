@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.replica.LocalReplicas;
@@ -32,6 +33,7 @@ public final class ReportExchange implements AutoCloseable {
 
   private final Reports reports;
   private final Map<String, Long> versionsByNodeId = new HashMap<>();
+  private final long fullEntryCount = LogTruncation.FULL_ENTRY_COUNT;
   private long lastPassNanos = System.nanoTime();
 
   // The log had committed sampledIndex at sampledNanos; kept until the catalog has reached it.
@@ -63,6 +65,13 @@ public final class ReportExchange implements AutoCloseable {
     var knownIds = new HashSet<>(Set.of(nodeId));
     members.stream().map(Member::id).filter(knownIds::add).forEach(this::collectReport);
     reports.retainNodes(knownIds);
+  }
+
+  /** Returns whether the log is full. No node is ready then, and ticks would exhaust the heap. */
+  public boolean suspendTicksIfFull(LogStatus status, boolean lacksReplicas) {
+    boolean isFull = lacksReplicas && LogTruncation.countEntries(status) > fullEntryCount;
+    log.setTicksSuspended(isFull);
+    return isFull;
   }
 
   /** Completes {@code report} with the state of the replicas, and publishes it. */

@@ -247,9 +247,7 @@ final class NodeServices implements NodeRuntime {
     reports.setRepairUrgent(
         lacksReplicas
             && LogTruncation.measureUsedBytes(logStatus, logBudgetBytes) > logBudgetBytes);
-    boolean isLogFull = lacksReplicas && LogTruncation.isFull(logStatus);
-    // No node is ready then, and ticks alone would exhaust the heap.
-    log.setTicksSuspended(isLogFull);
+    boolean isLogFull = exchange.suspendTicksIfFull(logStatus, lacksReplicas);
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(

@@ -1,6 +1,8 @@
 package com.cireda.ledger.server.gateway;
 
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static com.cireda.ledger.server.gateway.TestNode.getField;
+import static com.cireda.ledger.server.gateway.TestNode.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -10,9 +12,7 @@ import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -78,10 +78,7 @@ class SuspensionTest {
   }
 
   private void plantDefect(TestNode node) throws ReflectiveOperationException {
-    Object supervisor =
-        Iterables.find(
-            (Iterable<?>) readField(node, "node", "resources", "stack"),
-            ReplicaSupervisor.class::isInstance);
+    Object supervisor = node.findComponent(ReplicaSupervisor.class);
     var replicas = (LocalReplicas) readField(supervisor, "replicas");
     Object environments = replicas.getCatalog().getCatalog().getEnvironments();
     Function<String, RuleBundle> compiler = text -> addDefect(RuleBundles.compile(text));
@@ -101,20 +98,5 @@ class SuspensionTest {
           Object result = method.invoke(bundle, arguments);
           return result instanceof RuleBundle derived ? addDefect(derived) : result;
         });
-  }
-
-  private static Object readField(Object owner, String... names)
-      throws ReflectiveOperationException {
-    Object value = owner;
-    for (String name : names) {
-      value = getField(value, name).get(value);
-    }
-    return value;
-  }
-
-  private static Field getField(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }

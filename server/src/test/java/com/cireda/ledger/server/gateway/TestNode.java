@@ -12,8 +12,10 @@ import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -209,6 +211,27 @@ final class TestNode implements AutoCloseable {
 
   String getSystemTime() {
     return get("/v1/sources", ADMIN).getText("/asOf");
+  }
+
+  /** Returns the running node's component of {@code type}. */
+  <T> T findComponent(Class<T> type) throws ReflectiveOperationException {
+    return Iterables.filter((Iterable<?>) readField(node, "resources", "stack"), type)
+        .iterator()
+        .next();
+  }
+
+  static Object readField(Object owner, String... names) throws ReflectiveOperationException {
+    Object value = owner;
+    for (String name : names) {
+      value = getField(value, name).get(value);
+    }
+    return value;
+  }
+
+  static Field getField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   static JsonNode parseJson(String text) {
