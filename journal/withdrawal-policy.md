@@ -73,6 +73,12 @@ person then lost a stay or a potassium of 6.8 and read as clear. All seven input
 Both records now stay, disputed. A result still moves if the later report is a correction, or if the first is withdrawn (`W`), and ids that the source has merged
 open no item. Two test cases had asserted the move, and now expect the dispute. The cost: a result that is resent under the surviving id before its A40 arrives needs a steward.
 
+Earlier releases' moves (EM1) left a `reassigned` marker at the revision of the other patient's row. Seventeen histories were imported by each of the three releases. Besides the equal rows,
+they showed that 0.1.0 and 0.2.0 also withdrew a *different* visit or order whose number another patient reused, and hid an admission behind another patient's earlier cancellation.
+The upgrade flags all of these, unless the row was a later correction of a result, the two ids had one member, or the patient's own row withdrew the record.
+It restores a result under an id of its own: a flag alone was tried first, but a repeat did not bring back 0.3.0's. A visit or order returns only with its repeat,
+because a restored one would be missing from its number's row log, and its own discharge could not end it.
+
 ## Left as they were
 
 - An undated final that follows a correction, with no original known, is saved below it and flagged. Making it effective needs a way to undo that when the original arrives.

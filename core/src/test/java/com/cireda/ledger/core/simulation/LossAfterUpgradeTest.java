@@ -191,7 +191,7 @@ class LossAfterUpgradeTest {
       ingestFacts(createResult("OBX/" + number + "/", computeRevision(-3), number, 0));
     }
     ingestFacts(
-        createResult("OBX/1/", computeRevision(-2), 1, 0).setPatientId("b"),
+        createResult("OBX/1/", computeRevision(-2) + 1, 1, 0).setPatientId("b"),
         createResult("OBX/2/", computeRevision(-2) + 1, 90, 1).setPatientId("b"),
         createResult("OBX/3/", computeRevision(-2), 3, 0).setStatus(Fact.Status.REASSIGNED));
     ingestFacts(

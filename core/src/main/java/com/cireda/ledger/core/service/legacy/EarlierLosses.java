@@ -258,7 +258,7 @@ public final class EarlierLosses implements ChartRepair {
 
   /** Keeps the later versions of another patient's resource from withdrawing the record again. */
   private static void protectRestoration(SuspectedLoss loss, RecordEntries entries) {
-    if (loss.latest().getStatus() != Fact.Status.REASSIGNED) {
+    if (loss.latest().getStatus() != Fact.Status.REASSIGNED || !loss.isDispute()) {
       return;
     }
     Fact restored = loss.fact().toBuilder().setRevision(loss.latest().getRevision()).build();

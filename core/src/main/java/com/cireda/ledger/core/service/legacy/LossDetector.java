@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,11 @@ final class LossDetector {
   private static final Comparator<Fact> REVISION_ORDER =
       Comparator.comparingLong(Fact::getRevision);
 
+  /** What a chart shows without the other patients' revisions. */
+  private record Suspects(List<SuspectedLoss> losses, List<MovedRecords.Move> moves) {}
+
   private final Snapshot snapshot;
+  private final MovedRecords movedRecords;
 
   /** The system times at which releases 0.3.0 and 0.4.0 started. */
   private final long thirdReleaseTime;
@@ -45,17 +50,20 @@ final class LossDetector {
 
   LossDetector(Snapshot snapshot) {
     this.snapshot = snapshot;
+    movedRecords = new MovedRecords(snapshot);
     thirdReleaseTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
     upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
   }
 
   List<SuspectedLoss> listLosses(String memberId) {
-    return snapshot.readChart(memberId, this::inspectChart).stream()
-        .filter(loss -> !hasValidCause(loss))
+    Suspects suspects = snapshot.readChart(memberId, this::inspectChart);
+    return Stream.concat(
+            suspects.losses().stream().filter(loss -> !hasValidCause(loss)),
+            suspects.moves().stream().flatMap(move -> movedRecords.inspectMove(move).stream()))
         .toList();
   }
 
-  private List<SuspectedLoss> inspectChart(StoredChart chart) {
+  private Suspects inspectChart(StoredChart chart) {
     Map<RecordKey, RecordHistory> records =
         Timeline.of(
                 chart.loadWithinLimits(),
@@ -88,7 +96,7 @@ final class LossDetector {
                       "was replaced by an unmarked report with another time and value, and is effective again",
                       /* isSeparateResult= */ true)));
     });
-    return losses;
+    return new Suspects(losses, movedRecords.listMoves(records.values()));
   }
 
   /** {@code versions} are the record's active revisions in the order of arrival. */

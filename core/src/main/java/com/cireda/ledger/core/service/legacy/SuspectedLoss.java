@@ -41,8 +41,8 @@ record SuspectedLoss(Fact fact, Fact latest, String cause, boolean isSeparateRes
   /**
    * An item of a retracted list is only flagged: its list's reducer would not know a restored one.
    */
-  private boolean isDispute() {
-    return !latest.getPrefix();
+  boolean isDispute() {
+    return !latest.getPrefix() && !MovedRecords.isMovedEvent(fact, latest);
   }
 
   /** A revision of {@code recordId} above {@code disputedRevision} closes the item. */
