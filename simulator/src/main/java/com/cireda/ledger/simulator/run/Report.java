@@ -6,6 +6,7 @@ import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.measure.Recovery;
 import com.cireda.ledger.simulator.measure.SimulationReport;
+import com.cireda.ledger.simulator.measure.TailBurst;
 import com.cireda.ledger.simulator.measure.Timeline;
 import com.cireda.ledger.simulator.measure.Waits;
 import com.cireda.ledger.simulator.scenario.Scenario;
@@ -91,13 +92,16 @@ public final class Report implements SimulationReport {
     var timeline = Timeline.of(measurement.getSamples(SimulatedDevice.SYNC_SERIES));
     json.putPOJO("faults", FaultResult.listResults(measurement, timeline));
     json.putPOJO("slowPeriods", timeline.listSlowPeriods());
+    json.putPOJO(
+        "tailBursts", TailBurst.listLargest(measurement.getSamples(SimulatedDevice.SYNC_SERIES)));
     CpuReport.writeCpuPerSync(json.putObject(CPU_PER_SYNC), measurement, shards.size());
     writeCpu(json.putObject("cpu"));
     StageReport.writeSections(json, measurement);
-    if (scenario.search().enabled()) {
+    if (scenario.search().enabled() || phase.syncsPerSecond() > 0) {
       boolean sustained = new PhaseResult(phase, measurement).isSustained(scenario);
       json.putPOJO("sustainedPerSecond", sustained ? json.requiredAt("/syncs/perSecond") : 0);
-    } else if (scenario.syncs().isRelativeToCapacity()) {
+    }
+    if (!scenario.search().enabled() && scenario.syncs().isRelativeToCapacity()) {
       json.put("capacity", Math.round(phase.syncsPerSecond() / scenario.syncs().capacityShare()));
     }
     if (scenario.search().enabled() || scenario.syncs().isRelativeToCapacity()) {
@@ -135,7 +139,7 @@ public final class Report implements SimulationReport {
         field
             .getValue()
             .forEachEntry((name, groups) -> text.append(formatLine("CPU us " + name, groups)));
-      } else if (!Set.of("checks", "timeline", "parameters", "violations")
+      } else if (!Set.of("checks", "timeline", "tailBursts", "parameters", "violations")
           .contains(field.getKey())) {
         text.append(formatLine(field.getKey(), field.getValue()));
       }

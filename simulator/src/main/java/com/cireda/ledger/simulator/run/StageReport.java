@@ -10,6 +10,7 @@ final class StageReport {
   private static final String STAGES = MetricSampler.PREFIX + "cireda_sync_stage_seconds_";
   private static final String PAUSES = MetricSampler.PREFIX + "jvm_gc_pause_seconds_";
   private static final String LAST_BUCKET = "+Inf";
+  private static final String TAIL_BUCKET = "0.01";
 
   private StageReport() {}
 
@@ -45,6 +46,7 @@ final class StageReport {
     target.put("count", count);
     if (count > 0) {
       target.put("meanMicros", sumNanos / count / 1000);
+      target.put("over10MsCount", count - countsByBound.getOrDefault(TAIL_BUCKET, count));
       countsByBound.entrySet().stream()
           .filter(
               bucket -> !bucket.getKey().equals(LAST_BUCKET) && bucket.getValue() >= 0.99 * count)
