@@ -71,6 +71,17 @@ aging: {dayCount: 14, checkpointDays: 7}
   }
 
   @Test
+  @Tag("slow")
+  void chartsFindingsAndEventsSurviveNodeFaults() throws IOException {
+    JsonNode report = runScenario("visits");
+
+    assertThat(report.path("faults")).isNotEmpty();
+    assertThat(report.at("/events/visits/chartCount").asInt()).isPositive();
+    assertThat(report.at("/events/visits/findingCount").asInt()).isPositive();
+    assertThat(report.at("/events/consumer/eventCount").asInt()).isPositive();
+  }
+
+  @Test
   void unknownFieldIsRefusedBeforeAnythingStarts() {
     CommandResult result =
         CommandResult.runCommand("simulate", "--scenario=smoke", "--set=syncs.rate=5");
