@@ -27,4 +27,7 @@ Refusing every revoked user would lock out those who end their own token, so the
 | The leader redeems each tablet's refresh token in the background | Chosen. A sync does nothing more. 40,000 tablets cost 44 requests and log entries a second. |
 
 Only `invalid_grant`, or an ID token without the group, ends a token; an outage or a wrong client secret does not. The token expires instead of being revoked, because a revocation would also
-end the upload grant. If the leader dies between a rotation and its write, the provider may refuse the old token, and that clinician signs in again.
+end the upload grant.
+
+**Wrong guess.** The first version trusted every `invalid_grant`. A model tester showed, with single-use refresh tokens, that one slow reply or a restore then ended healthy clinicians' tokens at once.
+The grant is now marked before each request, which doubles the log entries, and a refusal of a marked grant only starts a deadline. The cost is that a clinician who is disabled during an outage syncs for up to 7 days.

@@ -150,6 +150,11 @@ test("a tablet always asks for the password, and syncs while the provider is dow
   const { callApi, getTime, id } = await createCaseload(context, browser);
   const { page: tablet, username, issued } = await openAs(context, "clinician", TABLET_URL);
   await signOut(tablet);
+  // Keycloak keeps no session after an offline sign-in, so another one provides the cookie.
+  await tablet.goto(CONSOLE_URL.href);
+  await signIn(tablet, username);
+  await waitForText(tablet, "in no group that may use the console");
+  await tablet.goto(TABLET_URL.href);
   await clickButton(tablet, BUTTON);
   await submitPassword(tablet);
   await waitForText(tablet, `Signed in as ${username}`);

@@ -45,7 +45,9 @@ class OutboundConformanceTest {
     var tablet = new TestTablet(node, patient);
     String acceptance = patient.formatAcceptance(1, tablet.downloadPayload());
     tablet.sendSync(
-        "{'actions': [{'note': 'Zoë: <b>*5 µg*</b>\\n\\u0007', " + acceptance.strip().substring(1) + "]}");
+        "{'actions': [{'note': 'Zoë: <b>*5 µg*</b>\\n\\u0007', "
+            + acceptance.strip().substring(1)
+            + "]}");
     patient.reportEgfr(2, 90);
     tablet.downloadPayload();
   }
@@ -63,7 +65,8 @@ class OutboundConformanceTest {
           ObjectNode headers = delivery.putObject("headers");
           exchange
               .getRequestHeaders()
-              .forEach((name, values) -> headers.put(name.toLowerCase(Locale.ROOT), values.getFirst()));
+              .forEach(
+                  (name, values) -> headers.put(name.toLowerCase(Locale.ROOT), values.getFirst()));
           deliveries.add(delivery);
           exchange.sendResponseHeaders(204, -1);
           exchange.close();

@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Sign-ins through a mock identity provider. */
 class ProviderSignInTest {
   private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(1));
+
+  /** The state in which the provider rotates the refresh token, and then fails. */
+  private static final String LOST_REPLY = "server_error";
 
   /** By user: a group, or an error of the token endpoint. */
   private static final Map<String, String> STATES = new ConcurrentHashMap<>();
@@ -152,6 +156,26 @@ class ProviderSignInTest {
     }
   }
 
+  @Test
+  void aRefreshTokenThatALostReplyUsedUpLeavesSevenDays() {
+    Response session = signInTablet("lost");
+    IntSupplier sync =
+        () ->
+            node.tryPost(
+                    "/v1/devices/" + session.getText("/id") + "/sync",
+                    session.getText("/token"),
+                    "{}")
+                .status();
+    STATES.put("lost", LOST_REPLY);
+    int expectedCount = REQUEST_COUNTS.count("lost") + 4;
+    POLLING.waitUntil("two refusals", () -> REQUEST_COUNTS.count("lost") >= expectedCount);
+    assertThat(sync.getAsInt()).isEqualTo(200);
+
+    node.post("/v1/admin/clock", ADMIN, "{'advance': 'PT168H'}");
+
+    POLLING.waitUntil("the token expires", () -> sync.getAsInt() == 401);
+  }
+
   private static Response signInTablet(String username) {
     STATES.put(username, "nurses");
     return node.post(
@@ -172,6 +196,9 @@ class ProviderSignInTest {
     boolean isReused =
         parts.size() > 1 && !parts.getLast().equals(ROTATION_COUNTS.get(username).toString());
     String state = isReused ? "invalid_grant" : STATES.get(username);
+    if (state.equals(LOST_REPLY)) {
+      ROTATION_COUNTS.merge(username, 1, Integer::sum);
+    }
     try (exchange) {
       exchange.getResponseHeaders().set("Content-Type", "application/json");
       boolean isError = state.contains("_");

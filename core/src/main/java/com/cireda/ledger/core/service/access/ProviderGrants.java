@@ -31,7 +31,9 @@ public final class ProviderGrants {
 
   /** Replaces the device's grant. */
   public void putGrant(ProviderGrant grant) {
-    commitChange(grant, snapshot -> planPut(snapshot, grant));
+    commitChange(
+        grant,
+        snapshot -> planPut(snapshot, grant.toBuilder().setAcceptedAt(snapshot.asOf()).build()));
   }
 
   /** Reads on demand, without a barrier. */
@@ -59,13 +61,20 @@ public final class ProviderGrants {
     return findDevice(transactions.getLocalSnapshot(), grant);
   }
 
-  /**
-   * Returns the successor of {@code redeemed}, which is stored unless a sign-in has replaced that.
-   */
-  public ProviderGrant replaceGrant(ProviderGrant redeemed, String sealedRefreshToken) {
-    ProviderGrant next = redeemed.toBuilder().setSealedRefreshToken(sealedRefreshToken).build();
-    commitIfStored(redeemed, snapshot -> planPut(snapshot, next));
-    return next;
+  /** Returns {@code next}, which is stored unless a sign-in has replaced {@code stored}. */
+  public ProviderGrant replaceGrant(ProviderGrant stored, ProviderGrant.Builder next) {
+    commitIfStored(stored, snapshot -> planPut(snapshot, next.build()));
+    return next.build();
+  }
+
+  public long getSystemTime() {
+    return transactions.getLocalSnapshot().asOf();
+  }
+
+  /** Returns zero if the cluster was not restored from a backup. */
+  public long findLastRestoreTime() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    return snapshot.catalog().getLostIntervals().findLastRestoreTime(snapshot.asOf());
   }
 
   public void deleteGrant(ProviderGrant grant) {
@@ -75,8 +84,10 @@ public final class ProviderGrants {
   /**
    * Deletes {@code grant} and lets its device's token expire, unless a sign-in has replaced the
    * grant. Unlike a revocation, an expiry still lets the tablet upload its sealed actions.
+   *
+   * @param verb what the provider does to the clinician, for the audit record
    */
-  public void endGrant(ProviderGrant grant) {
+  public void endGrant(ProviderGrant grant, String verb) {
     commitIfStored(
         grant,
         snapshot -> {
@@ -91,7 +102,9 @@ public final class ProviderGrants {
               .setCredential(device.toBuilder().setExpiresAt(snapshot.asOf()));
           String detail =
               Principal.of(device).formatActor()
-                  + ", because the identity provider refuses clinician "
+                  + ", because the identity provider "
+                  + verb
+                  + " clinician "
                   + device.getClinicianId();
           return Transactions.addAudit(proposal, snapshot, Principal.ROOT, "expire", "", detail);
         });

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class ClinicianChecker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClinicianChecker.class);
   private static final int MAX_CONCURRENT_CHECK_COUNT = 8;
+
+  /** How long a token lasts once its refresh token can no longer show anything. */
+  private static final long GRACE_MICROS = TimeUnit.DAYS.toMicros(7);
 
   private final IdentityProvider provider;
   private final ProviderGrants grants;
@@ -116,6 +120,12 @@ public final class ClinicianChecker implements AutoCloseable {
       grants.deleteGrant(grant);
       return;
     }
+    long restoreTime = grants.findLastRestoreTime();
+    if (grant.getAcceptedAt() < restoreTime) {
+      // The original cluster may have used the refresh token, and in a rehearsal it still needs it.
+      endAfterGrace(grant, restoreTime);
+      return;
+    }
     String refreshToken;
     try {
       JWEObject sealed = JWEObject.parse(grant.getSealedRefreshToken());
@@ -126,15 +136,30 @@ public final class ClinicianChecker implements AutoCloseable {
       grants.deleteGrant(grant);
       return;
     }
-    var stored = new AtomicReference<>(grant);
-    boolean isAccepted =
-        provider.recheckClinician(
-            device.getClinicianId(),
-            refreshToken,
-            rotated ->
-                stored.set(grants.replaceGrant(grant, sealToken(grant.getDeviceId(), rotated))));
-    if (!isAccepted) {
-      grants.endGrant(Objects.requireNonNull(stored.get()));
+    ProviderGrant marked =
+        grant.getMayBeUsed()
+            ? grant
+            : grants.replaceGrant(grant, grant.toBuilder().setMayBeUsed(true));
+    IdentityProvider.Recheck recheck =
+        provider.recheckClinician(device.getClinicianId(), refreshToken);
+    if (recheck.nextRefreshToken() == null && grant.getMayBeUsed()) {
+      endAfterGrace(marked, grant.getAcceptedAt());
+    } else if (recheck.nextRefreshToken() == null || !recheck.isClinician()) {
+      grants.endGrant(marked, "refuses");
+    } else {
+      var _ =
+          grants.replaceGrant(
+              marked,
+              marked.toBuilder()
+                  .setSealedRefreshToken(sealToken(grant.getDeviceId(), recheck.nextRefreshToken()))
+                  .setAcceptedAt(grants.getSystemTime())
+                  .setMayBeUsed(false));
+    }
+  }
+
+  private void endAfterGrace(ProviderGrant grant, long startTime) {
+    if (grants.getSystemTime() >= startTime + GRACE_MICROS) {
+      grants.endGrant(grant, "has for 7 days not confirmed");
     }
   }
 

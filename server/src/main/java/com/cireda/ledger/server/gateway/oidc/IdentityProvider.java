@@ -52,7 +52,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +62,10 @@ public final class IdentityProvider {
   public static final String CLINICIAN_ROLE = "clinician";
 
   private static final int TIMEOUT_MILLIS = 5000;
+
+  /** Nobody waits for a recheck, and a lost reply can lose the refresh token. */
+  private static final int RECHECK_TIMEOUT_MILLIS = 60_000;
+
   private static final int MAX_DOCUMENT_BYTES = 1 << 20;
   private static final int MIN_KEY_FETCH_INTERVAL_MILLIS = 1000;
 
@@ -79,6 +82,9 @@ public final class IdentityProvider {
       Instant authenticatedAt,
       Instant expiresAt,
       @Nullable String refreshToken) {}
+
+  /** {@code nextRefreshToken} is null if the provider refused the refresh token. */
+  record Recheck(@Nullable String nextRefreshToken, boolean isClinician) {}
 
   private record Discovery(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
 
@@ -138,29 +144,22 @@ public final class IdentityProvider {
     return Duration.ofSeconds(settings.recheckSeconds());
   }
 
-  /**
-   * Returns false only if the provider refuses {@code refreshToken}, or no longer describes its
-   * user as the clinician {@code username}. Any other failure is thrown.
-   *
-   * @param onRotated gets the refresh token for the next check, if that is another
-   */
-  boolean recheckClinician(String username, String refreshToken, Consumer<String> onRotated) {
-    TokenResponse response = sendGrant(new RefreshTokenGrant(new RefreshToken(refreshToken)));
+  /** Throws unless the provider has either accepted or refused {@code refreshToken}. */
+  Recheck recheckClinician(String username, String refreshToken) {
+    TokenResponse response =
+        sendGrant(new RefreshTokenGrant(new RefreshToken(refreshToken)), RECHECK_TIMEOUT_MILLIS);
     if (!response.indicatesSuccess()
         && OAuth2Error.INVALID_GRANT.equals(response.toErrorResponse().getErrorObject())) {
-      return false;
+      return new Recheck(null, /* isClinician= */ false);
     }
     OIDCTokens tokens = requireTokens(response);
-    RefreshToken next = tokens.getRefreshToken();
-    if (next != null && !next.getValue().equals(refreshToken)) {
-      onRotated.accept(next.getValue());
-    }
-    // The ID token is optional in the response to a refresh.
-    if (tokens.getIDTokenString() == null) {
-      return true;
-    }
-    Identity identity = verifyIdToken(tokens.getIDTokenString());
-    return identity.username().equals(username) && identity.roles().contains(CLINICIAN_ROLE);
+    // Both tokens are optional in the response to a refresh.
+    Identity identity =
+        tokens.getIDTokenString() == null ? null : verifyIdToken(tokens.getIDTokenString());
+    return new Recheck(
+        tokens.getRefreshToken() == null ? refreshToken : tokens.getRefreshToken().getValue(),
+        identity == null
+            || (identity.username().equals(username) && identity.roles().contains(CLINICIAN_ROLE)));
   }
 
   public Identity verifyIdToken(String idToken) {
@@ -196,7 +195,7 @@ public final class IdentityProvider {
   }
 
   private Identity redeemGrant(AuthorizationGrant grant, @Nullable Nonce nonce) {
-    OIDCTokens tokens = requireTokens(sendGrant(grant));
+    OIDCTokens tokens = requireTokens(sendGrant(grant, TIMEOUT_MILLIS));
     return verifyIdToken(
         Objects.requireNonNullElse(tokens.getIDTokenString(), ""), nonce, tokens.getRefreshToken());
   }
@@ -210,7 +209,7 @@ public final class IdentityProvider {
             + response.toErrorResponse().getErrorObject().getCode());
   }
 
-  private TokenResponse sendGrant(AuthorizationGrant grant) {
+  private TokenResponse sendGrant(AuthorizationGrant grant, int readTimeoutMillis) {
     URI endpoint = getDiscovery().metadata().getTokenEndpointURI();
     try {
       HTTPRequest request =
@@ -222,7 +221,7 @@ public final class IdentityProvider {
               .build()
               .toHTTPRequest();
       request.setConnectTimeout(TIMEOUT_MILLIS);
-      request.setReadTimeout(TIMEOUT_MILLIS);
+      request.setReadTimeout(readTimeoutMillis);
       request.setSSLSocketFactory(socketFactory);
       HTTPResponse response = request.send();
       response.ensureStatusCode(200, 400, 401, 403);
