@@ -15,10 +15,16 @@ None of the options was timed. The cost under load and the time of a large resto
 | Registers at T | The checkpoint's, with the cursors and the topology's version taken from the replayed entries. The other registers are only compared with an upper bound, so old values are safe. | Exporting all registers with each segment: over 100,000 every 5 s, and T only at a segment's end |
 | Identity of a table file | A hash of its name, size and last 16 KiB, which hold RocksDB's session id | A hash of the content reads every store at each checkpoint. Node and name repeat after a rebuild. |
 | Encryption | Tink's AEAD on objects of about 8 MiB | Streaming AEAD and multipart uploads: more code, and a checkpoint closes after 30 s without a read |
+| Pruning | Weekly generations that share no file, deleted by prefix. That also removes the parts of failed uploads and the segments of a second writer. It costs a full copy a week. | Mark and sweep: a second writer can reuse a part between the mark and its deletion, and S3 cannot refresh an object's age. Reference counts need the lock that the design avoids. |
+| Expiry | By age and by the count of generations with a checkpoint | By age alone: a wrong clock would delete the times before it, which are the ones that an operator then needs |
+| Reaching an early T | The head lists the checkpoints, and segments that change access link to each other | Walking back from the head: 17,000 objects for each day since T |
 | Revocations after T | Entries just after T, inside the lost interval | Applying them at T changes answers as of T |
 
 ## What failed
 
 SeaweedFS 4.18 refused some uploads with "The Content-Md5 you specified is not valid" while the AWS client sent its default checksum in a trailer. The test passed anyway, through retries; the log showed it.
 
-**Test.** `ArchiveTest`.
+The writer never read `head` again (AH1, found by a model tester). After a volume was unmounted it went on extending a list whose earlier objects were gone, with a lag of 3 s and no warning.
+It now compares the head before each replacement, and checks a checkpoint's parts before it is published.
+
+**Test.** `ArchiveTest`, `RetentionTest`.

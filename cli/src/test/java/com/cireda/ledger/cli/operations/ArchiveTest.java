@@ -26,6 +26,7 @@ import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -50,6 +52,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class ArchiveTest {
   private static final Polling POLLING = new Polling(Duration.ofMillis(500), Duration.ofMinutes(2));
+
+  private static final long WEEK_MICROS = TimeUnit.DAYS.toMicros(7);
 
   @TempDir Path directory;
   private final Map<String, JsonNode> answersByPath = new HashMap<>();
@@ -101,11 +105,45 @@ class ArchiveTest {
   }
 
   @Test
+  void anArchiveThatBecomesEmptyIsStartedAgainWithAWarning() throws IOException {
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    url = archive.toString();
+    try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+      AdminClient admin = startOriginal(original, "n1");
+      Files.move(archive, directory.resolve("volume"));
+      Files.createDirectory(archive);
+      original.waitForStatus(
+          "n1", status -> status.required("warnings").toString().contains("became empty"));
+      POLLING.waitUntil("the archive has a checkpoint", () -> verifyArchive().exitCode() == 0);
+
+      Files.move(archive, directory.resolve("mount-point"));
+      Files.move(directory.resolve("volume"), archive);
+      waitUntilRestorable(writeHistory(original, admin));
+      original.waitForStatus(
+          "n1", status -> !status.required("warnings").toString().contains("archive"));
+    }
+  }
+
+  @Test
   void restoreFromAnS3CompatibleStore() throws Exception {
     try (var store = new S3Server(directory.resolve("s3"))) {
       url = store.createBucket();
       try (var original = new EmbeddedCluster(directory.resolve("original"))) {
-        waitUntilRestorable(writeHistory(original, startOriginal(original, "n1")));
+        AdminClient admin = startOriginal(original, "n1");
+        String expiredTime = admin.get("/v1/sources").required("asOf").asText();
+        List<String> expiredNames = readPlan().checkpoint().getFiles(0).getPartNamesList();
+        for (int week = 0; week < 4; week++) {
+          long previousTime = readPlan().checkpoint().getSystemTime();
+          admin.advanceClock(Duration.ofDays(8));
+          POLLING.waitUntil(
+              "the archive has another checkpoint",
+              () -> readPlan().checkpoint().getSystemTime() > previousTime + WEEK_MICROS);
+        }
+        assertThat(verifyArchive("--until", expiredTime).errorOutput())
+            .contains("its earliest time is");
+        POLLING.waitUntil(
+            "the first generation is deleted", () -> !store.hasObject(expiredNames.getFirst()));
+        waitUntilRestorable(writeHistory(original, admin));
       }
       try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
         restoreAndCompare(restored);
@@ -123,6 +161,7 @@ class ArchiveTest {
         nodeIds.length,
         "configure",
         "--partitions=4",
+        "--clock=simulated",
         "--memory-budget-mib=64",
         "--set=archiveKeyFile=" + directory.resolve("key"),
         "--set=archiveUrl=" + url);
@@ -140,7 +179,7 @@ class ArchiveTest {
           List.of(
               new Member(
                   id, "Confidential", "1950", "female", null, List.of(new Identifier("lab", id)))));
-      var facts = new Facts(id, Instant.now());
+      var facts = new Facts(id, readClusterTime(admin));
       feed.sendBatch(
           ObservationBatch.of(
               List.of(facts.createOrder(Facts.METFORMIN), facts.createEgfr(1, 24)), null));
@@ -148,7 +187,9 @@ class ArchiveTest {
     deviceToken = admin.registerDevice("d", "c");
     recordAnswers(
         admin,
-        admin.scheduleVisits(List.of(new Visit("v", "c", "a", Instant.now(), false))).toString());
+        admin
+            .scheduleVisits(List.of(new Visit("v", "c", "a", readClusterTime(admin), false)))
+            .toString());
     assertThat(uploadAction(cluster)).isEqualTo("1 applied");
     recordAnswers(admin, admin.mergeMembers(new Merge("merge", "b", "a", "duplicate")).toString());
     admin.splitMember(new Split("split", "a", List.of(new Identifier("lab", "b")), "b", "wrong"));
@@ -156,6 +197,10 @@ class ArchiveTest {
     String asOf = admin.get("/v1/sources").required("asOf").asText();
     recordAnswers(admin, asOf);
     return asOf;
+  }
+
+  private static Instant readClusterTime(AdminClient admin) {
+    return Instant.parse(admin.get("/v1/sources").required("asOf").asText());
   }
 
   private void recordAnswers(AdminClient admin, String asOf) {
@@ -202,18 +247,15 @@ class ArchiveTest {
   }
 
   private void assertDamageIsRefused(Path archive) throws IOException {
-    List<Path> objects;
-    try (var opened = new Archive(url, directory.resolve("key"))) {
-      RestorePlan plan = RestorePlan.read(opened, OptionalLong.empty());
-      objects =
-          Streams.concat(
-                  Stream.of("head"),
-                  plan.segmentNames().stream(),
-                  plan.checkpoint().getFilesList().stream()
-                      .flatMap(file -> file.getPartNamesList().stream()))
-              .map(archive::resolve)
-              .toList();
-    }
+    RestorePlan plan = readPlan();
+    List<Path> objects =
+        Streams.concat(
+                Stream.of("head"),
+                plan.segmentNames().stream(),
+                plan.checkpoint().getFilesList().stream()
+                    .flatMap(file -> file.getPartNamesList().stream()))
+            .map(archive::resolve)
+            .toList();
     for (Path object : objects) {
       byte[] content = Files.readAllBytes(object);
       assertThat(new String(content, StandardCharsets.ISO_8859_1)).doesNotContain("Confidential");
@@ -240,6 +282,14 @@ class ArchiveTest {
       Files.write(object, content);
     }
     verifyArchive().requireSuccess();
+  }
+
+  private RestorePlan readPlan() {
+    try (var archive = new Archive(url, directory.resolve("key"))) {
+      return RestorePlan.read(archive, OptionalLong.empty());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void waitUntilRestorable(String systemTime) {

@@ -64,13 +64,7 @@ final class S3Server implements AutoCloseable {
 
   /** Returns an archive URL in the new bucket. */
   String createBucket() {
-    try (S3Client client =
-        S3Client.builder()
-            .region(Region.US_EAST_1)
-            .endpointOverride(endpoint)
-            .forcePathStyle(true)
-            .credentialsProvider(SystemPropertyCredentialsProvider.create())
-            .build()) {
+    try (S3Client client = createClient()) {
       new Polling(Duration.ofMillis(500), Duration.ofMinutes(1))
           .waitUntil(
               "SeaweedFS creates the bucket",
@@ -84,6 +78,24 @@ final class S3Server implements AutoCloseable {
               });
     }
     return "s3://backups/ledger?endpoint=" + endpoint;
+  }
+
+  /** Whether the archive at the URL of {@link #createBucket} has the object {@code name}. */
+  boolean hasObject(String name) {
+    try (S3Client client = createClient()) {
+      return client
+          .listObjectsV2(request -> request.bucket("backups").prefix("ledger/" + name))
+          .hasContents();
+    }
+  }
+
+  private S3Client createClient() {
+    return S3Client.builder()
+        .region(Region.US_EAST_1)
+        .endpointOverride(endpoint)
+        .forcePathStyle(true)
+        .credentialsProvider(SystemPropertyCredentialsProvider.create())
+        .build();
   }
 
   @Override

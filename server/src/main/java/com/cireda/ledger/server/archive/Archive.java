@@ -3,6 +3,7 @@ package com.cireda.ledger.server.archive;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.github.luben.zstd.Zstd;
+import com.google.common.base.Strings;
 import com.google.crypto.tink.Aead;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,8 @@ import java.util.UUID;
 public final class Archive implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final String HEAD_NAME = "head";
+  private static final String LOG_DIRECTORY = "log";
+  private static final String FILE_DIRECTORY = "files";
   private static final int COMPRESSION_LEVEL = 1;
 
   private final Aead key;
@@ -30,11 +33,30 @@ public final class Archive implements AutoCloseable {
     objects = ObjectStore.open(url);
   }
 
-  /**
-   * Returns an object name that spreads {@code id}, a hash or a random text, over subdirectories.
-   */
-  static String formatName(String kind, String id) {
-    return kind + '/' + id.substring(0, 2) + '/' + id;
+  static String createSegmentName(int generation) {
+    return formatName(LOG_DIRECTORY, generation, UUID.randomUUID().toString());
+  }
+
+  static String formatPartName(int generation, String fileId, long offset) {
+    return formatName(FILE_DIRECTORY, generation, fileId + '-' + offset);
+  }
+
+  /** Spreads {@code id}, a hash or a random text, over subdirectories. */
+  private static String formatName(String directory, int generation, String id) {
+    return String.join("/", directory, formatGeneration(generation), id.substring(0, 2), id);
+  }
+
+  private static String formatGeneration(int generation) {
+    return Strings.padStart(Integer.toString(generation), 6, '0');
+  }
+
+  /** Deletes the generations before those of {@code head}, with the remains of failed writes. */
+  void deleteExpired(ArchiveHead head) throws IOException {
+    if (head.getCheckpointsCount() > 0) {
+      objects.deleteBefore(
+          FILE_DIRECTORY, formatGeneration(head.getCheckpoints(0).getGeneration()));
+      objects.deleteBefore(LOG_DIRECTORY, formatGeneration(head.getLogGenerations(0).getNumber()));
+    }
   }
 
   Optional<ArchiveHead> findHead() throws IOException {
@@ -55,11 +77,8 @@ public final class Archive implements AutoCloseable {
     writeObject(HEAD_NAME, head.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray());
   }
 
-  /** Returns the new object's name. */
-  String writeSegment(ArchiveSegment segment) throws IOException {
-    String name = formatName("log", UUID.randomUUID().toString());
+  void writeSegment(String name, ArchiveSegment segment) throws IOException {
     writeObject(name, Zstd.compress(segment.toByteArray(), COMPRESSION_LEVEL));
-    return name;
   }
 
   ArchiveSegment readSegment(String name) throws IOException {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the cluster's archive current while this node is the archiver. Two archivers at once only
- * waste space, because each head names a whole archive. Each of the two tasks has one thread.
+ * waste space, because each head names a whole archive. Each task has one thread.
  */
 public final class ArchiveService implements AutoCloseable {
   private static final Duration IDLE_DELAY = Duration.ofSeconds(1);
@@ -30,6 +30,11 @@ public final class ArchiveService implements AutoCloseable {
   /** Bounds the log that a restore replays. */
   private static final long CHECKPOINT_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(6);
 
+  private static final String LOG_TASK = "write the log to";
+  private static final String CHECKPOINT_TASK = "write the checkpoint to";
+  private static final String PRUNING_TASK = "delete expired objects from";
+  private static final String RESTART_KEY = "restart";
+  private static final int RETENTION_WEEKS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveService.class);
 
   private final Archive archive;
@@ -40,8 +45,8 @@ public final class ArchiveService implements AutoCloseable {
   private final Map<String, String> failuresByTask = new ConcurrentHashMap<>();
   private volatile @Nullable LogArchiver archiver;
   private volatile ArchiveHead head = ArchiveHead.getDefaultInstance();
-  private volatile ArchiveCheckpoint checkpoint = ArchiveCheckpoint.getDefaultInstance();
   private volatile long restorableTime;
+  private long prunedCheckpointTime;
 
   public ArchiveService(
       Archive archive,
@@ -68,35 +73,82 @@ public final class ArchiveService implements AutoCloseable {
       if (current == null) {
         current =
             new LogArchiver(
-                archive,
+                new SegmentWriter(archive, RETENTION_WEEKS),
                 log,
                 config.resolveHistoryId().getOriginal().value(),
                 config.partitionCount());
+        adoptHead(current.getHead());
         archiver = current;
       }
-      head = current.appendSegment(checkpoint);
+      head = current.appendSegment();
       if (head.getCheckpointSystemTime() != 0) {
         restorableTime = head.getLastSystemTime();
       }
-      failuresByTask.remove("log");
+      failuresByTask.remove(LOG_TASK);
     } catch (IOException | CompletionException e) {
       closeArchiver();
-      recordFailure("log", e);
+      recordFailure(LOG_TASK, e);
     }
   }
 
+  /** The archive that was opened may not be the one that this node last wrote. */
+  private void adoptHead(ArchiveHead found) {
+    if (found.getCheckpointsCount() == 0) {
+      restorableTime = 0;
+    }
+    if (!found.getSegmentName().isEmpty()) {
+      failuresByTask.remove(RESTART_KEY);
+    } else if (!head.getSegmentName().isEmpty()) {
+      String warning =
+          "the archive became empty and was started again; check that archiveUrl is still the intended volume or bucket";
+      LOG.warn("{}", warning);
+      failuresByTask.put(RESTART_KEY, warning);
+    }
+    head = found;
+  }
+
   public void archiveCheckpointIfDue() throws InterruptedException {
+    LogArchiver current = archiver;
+    if (current == null || !isCheckpointDue(current.getCheckpoint())) {
+      return;
+    }
+    try {
+      ArchiveCheckpoint uploaded =
+          uploader.uploadCheckpoint(Generations.computeNumber(head.getLastSystemTime()));
+      // The archive may have been replaced during the upload. A later replacement closes the
+      // writer.
+      LogArchiver writer = archiver;
+      uploader.requireParts(uploaded);
+      if (writer != null) {
+        writer.setCheckpoint(uploaded);
+      }
+      failuresByTask.remove(CHECKPOINT_TASK);
+    } catch (IOException | LogTruncatedException | CompletionException e) {
+      recordFailure(CHECKPOINT_TASK, e);
+    }
+  }
+
+  private boolean isCheckpointDue(ArchiveCheckpoint uploaded) {
     ArchiveHead current = head;
     long uploadedTime =
-        checkpoint.getMinIndex() >= current.getFirstIndex() ? checkpoint.getSystemTime() : 0;
-    if (archiver != null
-        && current.getLastSystemTime() - Math.max(uploadedTime, current.getCheckpointSystemTime())
-            > CHECKPOINT_INTERVAL_MICROS) {
+        uploaded.getMinIndex() >= current.getFirstIndex()
+                && Generations.isRetained(current, uploaded)
+            ? uploaded.getSystemTime()
+            : 0;
+    return current.getLastSystemTime() - Math.max(uploadedTime, current.getCheckpointSystemTime())
+        > CHECKPOINT_INTERVAL_MICROS;
+  }
+
+  /** Runs once after each new checkpoint, which is when generations expire. */
+  public void deleteExpiredObjects() throws InterruptedException {
+    ArchiveHead current = head;
+    if (archiver != null && current.getCheckpointSystemTime() > prunedCheckpointTime) {
       try {
-        checkpoint = uploader.uploadCheckpoint();
-        failuresByTask.remove("checkpoint");
-      } catch (IOException | LogTruncatedException | CompletionException e) {
-        recordFailure("checkpoint", e);
+        archive.deleteExpired(current);
+        prunedCheckpointTime = current.getCheckpointSystemTime();
+        failuresByTask.remove(PRUNING_TASK);
+      } catch (IOException e) {
+        recordFailure(PRUNING_TASK, e);
       }
     }
   }
@@ -116,7 +168,7 @@ public final class ArchiveService implements AutoCloseable {
   }
 
   private void recordFailure(String task, Exception failure) throws InterruptedException {
-    String warning = "cannot write the %s to the archive: %s".formatted(task, failure.getMessage());
+    String warning = "cannot %s the archive: %s".formatted(task, failure.getMessage());
     if (failuresByTask.put(task, warning) == null) {
       LOG.warn("{}", warning);
     }

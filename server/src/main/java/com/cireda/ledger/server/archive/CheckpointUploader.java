@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** Copies the files of every store that the archive lacks, from the nodes that serve them. */
+/** Copies the files of every store that a generation lacks, from the nodes that serve them. */
 final class CheckpointUploader {
   private static final int PART_BYTES = 8 << 20;
 
@@ -37,12 +37,13 @@ final class CheckpointUploader {
     this.checkpoints = checkpoints;
   }
 
-  ArchiveCheckpoint uploadCheckpoint()
+  ArchiveCheckpoint uploadCheckpoint(int generation)
       throws IOException, InterruptedException, LogTruncatedException {
     var checkpoint =
         ArchiveCheckpoint.newBuilder()
             .setClusterId(config.clusterId())
             .setPartitionCount(config.partitionCount())
+            .setGeneration(generation)
             .setMinIndex(Long.MAX_VALUE);
     for (int storeId = Replica.CATALOG_ID; storeId < config.partitionCount(); storeId++) {
       try (RemoteCheckpoints.Checkpoint store = checkpoints.openCheckpoint(storeId)) {
@@ -53,7 +54,7 @@ final class CheckpointUploader {
               .addFilesBuilder()
               .setStoreId(storeId)
               .setName(file.getKey())
-              .addAllPartNames(uploadFile(store, file.getKey(), file.getValue()));
+              .addAllPartNames(uploadFile(generation, store, file.getKey(), file.getValue()));
         }
       }
     }
@@ -66,7 +67,18 @@ final class CheckpointUploader {
         .build();
   }
 
-  private List<String> uploadFile(RemoteCheckpoints.Checkpoint store, String fileName, long size)
+  void requireParts(ArchiveCheckpoint checkpoint) throws IOException {
+    for (ArchiveCheckpoint.StoreFile file : checkpoint.getFilesList()) {
+      for (String partName : file.getPartNamesList()) {
+        if (!archive.hasObject(partName)) {
+          throw new IOException("its object " + partName + " was removed during the upload");
+        }
+      }
+    }
+  }
+
+  private List<String> uploadFile(
+      int generation, RemoteCheckpoints.Checkpoint store, String fileName, long size)
       throws IOException, InterruptedException {
     // Reading also keeps the checkpoint open while the archive already has its files.
     byte[] end = store.readRange(fileName, Math.max(0, size - IDENTIFYING_BYTES), size);
@@ -82,7 +94,7 @@ final class CheckpointUploader {
             : UUID.randomUUID().toString();
     var partNames = new ArrayList<String>();
     for (long offset = 0; offset < size; offset += PART_BYTES) {
-      partNames.add(Archive.formatName("files", fileId + '-' + offset));
+      partNames.add(Archive.formatPartName(generation, fileId, offset));
       if (!archive.hasObject(partNames.getLast())) {
         archive.writeObject(
             partNames.getLast(),

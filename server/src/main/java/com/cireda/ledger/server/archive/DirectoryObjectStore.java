@@ -1,7 +1,10 @@
 package com.cireda.ledger.server.archive;
 
 import com.cireda.ledger.io.file.DurableFiles;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -38,6 +41,17 @@ record DirectoryObjectStore(Path root) implements ObjectStore {
   @Override
   public boolean hasObject(String name) throws IOException {
     return DurableFiles.exists(resolveFile(name));
+  }
+
+  @Override
+  public void deleteBefore(String directory, String firstKept) throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(resolveFile(directory))) {
+      for (Path child : children) {
+        if (String.valueOf(child.getFileName()).compareTo(firstKept) < 0) {
+          MoreFiles.deleteRecursively(child, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+      }
+    }
   }
 
   private Path resolveFile(String name) throws IOException {

@@ -7,7 +7,6 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
-import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,20 +23,25 @@ final class LogArchiver implements AutoCloseable {
   private static final int SEGMENT_BYTES = 8 << 20;
   private static final Duration SEGMENT_DURATION = Duration.ofSeconds(5);
 
-  private final Archive archive;
+  private final SegmentWriter writer;
   private final ReplicatedLog log;
   private final Set<Integer> partitions;
   private final List<ArchiveEntry> entries = new ArrayList<>();
   private ArchiveHead head;
   private LogTail tail;
+  private volatile ArchiveCheckpoint checkpoint = ArchiveCheckpoint.getDefaultInstance();
 
   /** Continues at the archive's head. */
-  LogArchiver(Archive archive, ReplicatedLog log, String historyId, int partitionCount)
+  LogArchiver(SegmentWriter writer, ReplicatedLog log, String historyId, int partitionCount)
       throws IOException {
-    this.archive = archive;
+    this.writer = writer;
     this.log = log;
     partitions = IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
-    head = archive.findHead().orElse(ArchiveHead.newBuilder().setHistoryId(historyId).build());
+    head =
+        writer
+            .archive()
+            .findHead()
+            .orElse(ArchiveHead.newBuilder().setHistoryId(historyId).build());
     if (!head.getHistoryId().equals(historyId)) {
       throw new IOException(
           "it holds historyId %s instead of %s; set a new archiveUrl"
@@ -49,11 +53,23 @@ final class LogArchiver implements AutoCloseable {
     tail = head.getLastIndex() == 0 ? skipToEnd() : log.openTail(head.getLastIndex(), partitions);
   }
 
-  /**
-   * Collects and writes one segment, and returns the new head. The segment gets {@code checkpoint}
-   * if that is new and the archive has all of its entries.
-   */
-  ArchiveHead appendSegment(ArchiveCheckpoint checkpoint) throws IOException, InterruptedException {
+  /** Returns the head, which has no segment if the archive was empty. */
+  ArchiveHead getHead() {
+    return head;
+  }
+
+  /** Offers {@code uploaded} to the next segments. Thread-safe. */
+  void setCheckpoint(ArchiveCheckpoint uploaded) {
+    checkpoint = uploaded;
+  }
+
+  /** Thread-safe. */
+  ArchiveCheckpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Collects and writes one segment, and returns the new head. */
+  ArchiveHead appendSegment() throws IOException, InterruptedException {
     try {
       collectEntries();
     } catch (LogTruncatedException _) {
@@ -70,19 +86,7 @@ final class LogArchiver implements AutoCloseable {
         && entries.getFirst().getSystemTime() != head.getLastSystemTime()) {
       throw createForkException();
     }
-    ArchiveEntry last = entries.getLast();
-    var segment =
-        ArchiveSegment.newBuilder().setPreviousName(head.getSegmentName()).addAllEntries(entries);
-    var next =
-        head.toBuilder().setLastIndex(last.getIndex()).setLastSystemTime(last.getSystemTime());
-    if (checkpoint.getSystemTime() > head.getCheckpointSystemTime()
-        && checkpoint.getMinIndex() >= head.getFirstIndex()
-        && checkpoint.getIndex() <= last.getIndex()) {
-      segment.setCheckpoint(checkpoint);
-      next.setCheckpointSystemTime(checkpoint.getSystemTime());
-    }
-    head = next.setSegmentName(archive.writeSegment(segment.build())).build();
-    archive.writeHead(head);
+    head = writer.writeSegment(head, entries, checkpoint);
     entries.subList(0, entries.size() - 1).clear();
     return head;
   }

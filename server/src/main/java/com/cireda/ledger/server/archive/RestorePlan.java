@@ -9,9 +9,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /**
  * What a restore to one system time reads from an archive.
@@ -27,8 +25,8 @@ public record RestorePlan(
     long systemTime,
     List<CatalogChange> laterAccessChanges) {
   /**
-   * Reads and so verifies the segments from the head back to the last checkpoint before {@code
-   * until}, which defaults to the latest restorable time.
+   * Reads and so verifies the segments between the checkpoints around {@code until}, which defaults
+   * to the latest restorable time.
    */
   public static RestorePlan read(Archive archive, OptionalLong until) throws IOException {
     ArchiveHead head =
@@ -37,11 +35,10 @@ public record RestorePlan(
             .orElseThrow(() -> new IOException("the archive's object head is missing"));
     long maxTime = until.orElse(Long.MAX_VALUE);
     var names = new ArrayDeque<String>();
-    var accessChanges = new TreeMap<Long, CatalogChange>();
     ArchiveCheckpoint checkpoint = null;
     long nextIndex = 0;
     long endTime = 0;
-    for (String name = head.getSegmentName(); !name.isEmpty(); ) {
+    for (String name = findLastSegment(head, maxTime); !name.isEmpty(); ) {
       ArchiveSegment segment = archive.readSegment(name);
       List<ArchiveEntry> entries = segment.getEntriesList();
       if (entries.getLast().getIndex() != nextIndex) {
@@ -52,7 +49,6 @@ public record RestorePlan(
       if (entries.getFirst().getSystemTime() <= maxTime) {
         names.addFirst(name);
       }
-      collectAccessChanges(entries, accessChanges);
       if (checkpoint == null
           && segment.hasCheckpoint()
           && segment.getCheckpoint().getSystemTime() <= maxTime) {
@@ -71,13 +67,29 @@ public record RestorePlan(
             checkpoint,
             List.copyOf(names),
             systemTime,
-            List.copyOf(accessChanges.tailMap(systemTime, false).values()));
+            AccessChanges.readChangesAfter(archive, head, systemTime));
       }
       name = segment.getPreviousName();
     }
-    throw new IOException(
-        "the archive has no complete checkpoint"
-            + (until.isPresent() ? " before " + Transactions.formatTime(maxTime) : " yet"));
+    throw new IOException("the archive lacks the entries of its checkpoint");
+  }
+
+  private static String findLastSegment(ArchiveHead head, long maxTime) throws IOException {
+    if (head.getCheckpointsCount() == 0) {
+      throw new IOException("the archive has no complete checkpoint yet");
+    }
+    if (maxTime < head.getCheckpoints(0).getSystemTime()) {
+      throw new IOException(
+          "the archive cannot restore %s; its earliest time is %s"
+              .formatted(
+                  Transactions.formatTime(maxTime),
+                  Transactions.formatTime(head.getCheckpoints(0).getSystemTime())));
+    }
+    return head.getCheckpointsList().stream()
+        .filter(checkpoint -> checkpoint.getSystemTime() > maxTime)
+        .map(ArchiveHead.Checkpoint::getSegmentName)
+        .findFirst()
+        .orElse(head.getSegmentName());
   }
 
   /** Reads and so verifies the checkpoint's files, and returns their size. */
@@ -89,22 +101,5 @@ public record RestorePlan(
       }
     }
     return byteCount;
-  }
-
-  private static void collectAccessChanges(
-      List<ArchiveEntry> entries, Map<Long, CatalogChange> changesByTime) throws IOException {
-    for (ArchiveEntry entry : entries) {
-      CatalogChange change = CatalogChange.parseFrom(entry.getBroadcast());
-      var access = CatalogChange.newBuilder();
-      if (change.hasCredential()) {
-        access.setCredential(change.getCredential());
-      }
-      if (change.hasSigningKeys()) {
-        access.setSigningKeys(change.getSigningKeys());
-      }
-      if (access.hasCredential() || access.hasSigningKeys()) {
-        changesByTime.put(entry.getSystemTime(), access.build());
-      }
-    }
   }
 }

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.archive;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,7 +17,10 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
 
 /** The objects under {@code s3://BUCKET[/PREFIX][?region=REGION&endpoint=URL]}. */
 final class S3ObjectStore implements ObjectStore {
@@ -79,6 +83,40 @@ final class S3ObjectStore implements ObjectStore {
     return sendRequest(
             name, () -> client.headObject(request -> request.bucket(bucket).key(keyPrefix + name)))
         .isPresent();
+  }
+
+  @Override
+  public void deleteBefore(String directory, String firstKept) throws IOException {
+    String prefix = keyPrefix + directory + '/';
+    var _ =
+        sendRequest(
+            directory,
+            () -> {
+              for (ListObjectsV2Response page :
+                  client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))) {
+                List<ObjectIdentifier> expired =
+                    page.contents().stream()
+                        .filter(object -> object.key().compareTo(prefix + firstKept) < 0)
+                        .map(object -> ObjectIdentifier.builder().key(object.key()).build())
+                        .toList();
+                if (expired.isEmpty()) {
+                  break;
+                }
+                deleteObjects(expired);
+              }
+              return prefix;
+            });
+  }
+
+  private void deleteObjects(List<ObjectIdentifier> objects) {
+    List<S3Error> errors =
+        client
+            .deleteObjects(
+                request -> request.bucket(bucket).delete(delete -> delete.objects(objects)))
+            .errors();
+    if (!errors.isEmpty()) {
+      throw SdkException.create(errors.getFirst().toString(), null);
+    }
   }
 
   @Override

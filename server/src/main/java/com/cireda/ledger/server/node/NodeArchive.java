@@ -59,6 +59,8 @@ final class NodeArchive {
       tasks.schedulePeriodicTask("archive-log", Duration.ZERO, service::archiveEntries);
       tasks.schedulePeriodicTask(
           "archive-checkpoint", Duration.ofSeconds(1), service::archiveCheckpointIfDue);
+      tasks.schedulePeriodicTask(
+          "archive-pruning", Duration.ofSeconds(1), service::deleteExpiredObjects);
     }
   }
 

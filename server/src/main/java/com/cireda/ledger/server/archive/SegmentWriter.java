@@ -1,0 +1,59 @@
+package com.cireda.ledger.server.archive;
+
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.archive.wire.ArchiveEntry;
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import java.io.IOException;
+import java.util.List;
+
+/** Links a new segment into an archive that keeps {@code retentionWeeks}. */
+record SegmentWriter(Archive archive, int retentionWeeks) {
+  /**
+   * Writes {@code entries} and the new head, which it returns. The segment gets {@code checkpoint}
+   * if that is new and the archive has all of its entries. Fails unless {@code head} is still the
+   * archive's.
+   */
+  ArchiveHead writeSegment(
+      ArchiveHead head, List<ArchiveEntry> entries, ArchiveCheckpoint checkpoint)
+      throws IOException {
+    ArchiveEntry last = entries.getLast();
+    int generation = Generations.computeNumber(last.getSystemTime());
+    String name = Archive.createSegmentName(generation);
+    var segment =
+        ArchiveSegment.newBuilder()
+            .setPreviousName(head.getSegmentName())
+            .setPreviousAccessChange(head.getLastAccessChange())
+            .addAllEntries(entries);
+    var next =
+        head.toBuilder()
+            .setSegmentName(name)
+            .setLastIndex(last.getIndex())
+            .setLastSystemTime(last.getSystemTime());
+    Generations.addSegment(next, generation, entries.getFirst().getIndex());
+    for (long systemTime :
+        AccessChanges.extractChanges(entries).tailMap(head.getLastSystemTime() + 1).keySet()) {
+      next.getLastAccessChangeBuilder().setSegmentName(name).setSystemTime(systemTime);
+    }
+    if (checkpoint.getSystemTime() > head.getCheckpointSystemTime()
+        && checkpoint.getMinIndex() >= head.getFirstIndex()
+        && checkpoint.getIndex() <= last.getIndex()
+        && Generations.isRetained(head, checkpoint)) {
+      segment.setCheckpoint(checkpoint);
+      next.setCheckpointSystemTime(checkpoint.getSystemTime())
+          .addCheckpointsBuilder()
+          .setSegmentName(name)
+          .setSystemTime(checkpoint.getSystemTime())
+          .setGeneration(checkpoint.getGeneration())
+          .setMinIndex(checkpoint.getMinIndex());
+      Generations.removeExpired(next, retentionWeeks);
+    }
+    archive.writeSegment(name, segment.build());
+    ArchiveHead stored = archive.findHead().orElse(ArchiveHead.getDefaultInstance());
+    if (!stored.getSegmentName().equals(head.getSegmentName())) {
+      throw new IOException("its head was removed, or replaced by another writer");
+    }
+    archive.writeHead(next.build());
+    return next.build();
+  }
+}
