@@ -50,6 +50,9 @@ syncs:
   # Resuming TLS sessions keeps the hybrid key exchange, and saves a gateway 0.06 ms a sync
   # (journal/gateway.md). Off, because a node's restart ends its sessions. Turn it on to model a day without one.
   resumesTls: false
+  # Shares a pool of open connections among the devices, which saves the handshake (journal/sync-cpu.md).
+  # Off, because a tablet that reconnects has none. Turn it on to measure a sync without its connection.
+  keepsConnections: false
   requestsCharts: false       # As the tablets do. Off, so that results compare with those of earlier releases.
   noteShare: 0                # Actions with a note of about 100 characters.
   unscheduledShare: 0         # Devices that open three unscheduled visits before their first sync.

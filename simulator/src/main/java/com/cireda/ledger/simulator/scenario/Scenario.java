@@ -80,6 +80,7 @@ public record Scenario(
   public record Syncs(
       Client client,
       boolean resumesTls,
+      boolean keepsConnections,
       boolean requestsCharts,
       boolean chart,
       boolean online,

@@ -68,7 +68,7 @@ public final class TabletWorker implements Worker {
         options ->
             options
                 .withGateways(link.getGateways())
-                .withConnections(syncs.online(), eventLoopCount)
+                .withConnections(syncs.online() || syncs.keepsConnections(), eventLoopCount)
                 .withFailover(Duration.ofMillis(syncs.hedgeDelayMillis()), Duration.ZERO)
                 .withTimeouts(
                     isPlain ? PlainClient.ATTEMPT_TIMEOUT : options.timeouts().attempt(),
