@@ -189,6 +189,31 @@ class TabletHandoverTest {
   }
 
   @Test
+  void aLockedTabletsUploadConfirmsNoRecallAndReleasesNoPackage() throws Exception {
+    AdminClient admin = cluster.getAdmin();
+    AdminClient device = connectDevice(id);
+    JsonNode key = device.post("/v1/devices/" + id + "/storage-key", Map.of());
+    var action = Map.of("sequence", 1, "clinicianId", id, "sealed", sealPendingAction(key));
+    cluster.splitMember(id, id, id + "-b");
+    String tracePath = "/v1/identity/changes/" + id + "/trace";
+
+    device.post(
+        "/v1/sealed-actions",
+        Map.of("uploadGrant", key.required("uploadGrant"), "actions", List.of(action)));
+
+    JsonNode contents = admin.get("/v1/devices/" + id);
+    assertThat(contents.required("decidedMemberIds")).map(JsonNode::asText).containsExactly(id);
+    assertThat(contents.required("heldMemberIds")).map(JsonNode::asText).containsExactly(id);
+    JsonNode traced = admin.get(tracePath).requiredAt("/packages/0");
+    assertThat(traced.hasNonNull("recalledAt")).isFalse();
+    assertThat(traced.hasNonNull("confirmedAt")).isFalse();
+
+    tablet.sync();
+    tablet.sync();
+    assertThat(admin.get(tracePath).requiredAt("/packages/0").hasNonNull("confirmedAt")).isTrue();
+  }
+
+  @Test
   void anotherDeviceRelaysTheEncryptedStorageOfARevokedOne(@TempDir Path directory)
       throws Exception {
     var key = new SecretKeySpec(new byte[32], "AES");

@@ -46,12 +46,7 @@ public record CaseloadService(Transactions transactions) {
           LedgerException.Code.NOT_FOUND, "device '" + deviceId + "' is not registered");
     }
     var saved = new SavedActions(snapshot, deviceId);
-    DeviceSync last =
-        saved
-            .streamSyncsSince(0)
-            .findFirst()
-            .map(sync -> DeviceSyncs.resolveLists(snapshot, deviceId, sync))
-            .orElse(null);
+    DeviceSync last = saved.findLastDirectSync();
     var heldIds = new TreeSet<String>();
     var decidedIds = new TreeSet<String>();
     if (last != null) {
@@ -61,11 +56,11 @@ public record CaseloadService(Transactions transactions) {
           .filter(time -> time > 0 && time <= last.getSystemTime())
           .distinct()
           .forEach(time -> heldIds.addAll(listIssued(snapshot.rewindTo(time), deviceId)));
-      saved
-          .streamSyncsSince(last.getSystemTime() - ACTION_RETENTION_MICROS)
-          .forEach(sync -> decidedIds.addAll(sync.getActionMemberIdsList()));
-      decidedIds.removeIf(id -> snapshot.findMember(id) == null);
     }
+    saved
+        .streamSyncsSince(last == null ? 0 : last.getSystemTime() - ACTION_RETENTION_MICROS)
+        .forEach(sync -> decidedIds.addAll(sync.getActionMemberIdsList()));
+    decidedIds.removeIf(id -> snapshot.findMember(id) == null);
     transactions.auditMembers(
         user, "readDevice", Stream.concat(heldIds.stream(), decidedIds.stream()));
     OptionalLong lastSyncAt =

@@ -36,9 +36,17 @@ record SavedActions(Snapshot snapshot, String deviceId) {
 
   /** Whether the device's last sync listed a package. */
   boolean holdsPackages() {
-    Iterator<DeviceSync> syncs = scanSyncs(1);
-    return syncs.hasNext()
-        && DeviceSyncs.resolveLists(snapshot, deviceId, syncs.next()).getHeldPackageIdsCount() > 0;
+    DeviceSync last = findLastDirectSync();
+    return last != null && last.getHeldPackageIdsCount() > 0;
+  }
+
+  /** Returns the last sync that was not relayed, with its lists resolved. */
+  @Nullable DeviceSync findLastDirectSync() {
+    return Streams.stream(scanSyncs(SCAN_ROW_COUNT))
+        .filter(sync -> !sync.getRelayed())
+        .findFirst()
+        .map(sync -> DeviceSyncs.resolveLists(snapshot, deviceId, sync))
+        .orElse(null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.DeviceSync;
@@ -122,6 +123,7 @@ final class SyncPlan {
             .setDeviceId(device.id())
             .addAllActionMemberIds(actionsByMember.keySet());
     record.setDiscardedTime(offer.discardedTime());
+    record.setRelayed(device.generation() == Assignments.RELAY_GENERATION);
     Map<String, String> offeredIds =
         snapshot.getEnvironment().engineVersion() < 4 ? Map.of() : offer.packageIdsByMember();
     if (request.statesCursor()) {

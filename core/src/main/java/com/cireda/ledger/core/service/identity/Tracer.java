@@ -133,6 +133,9 @@ final class Tracer {
             RowScanner.scanRows(
                 scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read));
         for (DeviceSync stored : RowScanner.parseRows(DeviceSync.parser(), rows)) {
+          if (stored.getRelayed()) {
+            continue;
+          }
           DeviceSync sync = DeviceSyncs.resolveLists(snapshot, deviceId, stored);
           var time = OptionalLong.of(sync.getSystemTime());
           recallTimes.putIfAbsent(sync.getDeviceId(), time);
