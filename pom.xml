@@ -37,7 +37,9 @@
     <bouncycastle.version>1.87</bouncycastle.version>
     <caffeine.version>3.3.1</caffeine.version>
     <guava.version>33.7.2-jre</guava.version>
+    <commons-codec.version>1.23.0</commons-codec.version>
     <commons-io.version>2.22.0</commons-io.version>
+    <commons-text.version>1.15.0</commons-text.version>
     <corretto.version>2.5.0</corretto.version>
     <cel.version>0.15.0</cel.version>
     <errorprone.version>2.53.0</errorprone.version>

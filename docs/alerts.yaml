@@ -47,6 +47,15 @@ groups:
         expr: max by (source) (delta(cireda_source_refused_rows[1d])) > 0
         labels: {severity: critical}
         annotations: {summary: "Full charts refused rows of source {{ $labels.source }}"}
+      - alert: CiredaMatchesOpen
+        expr: max by (source) (cireda_source_probable_matches) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} patients of source {{ $labels.source }} are probably members, and wait for a steward"}
+      - alert: CiredaMatcherBehind
+        expr: min(cireda_matcher_lag_seconds) > 1800
+        labels: {severity: warning}
+        annotations: {summary: "Automatic links are {{ $value | humanizeDuration }} behind"}
       - alert: CiredaReviewsOpen
         expr: max(cireda_open_reviews) > 0
         for: 4h

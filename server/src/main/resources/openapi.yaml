@@ -491,10 +491,70 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/DuplicatePage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/identity/candidates:
+    get:
+      operationId: listCandidates
+      summary: Records that may be one person's; patients with a probable member come first, then duplicate members
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/memberFilter"
+        - {name: sourceId, in: query, description: Keeps one source's patients., schema: {type: string}}
+        - {name: grade, in: query, schema: {enum: [probable, possible]}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CandidatePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/identity/counts:
+    get:
+      operationId: getMatchCounts
+      summary: Each source's unlinked and automatically linked patients
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MatchCounts"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/identity/preview:
+    get:
+      operationId: previewMatch
+      summary: Compare a member with an unlinked patient or another member, and list the alerts that a link or merge would change
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - {name: memberId, in: query, required: true, description: The member that would receive the facts., schema: {$ref: "#/components/schemas/Id"}}
+        - {name: sourceId, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: patientId, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: otherMemberId, in: query, description: Instead of a patient., schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MatchPreview"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/identity/links:
+    post:
+      operationId: linkPatients
+      summary: Link patients to members; a refused link does not stop the others
+      security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LinkRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LinkReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/identity/distinctions:
     post:
       operationId: distinguishPatient
-      summary: State that an unlinked patient is not this member; 404 unless they are a probable match
+      summary: State that a member is not an unlinked patient, who must be a candidate, or not another member
       security: [token: [admin, steward]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
@@ -538,9 +598,11 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listMembers
-      summary: Members in id order
+      summary: Members in id order, or a search by name and birth date
       security: [token: [admin, auditor, steward]]
       parameters:
+        - {name: name, in: query, description: "Words of the name, in any order. The last may be incomplete, and with a full birthDate any may.", schema: {type: string}}
+        - {name: birthDate, in: query, description: "A date; with a name, also a year or a month.", schema: {type: string}}
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -1979,7 +2041,7 @@ components:
             type: object
             required: [sharedIdentifier, members]
             properties:
-              sharedIdentifier: {enum: [medicareNumber, socialSecurityNumber]}
+              sharedIdentifier: {$ref: "#/components/schemas/NumberType"}
               members: {type: array, items: {$ref: "#/components/schemas/Member"}}
               omittedCount: {type: integer, description: "Present if over 48 patients have the number: how many are not covered by members."}
     SourceReply:
@@ -2236,12 +2298,102 @@ components:
               facts: {type: array, items: {$ref: "#/components/schemas/Fact"}}
     DistinctionRequest:
       type: object
-      required: [memberId, sourceId, patientId, reason]
+      description: Has either sourceId and patientId, or otherMemberId.
+      required: [memberId, reason]
       properties:
         memberId: {$ref: "#/components/schemas/Id"}
         sourceId: {$ref: "#/components/schemas/Id"}
         patientId: {$ref: "#/components/schemas/Id"}
+        otherMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
+    NumberType:
+      enum: [medicareNumber, socialSecurityNumber]
+    NumberAgreement:
+      enum: [same, different, unknown]
+    Candidate:
+      description: Has either patient or otherMember.
+      type: object
+      required: [grade, score, policyVersion, agreement, member]
+      properties:
+        grade: {enum: [probable, possible, unmatched], description: Only a preview is unmatched.}
+        score: {type: number, minimum: 0, maximum: 1, description: "A rank, not a probability."}
+        policyVersion: {type: integer}
+        agreement:
+          type: object
+          required: [name, birthDate, sex, medicareNumber, socialSecurityNumber]
+          properties:
+            name: {enum: [same, variant, similar, otherFamilyName, unknown, different]}
+            birthDate: {enum: [same, swapped, mistyped, partial, unknown, different]}
+            sex: {enum: [same, partial, unknown, different]}
+            medicareNumber: {$ref: "#/components/schemas/NumberAgreement"}
+            socialSecurityNumber: {$ref: "#/components/schemas/NumberAgreement"}
+        member: {$ref: "#/components/schemas/Member"}
+        otherMember: {$ref: "#/components/schemas/Member"}
+        patient:
+          type: object
+          allOf: [{$ref: "#/components/schemas/Identifier"}, {$ref: "#/components/schemas/Demographics"}]
+          required: [hasFacts]
+          properties:
+            hasFacts: {type: boolean, description: Only a probable patient who has had a fact flags the member.}
+    CandidatePage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [candidates]
+      properties:
+        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}}
+    MatchPreview:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/Candidate"}]
+      required: [factCount, recordsDeath, changes]
+      properties:
+        factCount: {type: integer, description: The effective facts that the member would gain.}
+        recordsDeath: {type: boolean, description: The member would become deceased.}
+        changes: {type: array, items: {$ref: "#/components/schemas/RuleChange"}}
+    MatchCounts:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [sources]
+      properties:
+        sources:
+          type: array
+          items:
+            type: object
+            required: [sourceId, unlinkedCount, probableCount, possibleCount, automaticLinkCount]
+            properties:
+              sourceId: {$ref: "#/components/schemas/Id"}
+              unlinkedCount: {type: integer}
+              probableCount: {type: integer, description: The unlinked patients whose best candidate is probable.}
+              possibleCount: {type: integer}
+              automaticLinkCount: {type: integer}
+    LinkRequest:
+      type: object
+      required: [links, reason]
+      properties:
+        links:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            allOf: [{$ref: "#/components/schemas/Identifier"}]
+            required: [memberId]
+            properties:
+              memberId: {$ref: "#/components/schemas/Id", description: A merged member stands for its survivor.}
+        confirm: {type: boolean, description: "Links also a patient who contradicts the member, or who was stated to be another person."}
+        reason: {type: string}
+    LinkReply:
+      type: object
+      required: [systemTime, links]
+      properties:
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
+        links:
+          description: One per requested link, in order.
+          type: array
+          items:
+            type: object
+            required: [status]
+            properties:
+              status: {enum: [linked, alreadyLinked, refused]}
+              cause: {type: string}
     NoteRequest:
       description: The review of a finding also requires fileUnder or discard.
       type: object
@@ -2273,6 +2425,9 @@ components:
         birthDate: {type: string}
         sex: {type: string}
         deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
+        medicareNumber: {type: string, description: "Links the patients that have it. Only its digest is stored."}
+        socialSecurityNumber: {type: string, description: "Likewise."}
+        removeNumbers: {type: array, items: {$ref: "#/components/schemas/NumberType"}, description: "Removes numbers that earlier enrolments stated."}
         alive: {type: boolean, description: "True removes a recorded death."}
         confirm: {type: boolean, description: "Links an identifier although its waiting facts state demographics that contradict the member, which otherwise gets 409."}
         memberId: {$ref: "#/components/schemas/Id"}
@@ -3266,6 +3421,8 @@ components:
       allOf: [{$ref: "#/components/schemas/Identifier"}]
       properties:
         otherMemberId: {$ref: "#/components/schemas/Id", description: "The member that the identifier came from or went to."}
+        matchedBy: {$ref: "#/components/schemas/NumberType", description: "Present in an automatic link, like policyVersion."}
+        policyVersion: {type: integer}
         stated: {$ref: "#/components/schemas/Demographics", description: "What its source says about the patient, as of asOf."}
     MemberEditPage:
       type: object

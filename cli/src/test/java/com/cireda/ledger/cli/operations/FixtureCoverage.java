@@ -24,8 +24,11 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.InheritedActions;
+import com.cireda.ledger.core.model.LinkRule;
+import com.cireda.ledger.core.model.MatchCounts;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.PatientGrade;
 import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.model.ProviderGrant;
@@ -255,6 +258,11 @@ final class FixtureCoverage {
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
       case UNLINKED_CHARTS, DISTINCT_PATIENTS, OPEN_REVIEW_ROWS, CLOSED_REVIEW_ROWS, LIST_INDEXES ->
           List.of();
+      case MEMBER_INDEX, MATCH_TASKS -> List.of();
+      case PATIENT_GRADES, GRADED_PATIENTS, ENDED_GRADES ->
+          parseMessage(PatientGrade.parser(), value);
+      case MATCH_COUNTS -> parseMessage(MatchCounts.parser(), value);
+      case LINK_RULES -> parseMessage(LinkRule.parser(), value);
       case MATCH_CANDIDATES -> parseMessage(Identifier.parser(), value);
       case FEED -> parseMessage(Decision.parser(), value);
       case WORKLIST -> List.of();

@@ -34,7 +34,7 @@ public final class Catalog {
   private final LostIntervals lostIntervals;
   private final Directory directory;
   private final MergedIdFilter mergedIdFilter;
-  private final ProbableMatches probableMatches;
+  private final MatchIndexes matchIndexes;
   private final IndexBuilds indexBuilds;
   private final Schedule schedule;
   private final Credentials credentials;
@@ -60,7 +60,7 @@ public final class Catalog {
     this.compiler = compiler;
     lostIntervals = new LostIntervals(reader);
     directory = new Directory(reader, cacheSizes);
-    probableMatches = new ProbableMatches(reader, directory, position.systemTime(), cacheSizes);
+    matchIndexes = new MatchIndexes(reader, directory, position.systemTime(), cacheSizes);
     indexBuilds = new IndexBuilds(reader);
     schedule = new Schedule(reader, directory, cacheSizes);
     reviewIndex = new ReviewIndex(reader);
@@ -106,7 +106,7 @@ public final class Catalog {
     List<HolderFacts> routed =
         directory.routeFacts(change.getUnroutedFactsList(), systemTime, environment);
     if (environment.engineVersion() >= 4) {
-      probableMatches.applyChange(
+      matchIndexes.applyChange(
           change, Lists.transform(routed, HolderFacts::getHolder), systemTime, writer);
       indexBuilds.applyChange(change, systemTime, writer);
       change.getRefusalCountsList().forEach(count -> RefusalCounts.put(count, writer));
@@ -169,7 +169,11 @@ public final class Catalog {
   }
 
   public ProbableMatches getProbableMatches() {
-    return probableMatches;
+    return matchIndexes.getProbableMatches();
+  }
+
+  public MatchIndexes getMatchIndexes() {
+    return matchIndexes;
   }
 
   public RefusalCounts getRefusalCounts() {

@@ -9,6 +9,8 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.PatientPair;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -24,8 +26,10 @@ import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,7 @@ public final class Directory {
   private final HistoryCache<Member> memberCache;
   private final Links links;
   private final SourcePatients sourcePatients;
+  private final StrongIdIndex strongIds;
   private final VersionedTable<IdentityChange> changes;
   private final VersionedTable<PatientPair> patientPairs;
   private volatile long linksChangedAt;
@@ -50,12 +55,18 @@ public final class Directory {
     memberCache = new HistoryCache<>(members, cacheSizes.getMemberBytes());
     links = new Links(reader);
     sourcePatients = new SourcePatients(reader);
+    strongIds = new StrongIdIndex(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
     patientPairs = VersionedTable.of(reader, Table.PATIENT_PAIRS, PatientPair.parser());
   }
 
   public @Nullable Member getMember(String memberId, long asOf) {
     return memberCache.get(Keys.encode(memberId), asOf);
+  }
+
+  /** As {@link #getMember}, without evicting a visited member from the cache. */
+  public @Nullable Member readMember(String memberId, long asOf) {
+    return members.get(Keys.encode(memberId), asOf);
   }
 
   /**
@@ -128,6 +139,23 @@ public final class Directory {
 
   public SourcePatients getSourcePatients() {
     return sourcePatients;
+  }
+
+  public StrongIdIndex getStrongIds() {
+    return strongIds;
+  }
+
+  /** Lists the members that stand for {@code holders}. */
+  public Set<String> listMemberIds(StrongIdHolders holders, long asOf) {
+    var memberIds = new LinkedHashSet<String>();
+    for (Identifier identifier : holders.getIdentifiersList()) {
+      Optional.ofNullable(getLinkedMemberId(identifier, asOf)).ifPresent(memberIds::add);
+    }
+    for (String memberId : holders.getMemberIdsList()) {
+      String mergedInto = Objects.requireNonNull(readMember(memberId, asOf)).getMergedInto();
+      memberIds.add(mergedInto.isEmpty() ? memberId : resolveMerges(mergedInto, asOf));
+    }
+    return memberIds;
   }
 
   /** Lists the source's linked patients after {@code afterId}, in key order. */
@@ -214,15 +242,20 @@ public final class Directory {
       links.put(link, systemTime, writer);
       linksChangedAt = systemTime;
     }
-    if (change.getSourcePatientsCount() > 0) {
-      // A replica may or may not see this entry's own links before they are committed.
-      sourcePatients.applyChange(
-          change,
-          systemTime,
-          engineVersion,
-          id -> getHolder(id.getSourceId(), id.getPatientId(), systemTime - 1),
-          writer);
+    StrongIdIndex.Editor earlierIndex = strongIds.new Editor(systemTime);
+    if (engineVersion < 4) {
+      for (SourcePatient patient : change.getSourcePatientsList()) {
+        Identifier id = patient.getIdentifier();
+        earlierIndex.replacePatient(
+            sourcePatients.get(id.getSourceId(), id.getPatientId()),
+            patient,
+            change.hasIdentityChange());
+      }
     }
+    sourcePatients.applyChange(change, systemTime, engineVersion, writer);
+    // A replica may or may not see this entry's own links before they are committed.
+    earlierIndex.writeEarlierHolders(
+        id -> getHolder(id.getSourceId(), id.getPatientId(), systemTime - 1), writer);
     if (change.hasPatientPair()) {
       PatientPair pair = change.getPatientPair();
       patientPairs.put(writer, Keys.encode(pair.getPairId()), systemTime, pair.toByteString());

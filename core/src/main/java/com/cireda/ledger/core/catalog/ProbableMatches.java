@@ -1,23 +1,24 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.MatchPolicy;
-import com.cireda.ledger.core.patient.MatchPolicy.Person;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
+import com.cireda.ledger.core.patient.matching.Comparison;
+import com.cireda.ledger.core.patient.matching.MatchPolicy;
+import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,38 +27,42 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds the unlinked source patients with facts that are probably a member. Only those patients are
- * indexed, and the index only grows: each candidate is compared as of the read's system time.
+ * Finds the unlinked source patients with facts that are probably a member. They are compared as of
+ * the read's system time, so no answer waits for the matcher.
  */
 public final class ProbableMatches {
   private static final int MAX_MATCH_COUNT = 100;
-  private static final int MAX_MERGED_MEMBER_COUNT = 1000;
 
   /** {@code chartCreatedAt} is the system time at which the patient was known to have facts. */
-  public record Match(Identifier identifier, MatchPolicy.Basis basis, long chartCreatedAt) {}
+  public record Match(Identifier identifier, Comparison comparison, long chartCreatedAt) {}
 
   private final KeyValueReader reader;
   private final Directory directory;
+  private final PatientIndex patients;
   private final UnmatchedMemberCache unmatchedMembers;
-  private volatile boolean isEmpty;
+  private volatile boolean hasUnlinkedCharts;
 
   ProbableMatches(
-      KeyValueReader reader, Directory directory, long openedAt, CacheSizes cacheSizes) {
+      KeyValueReader reader,
+      Directory directory,
+      PatientIndex patients,
+      long openedAt,
+      CacheSizes cacheSizes) {
     this.reader = reader;
     this.directory = directory;
+    this.patients = patients;
     unmatchedMembers = new UnmatchedMemberCache(openedAt, cacheSizes.getMemberCount());
-    isEmpty = reader.scan(Table.MATCH_CANDIDATES, Keys.FIRST, Keys.LAST, 1, false).isEmpty();
+    hasUnlinkedCharts =
+        !reader.scan(Table.UNLINKED_CHARTS, Keys.FIRST, Keys.LAST, 1, false).isEmpty();
   }
 
   /** Returns whether {@link #listMatches} would read the store for this member. */
   public boolean needsReads(String memberId, long asOf) {
-    Member member = isEmpty ? null : directory.getProfile(memberId, asOf, Set.of());
-    return member != null && mayHaveMatches(member, asOf);
+    return mayHaveMatches(memberId, asOf) && directory.getProfile(memberId, asOf, Set.of()) != null;
   }
 
-  /** Ignores the identifiers of {@code member}. */
-  public boolean mayHaveMatches(Member member, long asOf) {
-    return !isEmpty && !unmatchedMembers.contains(member, asOf);
+  public boolean mayHaveMatches(String memberId, long asOf) {
+    return hasUnlinkedCharts && !patients.isEmpty() && !unmatchedMembers.contains(memberId, asOf);
   }
 
   /** Caches the absence of matches ahead of the member's syncs. */
@@ -68,34 +73,44 @@ public final class ProbableMatches {
   }
 
   public List<Match> listMatches(Member member, long asOf) {
-    if (!mayHaveMatches(member, asOf)) {
+    if (!mayHaveMatches(member.getMemberId(), asOf)) {
       return List.of();
     }
-    List<String> strongIds =
-        directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf).stream()
-            .flatMap(patient -> patient.getStrongIdsList().stream())
-            .toList();
-    // A source may know the person by the name or birth date of a merged member.
-    List<Demographics> identities =
-        Streams.stream(directory.iterateMergeTree(member, asOf))
-            .limit(MAX_MERGED_MEMBER_COUNT)
-            .map(Member::getDemographics)
+    var identity = MemberIdentity.of(directory, member, asOf);
+    List<String> dateKeys =
+        identity.persons().stream()
+            .flatMap(person -> BlockingKeys.listDateKeys(person).stream())
             .distinct()
             .toList();
-    var matchedIds = new HashSet<Identifier>();
     List<Match> matches =
-        identities.stream()
-            .flatMap(identity ->
-                streamMatches(member.getMemberId(), Person.of(identity, strongIds), asOf))
-            .filter(match -> matchedIds.add(match.identifier()))
+        Stream.concat(
+                identity.getStrongIds().stream()
+                    .map(id -> directory.getStrongIds().getHolders(id, asOf))
+                    .filter(holders -> holders.getOmittedCount() == 0)
+                    .flatMap(holders -> holders.getIdentifiersList().stream()),
+                dateKeys.stream().flatMap(key -> patients.streamPatients(key, asOf)))
+            .distinct()
+            .flatMap(id -> findMatch(identity, id, asOf).stream())
             .limit(MAX_MATCH_COUNT)
             .toList();
-    // The cache is invalidated only by the member's own birth date.
-    if (matches.isEmpty()
-        && identities.stream().map(Demographics::getBirthDate).distinct().count() == 1) {
-      unmatchedMembers.add(member, asOf);
+    if (matches.isEmpty()) {
+      unmatchedMembers.addMember(
+          member.getMemberId(),
+          Iterables.concat(identity.memberIds(), identity.getStrongIds(), dateKeys),
+          asOf);
     }
     return matches;
+  }
+
+  /** Returns whether the patient was known to have had a fact by {@code asOf}, while unlinked. */
+  public boolean hasFacts(Identifier identifier, long asOf) {
+    return findChartTime(identifier) <= asOf;
+  }
+
+  private long findChartTime(Identifier identifier) {
+    byte[] createdAt =
+        reader.get(Table.UNLINKED_CHARTS, Keys.encode(Keys.formatHolder(identifier)));
+    return createdAt == null ? Long.MAX_VALUE : Keys.decodeNumber(createdAt);
   }
 
   /** Returns whether facts for {@code holder} must be reported in {@code unlinked_holders}. */
@@ -123,116 +138,79 @@ public final class ProbableMatches {
   }
 
   /** Returns whether a steward had stated by {@code asOf} that the two are different people. */
-  public boolean isDistinct(String memberId, Identifier identifier, long asOf) {
-    byte[] statedAt = reader.get(Table.DISTINCT_PATIENTS, encodePair(memberId, identifier));
+  public boolean isDistinct(MemberIdentity identity, Identifier identifier, long asOf) {
+    String holder = Keys.formatHolder(identifier);
+    return identity.memberIds().stream().anyMatch(id -> hasDistinction(id, holder, asOf));
+  }
+
+  /** As {@link #isDistinct}, for two members. */
+  public boolean areDistinct(MemberIdentity first, MemberIdentity second, long asOf) {
+    return Lists.cartesianProduct(first.memberIds(), second.memberIds()).stream()
+        .anyMatch(pair -> hasDistinction(Collections.min(pair), Collections.max(pair), asOf));
+  }
+
+  private boolean hasDistinction(String memberId, String holder, long asOf) {
+    byte[] statedAt = reader.get(Table.DISTINCT_PATIENTS, Keys.encode(memberId, holder));
     return statedAt != null && Keys.decodeNumber(statedAt) <= asOf;
   }
 
-  private Stream<Match> streamMatches(String memberId, Person person, long asOf) {
-    return MatchPolicy.listBlockingKeys(person).stream()
-        .flatMap(blockingKey -> streamCandidates(blockingKey, asOf))
-        .distinct()
-        .flatMap(id -> findMatch(memberId, person, id, asOf).stream());
-  }
-
-  private Stream<Identifier> streamCandidates(String blockingKey, long asOf) {
-    byte[] prefix = Keys.encode(blockingKey);
-    if (reader.get(Table.MATCH_CANDIDATES, prefix) == null) {
-      return Stream.empty();
-    }
-    Iterable<Row> rows =
-        RowScanner.scanRows(
-            reader,
-            Table.MATCH_CANDIDATES,
-            Keys.getSuccessor(prefix),
-            Keys.append(prefix, asOf + 1),
-            false);
-    return Streams.stream(rows).map(row -> Messages.parse(Identifier.parser(), row.value()));
-  }
-
-  private Optional<Match> findMatch(String memberId, Person member, Identifier id, long asOf) {
-    if (directory.getLinkedMemberId(id, asOf) != null || isDistinct(memberId, id, asOf)) {
+  private Optional<Match> findMatch(MemberIdentity identity, Identifier id, long asOf) {
+    long createdAt =
+        directory.getLinkedMemberId(id, asOf) == null ? findChartTime(id) : Long.MAX_VALUE;
+    if (createdAt > asOf) {
       return Optional.empty();
     }
-    byte[] createdAt = reader.get(Table.UNLINKED_CHARTS, Keys.encode(Keys.formatHolder(id)));
-    return MatchPolicy.findMatch(
-            member, toPerson(directory.getSourcePatients().getVersion(id, asOf)))
-        .map(basis -> new Match(id, basis, Keys.decodeNumber(Objects.requireNonNull(createdAt))));
+    Comparison comparison =
+        identity.compareWith(Person.of(directory.getSourcePatients().getVersion(id, asOf)));
+    return MatchPolicy.gradeComparison(comparison) == MatchGrade.PROBABLE
+            && !isDistinct(identity, id, asOf)
+        ? Optional.of(new Match(id, comparison, createdAt))
+        : Optional.empty();
   }
 
-  /** {@code routedHolders} are those of the entry's facts that the catalog routed. */
-  void applyChange(
+  /** Returns the patients that have their first facts, given those that the catalog routed. */
+  Set<Identifier> applyChange(
       CatalogChange change, List<String> routedHolders, long systemTime, KeyValueWriter writer) {
-    var newHolders = new LinkedHashSet<>(change.getUnlinkedHoldersList());
-    newHolders.addAll(routedHolders);
-    newHolders.removeIf(holder -> !isNewUnlinkedChart(holder));
-    var patients = new LinkedHashMap<String, SourcePatient>();
-    for (String holder : newHolders) {
-      writer.put(Table.UNLINKED_CHARTS, Keys.encode(holder), Keys.encode(systemTime));
-      patients.put(holder, getStoredPatient(holder));
-    }
-    for (SourcePatient patient : change.getSourcePatientsList()) {
-      String memberId = directory.getLinkedMemberId(patient.getIdentifier(), systemTime - 1);
-      String holder = Keys.formatHolder(patient.getIdentifier());
-      if (memberId != null) {
-        unmatchedMembers.invalidateMember(memberId, systemTime);
-      } else if (newHolders.contains(holder) || !isNewUnlinkedChart(holder)) {
-        patients.put(holder, patient);
+    var newCharts = new LinkedHashSet<Identifier>();
+    for (String holder : Iterables.concat(change.getUnlinkedHoldersList(), routedHolders)) {
+      if (isNewUnlinkedChart(holder)) {
+        String[] ids = holder.split("\0", 2);
+        if (newCharts.add(
+            Identifier.newBuilder().setSourceId(ids[0]).setPatientId(ids[1]).build())) {
+          hasUnlinkedCharts = true;
+          writer.put(Table.UNLINKED_CHARTS, Keys.encode(holder), Keys.encode(systemTime));
+        }
       }
     }
-    patients.forEach((holder, patient) ->
-        indexPatient(
-            patient,
-            newHolders.contains(holder)
-                ? SourcePatient.getDefaultInstance()
-                : getStoredPatient(holder),
-            systemTime,
-            writer));
-    for (Member member : change.getMembersList()) {
-      unmatchedMembers.invalidateMember(member.getMemberId(), systemTime);
+    change.getMembersList().forEach(member -> invalidateKey(member.getMemberId(), systemTime));
+    if (change.hasDistinctPatient()) {
+      Link pair = change.getDistinctPatient();
+      addDistinction(
+          pair.getMemberId(), Keys.formatHolder(pair.getIdentifier()), systemTime, writer);
     }
-    Link pair = change.getDistinctPatient();
-    if (change.hasDistinctPatient()
-        && !isDistinct(pair.getMemberId(), pair.getIdentifier(), systemTime)) {
-      writer.put(
-          Table.DISTINCT_PATIENTS,
-          encodePair(pair.getMemberId(), pair.getIdentifier()),
-          Keys.encode(systemTime));
+    List<String> memberIds = change.getDistinctMemberIdsList();
+    if (!memberIds.isEmpty()) {
+      addDistinction(Collections.min(memberIds), Collections.max(memberIds), systemTime, writer);
     }
+    return newCharts;
   }
 
-  private void indexPatient(
-      SourcePatient patient, SourcePatient indexed, long systemTime, KeyValueWriter writer) {
-    Person person = toPerson(patient);
-    Person indexedPerson = toPerson(indexed);
-    if (person.birthDate().isEmpty() || person.equals(indexedPerson)) {
-      return;
-    }
-    unmatchedMembers.invalidateBirthDate(person.birthDate(), systemTime);
-    List<String> indexedKeys = MatchPolicy.listBlockingKeys(indexedPerson);
-    for (String blockingKey : MatchPolicy.listBlockingKeys(person)) {
-      if (!indexedKeys.contains(blockingKey)) {
-        isEmpty = false;
-        writer.put(Table.MATCH_CANDIDATES, Keys.encode(blockingKey), new byte[0]);
-        writer.put(
-            Table.MATCH_CANDIDATES,
-            Keys.append(
-                Keys.encode(blockingKey, systemTime), Keys.formatHolder(patient.getIdentifier())),
-            patient.getIdentifier().toByteArray());
-      }
+  private void addDistinction(
+      String memberId, String holder, long systemTime, KeyValueWriter writer) {
+    if (!hasDistinction(memberId, holder, systemTime)) {
+      writer.put(Table.DISTINCT_PATIENTS, Keys.encode(memberId, holder), Keys.encode(systemTime));
     }
   }
 
-  private static Person toPerson(SourcePatient patient) {
-    return Person.of(patient.getCurrent(), patient.getStrongIdsList());
+  /** {@code key} is a member id, a strong identifier or a blocking key. */
+  void invalidateKey(String key, long systemTime) {
+    unmatchedMembers.invalidateKey(key, systemTime);
   }
 
-  private SourcePatient getStoredPatient(String holder) {
-    String[] ids = holder.split("\0", 2);
-    return directory.getSourcePatients().get(ids[0], ids[1]);
-  }
-
-  private static byte[] encodePair(String memberId, Identifier identifier) {
-    return Keys.encode(memberId, Keys.formatHolder(identifier));
+  /** Invalidates the members that an unlinked patient with facts may now match. */
+  void invalidateMatches(Person patient, long systemTime) {
+    for (String key : Iterables.concat(patient.strongIds(), BlockingKeys.listDateKeys(patient))) {
+      invalidateKey(key, systemTime);
+    }
   }
 }

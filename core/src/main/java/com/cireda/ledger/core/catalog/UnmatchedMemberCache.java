@@ -1,55 +1,64 @@
 package com.cireda.ledger.core.catalog;
 
-import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The members without a probable match, so that their repeated syncs read no store. */
 final class UnmatchedMemberCache {
 
-  private static final int SLOT_COUNT = 1 << 16;
-  private static final int DATE_LENGTH = "1950-01-02".length();
+  private static final int SLOT_COUNT = 1 << 18;
 
-  private final Cache<String, Long> checkTimes;
+  /** {@code slots} are those of the keys whose change can give the member a match. */
+  private static final class Check {
+    final long systemTime;
+    final int[] slots;
 
-  /** By the hash of a member id or birth date, the time of the last change that can add a match. */
+    Check(long systemTime, int[] slots) {
+      this.systemTime = systemTime;
+      this.slots = slots;
+    }
+  }
+
+  private final Cache<String, Check> checks;
+
+  /** By the hash of a key, the system time of its last change. */
   private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);
 
-  private volatile long allChangedAt;
+  private final long openedAt;
 
   UnmatchedMemberCache(long openedAt, long maxMemberCount) {
-    checkTimes = CacheBuilder.newBuilder().maximumSize(maxMemberCount).build();
-    allChangedAt = openedAt;
+    checks = CacheBuilder.newBuilder().maximumSize(maxMemberCount).build();
+    this.openedAt = openedAt;
   }
 
-  boolean contains(Member member, long asOf) {
-    Long checkedAt = checkTimes.getIfPresent(member.getMemberId());
-    return checkedAt != null
-        && checkedAt <= asOf
-        && checkedAt >= allChangedAt
-        && checkedAt >= changeTimes.get(getSlot(member.getMemberId()))
-        && checkedAt >= changeTimes.get(getSlot(member.getDemographics().getBirthDate()));
-  }
-
-  void add(Member member, long asOf) {
-    if (member.getDemographics().getBirthDate().length() == DATE_LENGTH) {
-      checkTimes.asMap().merge(member.getMemberId(), asOf, Math::max);
+  boolean contains(String memberId, long asOf) {
+    Check check = checks.getIfPresent(memberId);
+    if (check == null || check.systemTime > asOf || check.systemTime < openedAt) {
+      return false;
     }
-  }
-
-  void invalidateMember(String memberId, long systemTime) {
-    changeTimes.set(getSlot(memberId), systemTime);
-  }
-
-  /** A partial {@code birthDate} agrees with many full ones. */
-  void invalidateBirthDate(String birthDate, long systemTime) {
-    if (birthDate.length() == DATE_LENGTH) {
-      changeTimes.set(getSlot(birthDate), systemTime);
-    } else {
-      allChangedAt = systemTime;
+    for (int slot : check.slots) {
+      if (changeTimes.get(slot) > check.systemTime) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  void addMember(String memberId, Iterable<String> keys, long asOf) {
+    int[] slots = Streams.stream(keys).mapToInt(UnmatchedMemberCache::getSlot).toArray();
+    checks
+        .asMap()
+        .merge(
+            memberId,
+            new Check(asOf, slots),
+            (stored, added) -> stored.systemTime > added.systemTime ? stored : added);
+  }
+
+  void invalidateKey(String key, long systemTime) {
+    changeTimes.set(getSlot(key), systemTime);
   }
 
   private static int getSlot(String key) {

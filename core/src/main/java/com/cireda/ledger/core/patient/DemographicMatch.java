@@ -1,8 +1,12 @@
 package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.text.Normalizer;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +18,12 @@ import java.util.stream.Stream;
 public record DemographicMatch(Agreement name, Agreement birthDate, Agreement sex) {
   private static final Pattern IGNORED_IN_NAME = Pattern.compile("[\\p{M}'’]");
   private static final Pattern NAME_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}]+");
+  private static final CharMatcher PLAIN_NAME_CHARACTER =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.is(' '))
+          .precomputed();
+  private static final Splitter SPACE_SPLITTER = Splitter.on(' ').omitEmptyStrings();
   private static final int DATE_LENGTH = "1950-01-02".length();
 
   /** {@code PARTIAL} is a shared word of a name, or a date that fits a year or month. */
@@ -87,7 +97,7 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
     return Collections.disjoint(firstWords, secondWords) ? Agreement.DIFFERENT : Agreement.PARTIAL;
   }
 
-  static Agreement compareDates(String first, String second) {
+  public static Agreement compareDates(String first, String second) {
     int length = Math.min(first.length(), second.length());
     if (length == 0) {
       return Agreement.UNKNOWN;
@@ -99,7 +109,7 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
   }
 
   /** A member's sex is free text, and only female and male exclude each other. */
-  static Agreement compareSexes(String first, String second) {
+  public static Agreement compareSexes(String first, String second) {
     String firstCode = normalizeSex(first);
     String secondCode = normalizeSex(second);
     if (firstCode.isEmpty() || secondCode.isEmpty()) {
@@ -123,11 +133,20 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
   }
 
   static Set<String> splitName(String name) {
+    return new HashSet<>(listWords(name));
+  }
+
+  /** Returns the words in lower case, without accents and apostrophes. */
+  public static List<String> listWords(String name) {
+    if (PLAIN_NAME_CHARACTER.matchesAllOf(name)) {
+      // The catalog indexes each new member, and this is several times faster than the patterns.
+      return SPACE_SPLITTER.splitToList(name.toLowerCase(Locale.ROOT));
+    }
     String folded =
         IGNORED_IN_NAME.matcher(Normalizer.normalize(name, Normalizer.Form.NFKD)).replaceAll("");
     return NAME_SEPARATOR
         .splitAsStream(folded.toLowerCase(Locale.ROOT))
         .filter(word -> !word.isEmpty())
-        .collect(Collectors.toSet());
+        .toList();
   }
 }

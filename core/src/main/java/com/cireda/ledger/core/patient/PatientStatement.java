@@ -2,10 +2,12 @@ package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * What one record of a source says about its patient.
@@ -77,13 +79,28 @@ public record PatientStatement(
     return vitalStatus == VitalStatus.UNKNOWN || vitalStatus == VitalStatus.ALIVE;
   }
 
-  /** Returns empty for a placeholder such as 999-99-9999. The value itself is never stored. */
+  /**
+   * Returns empty for a placeholder such as 999-99-9999, or XXX-XX-1234. The value itself is never
+   * stored.
+   */
   public static Optional<String> formatStrongId(String type, String value) {
     String normalized = value.replaceAll("[^\\p{Alnum}]", "").toUpperCase(Locale.ROOT);
-    if (normalized.length() < 9 || normalized.chars().distinct().count() == 1) {
+    if (normalized.length() < 9
+        || normalized.chars().distinct().count() == 1
+        || normalized.chars().noneMatch(Character::isDigit)
+        || normalized.startsWith("XXX")) {
       return Optional.empty();
     }
     return Optional.of(type + ':' + Keys.computeDigest(normalized));
+  }
+
+  /**
+   * Returns one strong identifier per type, in order of type. {@code preferred} takes precedence.
+   */
+  public static List<String> mergeStrongIds(List<String> preferred, List<String> others) {
+    var strongIdsByType = new TreeMap<String, String>();
+    Iterables.concat(others, preferred).forEach(id -> strongIdsByType.put(getStrongIdType(id), id));
+    return List.copyOf(strongIdsByType.values());
   }
 
   public static String getStrongIdType(String strongId) {

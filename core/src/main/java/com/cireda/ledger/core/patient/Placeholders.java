@@ -1,9 +1,12 @@
 package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.storage.Keys;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Recognizes the demographics that systems write in place of unknown ones. */
 public final class Placeholders {
@@ -33,7 +36,35 @@ public final class Placeholders {
           "(?i)(john|jane) doe|doe,? (john|jane)|test (test|patient)|.*\\b(trauma|baby ?(boy|girl))\\b.*");
   private static final Set<String> UNIX_EPOCH_DATES = Set.of("1969-12-31", "1970-01-01");
 
+  /** Sequences, and the numbers of specimen Social Security cards. */
+  private static final Set<String> NUMBER_DIGESTS =
+      Stream.of(
+              "012345678",
+              "123456789",
+              "987654321",
+              "1234567890",
+              "123456789A",
+              "078051120",
+              "219099999")
+          .map(Keys::computeDigest)
+          .collect(Collectors.toUnmodifiableSet());
+
   private Placeholders() {}
+
+  /** {@code strongId} is as {@link PatientStatement#formatStrongId} writes it. */
+  public static boolean isStrongId(String strongId) {
+    return NUMBER_DIGESTS.contains(strongId.substring(strongId.indexOf(':') + 1));
+  }
+
+  /** Returns whether {@code name} is a usual placeholder that real people have too. */
+  public static boolean isPossibleName(String name) {
+    return POSSIBLE_NAME.matcher(name).matches();
+  }
+
+  /** As {@link #isPossibleName}, for a birth date. */
+  public static boolean isPossibleBirthDate(String birthDate) {
+    return UNIX_EPOCH_DATES.contains(birthDate);
+  }
 
   /** Returns {@code stated} without the values, and the words of a name, that describe nobody. */
   public static Demographics removePlaceholders(Demographics stated) {
@@ -55,8 +86,8 @@ public final class Placeholders {
   /** Returns whether {@code field} has a usual placeholder that real people have too. */
   static boolean mayBePlaceholder(DemographicField field, Demographics stated) {
     return switch (field) {
-      case NAME -> POSSIBLE_NAME.matcher(stated.getName()).matches();
-      case BIRTH_DATE -> UNIX_EPOCH_DATES.contains(stated.getBirthDate());
+      case NAME -> isPossibleName(stated.getName());
+      case BIRTH_DATE -> isPossibleBirthDate(stated.getBirthDate());
       case SEX -> false;
     };
   }

@@ -21,6 +21,11 @@ public final class ClaimKeys {
     return addText(addText('i', identifier.getSourceId()), identifier.getPatientId());
   }
 
+  /** Exclusive for changing who has the number, and shared for a link that rests on it. */
+  public static long hashStrongId(String strongId) {
+    return addText('n', strongId);
+  }
+
   /** Shared by batches that append to an unlinked holder, and exclusive for linking it. */
   public static long hashUnlinkedChart(String holder) {
     return addText('u', holder);

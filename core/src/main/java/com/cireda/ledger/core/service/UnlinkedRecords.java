@@ -16,7 +16,10 @@ final class UnlinkedRecords {
 
   static List<UnknownRecords.Item> listRecords(Snapshot snapshot, Member member) {
     Demographics person = member.getDemographics();
-    if (!snapshot.catalog().getProbableMatches().mayHaveMatches(member, snapshot.asOf())
+    if (!snapshot
+            .catalog()
+            .getProbableMatches()
+            .mayHaveMatches(member.getMemberId(), snapshot.asOf())
         || !member.getMergedInto().isEmpty()
         || (person.hasDeceasedAt() && person.getDeceasedAt() <= snapshot.asOf())) {
       return List.of();
@@ -30,11 +33,10 @@ final class UnlinkedRecords {
   }
 
   private static UnknownRecords.Item toRecord(ProbableMatches.Match match) {
-    String sharedField =
-        switch (match.basis()) {
-          case STRONG_IDENTIFIER -> "Medicare or Social Security number";
-          case NAME -> "name";
-        };
+    String evidence =
+        match.comparison().sameIdTypes().isEmpty()
+            ? "name and birth date"
+            : "Medicare or Social Security number";
     return UnknownRecords.Item.newBuilder()
         .setReason(UnknownRecords.Item.Reason.UNLINKED_PATIENT)
         .setFact(
@@ -46,8 +48,8 @@ final class UnlinkedRecords {
                 .setValidFrom(match.chartCreatedAt())
                 .setSystemTime(match.chartCreatedAt())
                 .setDisplay(
-                    "Patient %s has this member's %s and birth date, but their records are not in this chart. A steward must link or distinguish them"
-                        .formatted(match.identifier().getPatientId(), sharedField)))
+                    "Patient %s is probably this member, by %s, but their records are not in this chart. A steward must link or distinguish them"
+                        .formatted(match.identifier().getPatientId(), evidence)))
         .build();
   }
 }

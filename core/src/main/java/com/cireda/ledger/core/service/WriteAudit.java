@@ -2,7 +2,6 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Credential;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,21 +85,11 @@ public final class WriteAudit {
       return;
     }
     AuditRecord planned = proposal.removeAudit();
-    var summary = new WriteSummary(snapshot, proposal);
-    List<String> memberIds = summary.listMemberIds();
-    AuditRecord.Builder record =
-        planned == null
-            ? template.toBuilder()
-                .setDetail(summary.describeWrite(template.getDetail(), memberIds.size()))
-            : planned.toBuilder();
-    if (record.getMemberId().isEmpty() && record.getMemberIdsCount() == 0) {
-      if (memberIds.size() == 1) {
-        record.setMemberId(memberIds.getFirst());
-      } else {
-        record.addAllMemberIds(memberIds);
-      }
-    }
-    putRecord(snapshot, proposal, record.setChangeId(summary.getChangeId()).build());
+    putRecord(
+        snapshot,
+        proposal,
+        new WriteSummary(snapshot, proposal)
+            .completeRecord((planned == null ? template : planned).toBuilder(), planned == null));
   }
 
   private static Proposal putRecord(Snapshot snapshot, Proposal proposal, AuditRecord record) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Link;
@@ -7,23 +8,27 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads from a planned entry what its audit record says: whom it concerns and what it changes. */
-final class WriteSummary {
+public final class WriteSummary {
   private static final int MAX_LISTED_COUNT = 10;
 
   private final Snapshot snapshot;
   private final Proposal proposal;
   private final CatalogChange change;
 
-  WriteSummary(Snapshot snapshot, Proposal proposal) {
+  public WriteSummary(Snapshot snapshot, Proposal proposal) {
     this.snapshot = snapshot;
     this.proposal = proposal;
     change =
@@ -31,13 +36,30 @@ final class WriteSummary {
             proposal.buildCatalogChange(), CatalogChange.getDefaultInstance());
   }
 
-  String getChangeId() {
+  /** Adds the members and, if {@code describesWrite}, appends the changes to the detail. */
+  public AuditRecord completeRecord(AuditRecord.Builder record, boolean describesWrite) {
+    List<String> memberIds = listMemberIds();
+    if (describesWrite) {
+      record.setDetail(describeWrite(record.getDetail(), memberIds.size()));
+    }
+    if (record.getMemberId().isEmpty() && record.getMemberIdsCount() == 0) {
+      if (memberIds.size() == 1) {
+        record.setMemberId(memberIds.getFirst());
+      } else {
+        record.addAllMemberIds(memberIds);
+      }
+    }
+    return record.setChangeId(getChangeId()).build();
+  }
+
+  private String getChangeId() {
     return change.getIdentityChange().getChangeId();
   }
 
-  List<String> listMemberIds() {
+  private List<String> listMemberIds() {
     var holders = new LinkedHashSet<String>();
     change.getMembersList().forEach(member -> holders.add(member.getMemberId()));
+    holders.addAll(change.getDistinctMemberIdsList());
     change.getSourcePatientsList().forEach(patient -> holders.add(patient.getMemberId()));
     for (Visit visit : change.getVisitsList()) {
       holders.add(visit.getMemberId());
@@ -64,15 +86,12 @@ final class WriteSummary {
   }
 
   /** Names changed fields, but not their values, which the member's history has. */
-  String describeWrite(String target, int memberCount) {
+  private String describeWrite(String target, int memberCount) {
     Stream<String> edits =
         change.hasIdentityChange()
             ? Stream.of(getChangeId() + ": " + change.getIdentityChange().getReason())
             : change.getMembersList().stream().flatMap(this::describeEdits);
-    Stream<String> links =
-        change.getLinksList().stream()
-            .map(Link::getIdentifier)
-            .map(id -> "linked " + id.getSourceId() + '/' + id.getPatientId());
+    Stream<String> links = change.getLinksList().stream().map(WriteSummary::describeLink);
     Stream<String> visits =
         change.getVisitsList().stream()
             .map(visit ->
@@ -100,6 +119,17 @@ final class WriteSummary {
             : "");
   }
 
+  private static String describeLink(Link link) {
+    return "linked "
+        + link.getIdentifier().getSourceId()
+        + '/'
+        + link.getIdentifier().getPatientId()
+        + (link.hasRule()
+            ? " by %s under match policy %s"
+                .formatted(link.getRule().getIdentifierType(), link.getRule().getPolicyVersion())
+            : "");
+  }
+
   private Stream<String> describeEdits(Member member) {
     Member previous = snapshot.findMember(member.getMemberId());
     if (previous == null) {
@@ -107,8 +137,15 @@ final class WriteSummary {
     }
     Demographics before = previous.getDemographics();
     Demographics after = member.getDemographics();
-    return Demographics.getDescriptor().getFields().stream()
-        .filter(field -> !before.getField(field).equals(after.getField(field)))
-        .map(field -> "changed " + field.getJsonName());
+    return Stream.concat(
+            Demographics.getDescriptor().getFields().stream()
+                .filter(field -> !before.getField(field).equals(after.getField(field)))
+                .map(FieldDescriptor::getJsonName),
+            Sets.symmetricDifference(
+                    Set.copyOf(previous.getStrongIdsList()), Set.copyOf(member.getStrongIdsList()))
+                .stream()
+                .map(PatientStatement::getStrongIdType)
+                .sorted())
+        .map(field -> "changed " + field);
   }
 }

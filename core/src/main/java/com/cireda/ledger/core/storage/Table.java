@@ -121,6 +121,20 @@ public enum Table {
    * Catalog: member and holder to the system time at which they were stated to be different people.
    */
   DISTINCT_PATIENTS(102),
+  /** Catalog: a key of {@code MemberQuery} and a member, with no value. */
+  MEMBER_INDEX(80),
+  /** Catalog: unlinked identifier to its latest {@code PatientGrade}. */
+  PATIENT_GRADES(81),
+  /** Catalog: grade and identifier to the {@code PatientGrade} of each patient with a candidate. */
+  GRADED_PATIENTS(82),
+  /** Catalog: system time and key to the row that then left {@link #GRADED_PATIENTS}. */
+  ENDED_GRADES(83),
+  /** Catalog: source to its latest {@code MatchCounts}, and with a system time to those of then. */
+  MATCH_COUNTS(84),
+  /** Catalog: system time and number to an open {@code MatchTask}, after one row with a cursor. */
+  MATCH_TASKS(85),
+  /** Catalog: identifier to the {@code LinkRule} of its automatic link. */
+  LINK_RULES(86),
   /** Catalog: index number to its latest {@code IndexBuild}. */
   INDEX_BUILDS(103),
   /** Catalog: each indexed key of {@link #REVIEWS} with open items to their count. */

@@ -2,8 +2,10 @@ package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.LinkRule;
 import com.cireda.ledger.core.model.Member;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One change of a member's demographics or identifiers.
@@ -24,6 +26,8 @@ public record MemberEdit(
    *
    * @param otherMemberId the member that it came from or went to; empty if it was unlinked
    * @param stated what its source says about the patient
+   * @param rule present for an automatic link
    */
-  public record Move(Identifier identifier, String otherMemberId, Demographics stated) {}
+  public record Move(
+      Identifier identifier, String otherMemberId, Demographics stated, Optional<LinkRule> rule) {}
 }

@@ -59,10 +59,15 @@ class ProbableMatchTest {
     "Rose Okafor, 1941-11-23, '', false",
     "Okafor, 1941-11-23, '', false",
     "Ruth Ann Okafor, 1941, '', false",
-    "Ruth Ann Okafor, 1941-11-24, 4HX2KM7WP19, false",
-    "Ruth Ann Okafor, '', 4HX2KM7WP19, false"
+    "Ruth Ann Okafor, 1941-11-24, 4HX2KM7WP19, true",
+    "Ruth Ann Okafor, '', 4HX2KM7WP19, true",
+    "Ruthie Okafro, 1941-11-23, '', true",
+    "Ruth Miller, 1941-11-23, '', false",
+    "Ruth Ann Okafor, 1941-11-24, '', false",
+    "Ruth Ann Okafor, 1968-02-05, 4HX2KM7WP19, false",
+    "Joseph Okafor, 1939-04-02, 4HX2KM7WP19, false"
   })
-  void aMatchNeedsTheBirthDateWithTheNameOrAStrongIdentifier(
+  void onlyAProbableMatchFlagsTheMember(
       String name, String birthDate, String number, boolean isMatch) {
     putMember(NAME, BIRTH_DATE);
     sendStatement("ruth", NAME, BIRTH_DATE, NUMBER);
@@ -74,7 +79,7 @@ class ProbableMatchTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Ruth Okafor, 1900-01-01, 4HX2KM7WP19",
+    "Ruth Okafor, 1900-01-01, XXX-XX-4821",
     "Unknown Female, 1941-11-23, 999-99-9999",
     "Jane Doe, 1941-11-23, 123-45-6789"
   })
@@ -143,7 +148,7 @@ class ProbableMatchTest {
     assertThatThrownBy(() ->
             matches.distinguishPatient(
                 ROOT, "ruth", PATIENT.toBuilder().setPatientId("q").build(), "Typo"))
-        .hasMessageContaining("is not an unlinked probable match");
+        .hasMessageContaining("is not an unlinked candidate");
 
     matches.distinguishPatient(ROOT, "ruth", PATIENT, "Another address");
     assertFlag(false);

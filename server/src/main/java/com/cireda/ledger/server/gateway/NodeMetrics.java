@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway;
 
+import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.partition.IdleSyncCounter;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -88,6 +89,13 @@ final class NodeMetrics {
     Gauge.builder(
             "cireda.archive.lag.seconds", () -> runtime.measureArchiveLag().toMillis() / 1000.0)
         .register(meters);
+    Gauge.builder(
+            "cireda.matcher.lag.seconds",
+            () ->
+                runtime.isReady()
+                    ? measureMatcherLag(runtime.getCluster().getCatalog())
+                    : Double.NaN)
+        .register(meters);
     Gauge.builder("cireda.degraded.nodes", () -> status.get().listDegradedNodes().size())
         .register(meters);
 
@@ -111,5 +119,11 @@ final class NodeMetrics {
           .forEach((name, value) ->
               Gauge.builder(name, value).tag("lane", EnumNames.format(priority)).register(meters));
     }
+  }
+
+  private static double measureMatcherLag(Catalog catalog) {
+    long now = catalog.getPosition().systemTime();
+    return Math.max(0, now - catalog.getMatchIndexes().getQueue().findOldestTime().orElse(now))
+        / 1e6;
   }
 }

@@ -13,6 +13,7 @@ import com.cireda.ledger.server.gateway.api.FingerprintRoutes;
 import com.cireda.ledger.server.gateway.api.HealthChecks;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.ListenerSessionRoutes;
+import com.cireda.ledger.server.gateway.api.MatchRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
 import com.cireda.ledger.server.gateway.api.NewsRoutes;
 import com.cireda.ledger.server.gateway.api.NodeRoutes;
@@ -85,6 +86,7 @@ final class RoutingTable {
             confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),
             new IdentityRoutes(ledger).getRoutes(),
             new PatientRoutes(ledger, tokens).getRoutes(),
+            new MatchRoutes(ledger).getRoutes(),
             new ReviewRoutes(ledger).getRoutes(),
             new EventRoutes(runtime.getCluster()).getRoutes(),
             new ReportRoutes(runtime.getCluster()).getRoutes(),

@@ -213,6 +213,10 @@ final class NodeServices implements NodeRuntime {
         "list-indexes",
         Duration.ofSeconds(1),
         () -> runOnOneMember(indexBuilder::advanceListIndexes));
+    tasks.schedulePeriodicTask(
+        "matcher",
+        MatchDriver.POLL_INTERVAL,
+        new MatchDriver(cluster, budget, this::isDesignatedMember)::drainTasks);
     var earlierLosses = new EarlierLosses(cluster);
     tasks.schedulePeriodicTask(
         "earlier-losses",

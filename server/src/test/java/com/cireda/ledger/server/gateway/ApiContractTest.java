@@ -291,12 +291,41 @@ class ApiContractTest {
     String advice = "/v1/members/rosa/recommendations";
     assertThat(node.get(advice, ADMIN).getText("/cannotAssess/0/records/0/reason"))
         .isEqualTo("unlinkedPatient");
+    assertThat(node.get("/v1/members?name=okafor%20ro", ADMIN).listTexts("/members", "memberId"))
+        .containsExactly("rosa");
+    assertThat(
+            node.get("/v1/identity/candidates?sourceId=contract-lab&grade=probable", ADMIN)
+                .getText("/candidates/0/patient/patientId"))
+        .isEqualTo("namesake");
+    assertThat(node.get("/v1/identity/counts", ADMIN).listTexts("/sources", "probableCount"))
+        .contains("1");
+    assertThat(
+            node.get(
+                    "/v1/identity/preview?memberId=rosa&sourceId=contract-lab&patientId=namesake",
+                    ADMIN)
+                .getText("/factCount"))
+        .isEqualTo("1");
     node.post(
         "/v1/identity/distinctions",
         ADMIN,
         "{'memberId': 'rosa', " + identifier + ", 'reason': 'Another address'}");
     assertThat(node.get(advice, ADMIN).json().toString()).doesNotContain("unlinkedPatient");
-    node.post("/v1/members", ADMIN, enrolment.formatted("{" + identifier + "}"));
+    String links = "{'links': [{'memberId': 'rosa', " + identifier + "}], 'reason': 'She moved'";
+    assertThat(node.post("/v1/identity/links", ADMIN, links + "}").getText("/links/0/status"))
+        .isEqualTo("refused");
+    assertThat(
+            node.post("/v1/identity/links", ADMIN, links + ", 'confirm': true}")
+                .getText("/links/0/status"))
+        .isEqualTo("linked");
+
+    String number = "'socialSecurityNumber': '521-48-7730'";
+    node.post(
+        "/v1/sources/contract-lab/patients",
+        patient.labToken,
+        "{'patients': [{'patientId': 'numbered', " + person + ", " + number + "}]}");
+    node.post("/v1/members", ADMIN, "{'members': [{'memberId': 'rosa', " + number + "}]}");
+    assertThat(node.get("/v1/members/rosa/edits", ADMIN).getText("/edits/0/linked/0/matchedBy"))
+        .isEqualTo("socialSecurityNumber");
   }
 
   private void checkPatients() {

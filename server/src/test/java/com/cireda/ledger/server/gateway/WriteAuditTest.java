@@ -102,6 +102,14 @@ class WriteAuditTest {
                 "A twin",
                 "{'memberId': 'ID', 'sourceId': 'ID-lab', 'patientId': 'twin', 'reason': 'A twin'}"),
             new Write(
+                "linkPatients",
+                "By phone",
+                "{'links': [{'memberId': 'ID', 'sourceId': 'ID-lab', 'patientId': 'phoned'}], 'reason': 'By phone'}"),
+            new Write(
+                "enrolMembers",
+                "changed medicareNumber",
+                "{'members': [{'memberId': 'ID', 'medicareNumber': '4HX2KM7WP19'}]}"),
+            new Write(
                 "enrolMembers",
                 "changed birthDate",
                 "{'members': [{'memberId': 'ID', 'birthDate': '1949'}]}"),

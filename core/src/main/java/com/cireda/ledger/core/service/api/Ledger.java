@@ -12,7 +12,6 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.SignInService;
 import com.cireda.ledger.core.service.identity.IdentityService;
-import com.cireda.ledger.core.service.identity.MatchService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.core.service.ingestion.DependencyService;
@@ -20,6 +19,8 @@ import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
+import com.cireda.ledger.core.service.matching.CandidateService;
+import com.cireda.ledger.core.service.matching.MatchService;
 import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
@@ -145,6 +146,10 @@ public final class Ledger {
 
   public MatchService getMatches(@Nullable String requestId) {
     return new MatchService(new Transactions(cluster, requestId));
+  }
+
+  public CandidateService getCandidates() {
+    return new CandidateService(new Transactions(cluster, null));
   }
 
   public SyncService getSync() {

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -16,6 +17,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,6 +148,8 @@ final class EnrolmentPlan {
               .setMemberId(requested.getMemberId())
               .setDemographics(demographics)
               .addAllIdentifiers(added)
+              .clearStrongIds()
+              .addAllStrongIds(planStrongIds(patch, existing, proposal))
               .build();
       if (!member.equals(existing)) {
         enrolments.add(new Enrolment(member, added, patch.confirmed()));
@@ -160,6 +164,26 @@ final class EnrolmentPlan {
       }
     }
     return enrolments;
+  }
+
+  private static List<String> planStrongIds(
+      MemberPatch patch, @Nullable Member existing, Proposal proposal) {
+    List<String> stored = existing == null ? List.of() : existing.getStrongIdsList();
+    List<String> kept =
+        stored.stream()
+            .filter(id -> !patch.removedIdTypes().contains(PatientStatement.getStrongIdType(id)))
+            .toList();
+    List<String> next = PatientStatement.mergeStrongIds(patch.member().getStrongIdsList(), kept);
+    claimChangedIds(stored, next, proposal);
+    return next;
+  }
+
+  static void claimChangedIds(List<String> storedIds, List<String> nextIds, Proposal proposal) {
+    if (!storedIds.equals(nextIds)) {
+      Sets.symmetricDifference(Set.copyOf(storedIds), Set.copyOf(nextIds)).stream()
+          .sorted()
+          .forEach(id -> proposal.claimExclusive(ClaimKeys.hashStrongId(id)));
+    }
   }
 
   /** Makes the death in {@code stated} one that no source's reversal removes. */

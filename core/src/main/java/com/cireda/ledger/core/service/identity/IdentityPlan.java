@@ -60,7 +60,7 @@ public record IdentityPlan(
         : planSplit(snapshot, requested, from);
   }
 
-  static void requireNotMerged(Member member) {
+  public static void requireNotMerged(Member member) {
     if (!member.getMergedInto().isEmpty()) {
       throw new LedgerException(
           Code.MEMBER_MERGED,

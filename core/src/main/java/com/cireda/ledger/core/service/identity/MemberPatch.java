@@ -17,8 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param complete whether the name, birth date and sex are present, as a new member needs
  * @param alive whether the request removes a recorded death
  * @param confirmed whether the added identifiers are known to be this person's
+ * @param removedIdTypes the types of strong identifier that the request removes
  */
-public record MemberPatch(Member member, boolean complete, boolean alive, boolean confirmed) {
+public record MemberPatch(
+    Member member,
+    boolean complete,
+    boolean alive,
+    boolean confirmed,
+    List<String> removedIdTypes) {
+  /** Creates a patch that removes no strong identifier. */
+  public MemberPatch(Member member, boolean complete, boolean alive, boolean confirmed) {
+    this(member, complete, alive, confirmed, List.of());
+  }
+
   /** Returns patches for whole members, in which the absence of a death is a statement. */
   static List<MemberPatch> ofMembers(Collection<Member> members) {
     return members.stream()

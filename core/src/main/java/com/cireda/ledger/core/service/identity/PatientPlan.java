@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
@@ -18,6 +19,10 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * another authority is another patient id.
  */
 final class PatientPlan {
+  /** Far below the limit of a member, which would refuse the whole request. */
+  private static final int MAX_PLAIN_LINK_COUNT = 200;
+
   private final Snapshot snapshot;
   private final String sourceId;
   private final PatientService.Options options;
@@ -45,6 +52,7 @@ final class PatientPlan {
   private final Set<String> readMemberIds = new HashSet<>();
   private final Set<Identifier> readIdentifiers = new HashSet<>();
   private final Map<String, Member> changedMembers = new LinkedHashMap<>();
+  private final List<AutomaticLinks.Decision> automaticLinks = new ArrayList<>();
 
   PatientPlan(Snapshot snapshot, String sourceId, PatientService.Options options) {
     this.snapshot = snapshot;
@@ -130,7 +138,52 @@ final class PatientPlan {
         enrolments.createProposal(snapshot, MemberPatch.ofMembers(changedMembers.values()));
     claimMembers(proposal);
     addPatientChanges(proposal);
+    LinkPlan.addRules(Lists.transform(automaticLinks, AutomaticLinks.Decision::link), proposal);
+    automaticLinks.forEach(decision -> decision.claimEvidence(proposal));
     return proposal;
+  }
+
+  /**
+   * Links the request's plain cases at once, so that their facts need not move later, and returns
+   * their patient ids. The matcher decides the others.
+   */
+  Set<String> linkMatchingPatients() {
+    if (snapshot.getEnvironment().engineVersion() < 4) {
+      return Set.of();
+    }
+    Multiset<String> strongIds = HashMultiset.create();
+    changedPatients.values().forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
+    var finder = new AutomaticLinks(snapshot);
+    var linkedIds = new HashSet<String>();
+    for (SourcePatient patient : List.copyOf(changedPatients.values())) {
+      Identifier identifier = patient.getIdentifier();
+      if (identifier.getSourceId().equals(sourceId)
+          && !getStoredPatient(identifier.getPatientId()).hasIdentifier()
+          && !patient.getCurrent().hasDeceasedAt()
+          && patient.getStrongIdsList().stream().allMatch(id -> strongIds.count(id) == 1)
+          && findLinkedMember(identifier.getPatientId()) == null
+          && !snapshot.catalog().getProbableMatches().hasFacts(identifier, snapshot.asOf())
+          && finder.findLinkWithSameName(patient).filter(this::addLink).isPresent()) {
+        changedPatients.put(
+            identifier,
+            LinkPlan.acceptDescription(patient, automaticLinks.getLast().link().getMemberId()));
+        linkedIds.add(identifier.getPatientId());
+      }
+    }
+    return linkedIds;
+  }
+
+  private boolean addLink(AutomaticLinks.Decision decision) {
+    Link link = decision.link();
+    Member member = snapshot.getMember(link.getMemberId());
+    if (changedMembers.containsKey(member.getMemberId())
+        || member.getIdentifiersCount() + member.getMergedFromCount() >= MAX_PLAIN_LINK_COUNT) {
+      return false;
+    }
+    changedMembers.put(
+        member.getMemberId(), member.toBuilder().addIdentifiers(link.getIdentifier()).build());
+    automaticLinks.add(decision);
+    return true;
   }
 
   void claimMembers(Proposal proposal) {
@@ -145,6 +198,12 @@ final class PatientPlan {
     for (SourcePatient patient : changedPatients.values()) {
       proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
       proposal.editCatalog().addSourcePatients(patient);
+      if (patient.getIdentifier().getSourceId().equals(sourceId)) {
+        EnrolmentPlan.claimChangedIds(
+            getStoredPatient(patient.getIdentifier().getPatientId()).getStrongIdsList(),
+            patient.getStrongIdsList(),
+            proposal);
+      }
     }
   }
 
@@ -432,14 +491,11 @@ final class PatientPlan {
                 .build());
       }
     }
-    var strongIdsByType = new TreeMap<String, String>();
-    Stream.concat(known.getStrongIdsList().stream(), statement.strongIds().stream())
-        .forEach(id ->
-            strongIdsByType.merge(
-                PatientStatement.getStrongIdType(id),
-                id,
-                (stored, stated) -> isOutdated ? stored : stated));
-    putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
+    List<String> strongIds =
+        isOutdated
+            ? PatientStatement.mergeStrongIds(known.getStrongIdsList(), statement.strongIds())
+            : PatientStatement.mergeStrongIds(statement.strongIds(), known.getStrongIdsList());
+    putPatient(known.clearStrongIds().addAllStrongIds(strongIds).build());
   }
 
   /** Such a number gets no alias, so that it keeps its own facts, which a split can then move. */
@@ -475,11 +531,13 @@ final class PatientPlan {
   }
 
   private SourcePatient getPatient(String patientId) {
-    return changedPatients.getOrDefault(
-        toIdentifier(patientId),
-        storedPatients.computeIfAbsent(
-            patientId,
-            _ -> snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId)));
+    return changedPatients.getOrDefault(toIdentifier(patientId), getStoredPatient(patientId));
+  }
+
+  private SourcePatient getStoredPatient(String patientId) {
+    return storedPatients.computeIfAbsent(
+        patientId,
+        _ -> snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId));
   }
 
   private void putPatient(SourcePatient patient) {

@@ -27,6 +27,7 @@ import com.cireda.ledger.core.view.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +90,12 @@ public final class PatientService {
               var plan = new PatientPlan(snapshot, sourceId, options);
               outcomes.clear();
               statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
+              Set<String> linkedIds = plan.linkMatchingPatients();
+              outcomes.replaceAll(outcome ->
+                  outcome.status() == PatientOutcome.Status.UNLINKED
+                          && linkedIds.contains(outcome.patientId())
+                      ? new PatientOutcome(outcome.patientId(), PatientOutcome.Status.LINKED, "")
+                      : outcome);
               Proposal proposal = plan.createProposal(enrolments);
               if (transactions.hasRequestId()) {
                 proposal
@@ -219,7 +226,7 @@ public final class PatientService {
         snapshot
             .catalog()
             .getDirectory()
-            .getSourcePatients()
+            .getStrongIds()
             .listShared(
                 page.cursor(),
                 snapshot.asOf(),
@@ -267,10 +274,7 @@ public final class PatientService {
   }
 
   private static List<Member> listMembers(Snapshot snapshot, StrongIdHolders holders) {
-    return holders.getIdentifiersList().stream()
-        .map(id -> snapshot.getHolder(id.getSourceId(), id.getPatientId()))
-        .filter(Keys::isMember)
-        .distinct()
+    return snapshot.catalog().getDirectory().listMemberIds(holders, snapshot.asOf()).stream()
         .map(snapshot::getMember)
         .toList();
   }

@@ -1,9 +1,14 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.IndexBuild.Index;
+import com.cireda.ledger.core.model.MatchProgress;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.ListIndex;
 import com.cireda.ledger.core.service.Cluster;
@@ -22,8 +27,10 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Adds the rows that earlier releases stored to the indexes, in bounded entries. The catalog has
@@ -31,6 +38,7 @@ import java.util.function.Function;
  */
 public final class IndexBuilder {
   private static final int MAX_KEYS_PER_ENTRY = 10_000;
+  private static final int MAX_PEOPLE_PER_ENTRY = 500;
   private static final int MAX_SCANNED_BYTES_PER_ENTRY = 16 << 20;
 
   private final Transactions transactions;
@@ -57,6 +65,16 @@ public final class IndexBuilder {
     }
   }
 
+  /** Commits the next entry of the indexes of patient matching, and returns false once they end. */
+  public boolean advanceMatchIndexes() {
+    Optional<Index> next =
+        Stream.of(Index.MEMBERS, Index.UNLINKED_PATIENTS)
+            .filter(index -> !isComplete(index))
+            .findFirst();
+    next.ifPresent(this::commitStep);
+    return next.isPresent();
+  }
+
   private boolean isComplete(Index index) {
     Snapshot snapshot = transactions.getLocalSnapshot();
     return snapshot.catalog().getIndexBuilds().isComplete(index, snapshot.asOf());
@@ -73,6 +91,8 @@ public final class IndexBuilder {
     if (snapshot.getEnvironment().engineVersion() >= 4) {
       switch (index) {
         case UNLINKED_CHARTS -> addUnlinkedHolders(snapshot, build, proposal);
+        case MEMBERS -> addMembers(snapshot, build, proposal);
+        case UNLINKED_PATIENTS -> addUnlinkedPatients(snapshot, build, proposal);
         case REVIEWS ->
             addKeys(snapshot, Table.REVIEWS, IndexBuilder::encodeReviewKeys, build, proposal);
         case AUDIT ->
@@ -107,6 +127,39 @@ public final class IndexBuilder {
           build.setNextKey(ByteString.copyFromUtf8(Keys.formatHolder(sourceId, ids.getLast())));
           return;
         }
+      }
+    }
+    build.setComplete(true);
+  }
+
+  private static void addMembers(Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    List<Member> members =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listMembers(
+                "", build.getNextKey().toStringUtf8(), snapshot.asOf(), MAX_PEOPLE_PER_ENTRY);
+    for (Member member : members) {
+      proposal.editCatalog().getMatchProgressBuilder().addEarlierMemberIds(member.getMemberId());
+      build.setNextKey(member.getMemberIdBytes());
+    }
+    build.setComplete(members.isEmpty());
+  }
+
+  private static void addUnlinkedPatients(
+      Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    Directory directory = snapshot.catalog().getDirectory();
+    MatchProgress.Builder progress = proposal.editCatalog().getMatchProgressBuilder();
+    int scannedCount = 0;
+    for (Row row : directory.getSourcePatients().scanPatients(build.getNextKey().toByteArray())) {
+      Identifier identifier = Messages.parse(SourcePatient.parser(), row.value()).getIdentifier();
+      if (directory.getLinkedMemberId(identifier, snapshot.asOf()) == null) {
+        progress.addEarlierPatients(identifier);
+      }
+      if (++scannedCount == MAX_KEYS_PER_ENTRY
+          || progress.getEarlierPatientsCount() == MAX_PEOPLE_PER_ENTRY) {
+        build.setNextKey(ByteString.copyFrom(row.key()));
+        return;
       }
     }
     build.setComplete(true);

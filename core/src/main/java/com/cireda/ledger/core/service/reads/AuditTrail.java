@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -160,11 +161,16 @@ public final class AuditTrail {
     Set<Identifier> shared = Set.copyOf(other.getIdentifiersList());
     return holder.getIdentifiersList().stream()
         .filter(identifier -> !shared.contains(identifier))
-        .map(identifier ->
-            new MemberEdit.Move(
-                identifier,
-                Objects.requireNonNullElse(directory.getLinkedMemberId(identifier, otherTime), ""),
-                directory.getSourcePatients().getVersion(identifier, snapshot.asOf()).getCurrent()))
+        .map(identifier -> {
+          String otherMemberId = directory.getLinkedMemberId(identifier, otherTime);
+          return new MemberEdit.Move(
+              identifier,
+              Objects.requireNonNullElse(otherMemberId, ""),
+              directory.getSourcePatients().getVersion(identifier, snapshot.asOf()).getCurrent(),
+              otherMemberId == null
+                  ? snapshot.catalog().getMatchIndexes().getGrades().findLinkRule(identifier)
+                  : Optional.empty());
+        })
         .toList();
   }
 }

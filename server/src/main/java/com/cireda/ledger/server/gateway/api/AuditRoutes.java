@@ -71,6 +71,10 @@ public final class AuditRoutes {
   private static void writeMove(JsonWriter json, MemberEdit.Move move) throws IOException {
     MemberJson.writeIdentifier(json, move.identifier());
     json.putIfNotEmpty("otherMemberId", move.otherMemberId());
+    if (move.rule().isPresent()) {
+      json.put("matchedBy", move.rule().get().getIdentifierType());
+      json.put("policyVersion", move.rule().get().getPolicyVersion());
+    }
     if (move.stated().getSerializedSize() > 0) {
       json.putObject("stated", _ -> MemberJson.writeDemographics(json, move.stated()));
     }

@@ -2,7 +2,9 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.matching.MemberQuery;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.matching.CandidateService;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.FactView;
@@ -15,15 +17,18 @@ import com.cireda.ledger.server.gateway.format.VerdictJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import java.util.List;
 
 /** As-of reads of members, their facts, recommendations and actions. */
 public final class MemberRoutes {
   private final ReadService reads;
+  private final CandidateService candidates;
   private final VersionCache versionCache;
 
   public MemberRoutes(Ledger ledger, VersionCache versionCache) {
+    candidates = ledger.getCandidates();
     this.reads = ledger.getReads();
     this.versionCache = versionCache;
   }
@@ -43,9 +48,17 @@ public final class MemberRoutes {
   }
 
   private Reply listMembers(Request request) {
+    String prefix = Queries.getFilter(request, "prefix");
+    String name = request.findQuery("name", Texts::checkLabel).orElse("");
+    String birthDate = request.findQuery("birthDate", MemberJson::checkBirthDate).orElse("");
     Page<Member> page =
-        reads.listMembers(
-            request.getCaller(), Queries.getFilter(request, "prefix"), Queries.getPage(request));
+        name.isEmpty() && birthDate.isEmpty()
+            ? reads.listMembers(request.getCaller(), prefix, Queries.getPage(request))
+            : candidates.searchMembers(
+                request.getCaller(),
+                MemberQuery.of(name, birthDate),
+                prefix,
+                Queries.getSmallPage(request));
     return Replies.ofPage(request, "members", page, MemberJson::writeMember);
   }
 

@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.LedgerException;
@@ -50,7 +49,6 @@ public final class PatientRoutes {
             Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
             this::listUnlinkedPatients),
         Route.get(source + "/token", Access.ADMIN, this::getToken),
-        Route.post("/v1/identity/distinctions", Access.ADMIN_OR_STEWARD, this::distinguishPatient),
         Route.get("/v1/identity/duplicates", Access.ANY_USER, this::listDuplicates));
   }
 
@@ -161,21 +159,6 @@ public final class PatientRoutes {
           json.put("patientId", patient.patientId());
           json.put("factCount", patient.factCount());
         });
-  }
-
-  private Reply distinguishPatient(Request request) {
-    record Body(String memberId, Identifier identifier, String reason) {}
-    Body body =
-        request.decodeBody(fields ->
-            new Body(
-                fields.getIdentifier("memberId"),
-                MemberJson.readIdentifier(fields),
-                fields.get("reason", Texts::checkReason)));
-    return Replies.ofCommit(
-        ledger
-            .getMatches(request.computeRequestId())
-            .distinguishPatient(
-                request.getCaller(), body.memberId(), body.identifier(), body.reason()));
   }
 
   private Reply getToken(Request request) {

@@ -2,13 +2,13 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.rules.RuleService;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.format.RuleChangeJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
@@ -66,19 +66,7 @@ public final class RuleRoutes {
         request,
         "changes",
         rules.previewBundle(request.getCaller(), decodeText(request), Queries.getPage(request)),
-        (json, change) -> {
-          json.put("memberId", change.memberId());
-          json.put("ruleId", change.ruleId());
-          json.put("effect", change.getEffect());
-          if (change.reopensDecision()) {
-            json.put("reopens", change.disposition());
-          }
-          if (change.cannotAssess() != null) {
-            json.put("cannotAssess", change.cannotAssess());
-          }
-          json.putObjectOrNull("before", change.before(), RuleRoutes::writeFinding);
-          json.putObjectOrNull("after", change.after(), RuleRoutes::writeFinding);
-        });
+        RuleChangeJson::writeChange);
   }
 
   private Reply activateBundle(Request request) {
@@ -115,11 +103,5 @@ public final class RuleRoutes {
     json.put("title", rule.title());
     json.putEnums("neededKinds", rule.neededKinds());
     json.putStrings("citations", rule.citations());
-  }
-
-  private static void writeFinding(JsonWriter json, RecommendationVersion finding)
-      throws IOException {
-    json.put("severity", finding.getSeverity());
-    json.put("summary", finding.getSummary());
   }
 }

@@ -19,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Enrolment, visits and the simulated clock. */
 public final class SetupRoutes {
+  /** Up to this size, an enrolment answers after the automatic links that it causes. */
+  private static final int MAX_INTERACTIVE_MEMBER_COUNT = 100;
+
   private final Ledger ledger;
   private final boolean hasSimulatedClock;
 
@@ -40,7 +43,11 @@ public final class SetupRoutes {
     List<MemberPatch> members =
         request.decodeBody(body ->
             body.getObjects("members", ObservationJson.MAX_ROW_COUNT, MemberJson::readMember));
-    return Replies.ofCommit(getSetup(request).applyEnrolments(request.getCaller(), members));
+    long systemTime = getSetup(request).applyEnrolments(request.getCaller(), members);
+    if (members.size() <= MAX_INTERACTIVE_MEMBER_COUNT) {
+      ledger.getCandidates().awaitMatcher(systemTime);
+    }
+    return Replies.ofCommit(systemTime);
   }
 
   private Reply putVisits(Request request) {

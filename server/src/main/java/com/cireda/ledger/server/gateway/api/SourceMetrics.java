@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.MatchCounts;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.core.instrument.Gauge;
@@ -28,6 +29,10 @@ final class SourceMetrics {
           (source, _) -> source.getMaxLagMicros() / 1e6,
           "cireda.source.quarantined.items",
           (source, _) -> source.getQuarantinedCount(),
+          "cireda.source.unlinked.patients",
+          (source, catalog) -> (double) getMatchCounts(source, catalog).getUnlinkedCount(),
+          "cireda.source.probable.matches",
+          (source, catalog) -> (double) getMatchCounts(source, catalog).getProbableCount(),
           "cireda.source.refused.rows",
           (source, catalog) ->
               (double) catalog.getRefusalCounts().get(source.getSourceId()).getRowCount());
@@ -55,6 +60,10 @@ final class SourceMetrics {
     Catalog catalog = runtime.getCluster().getCatalog();
     Source source = getSources(catalog).get(sourceId);
     return source == null ? Double.NaN : reading.getValue(source, catalog);
+  }
+
+  private static MatchCounts getMatchCounts(Source source, Catalog catalog) {
+    return catalog.getMatchIndexes().getGrades().getLatestCounts(source.getSourceId());
   }
 
   private static Map<String, Source> getSources(Catalog catalog) {

@@ -26,6 +26,7 @@ public final class MemberJson {
         Member.newBuilder()
             .setMemberId(fields.getIdentifier("memberId"))
             .setDemographics(readStatedDemographics(fields))
+            .addAllStrongIds(PatientJson.readStrongIds(fields))
             .addAllIdentifiers(
                 fields
                     .findObjects("identifiers", MAX_IDENTIFIER_COUNT, MemberJson::readIdentifier)
@@ -39,7 +40,17 @@ public final class MemberJson {
         member,
         DEMOGRAPHIC_FIELDS.stream().allMatch(fields::hasField),
         alive,
-        fields.getFlag("confirm"));
+        fields.getFlag("confirm"),
+        readRemovedIdTypes(fields));
+  }
+
+  private static List<String> readRemovedIdTypes(JsonFields fields) {
+    List<String> types =
+        fields.findStrings("removeNumbers", PatientJson.STRONG_ID_TYPES.size()).orElse(List.of());
+    if (!PatientJson.STRONG_ID_TYPES.containsAll(types)) {
+      fields.refuseField("removeNumbers", "must list only " + PatientJson.STRONG_ID_TYPES);
+    }
+    return types;
   }
 
   public static Demographics readDemographics(JsonFields fields) {
@@ -104,7 +115,7 @@ public final class MemberJson {
   }
 
   /** An empty birth date is unknown, as it often is in an admission message. */
-  static String checkBirthDate(String text) {
+  public static String checkBirthDate(String text) {
     if (!text.isEmpty()) {
       Times.parseDate(text);
     }

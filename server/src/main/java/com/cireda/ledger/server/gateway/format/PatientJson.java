@@ -16,11 +16,11 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /** Reads a source's statements about its patients, and writes their outcomes. */
 public final class PatientJson {
   public static final int MAX_STATEMENT_COUNT = 1000;
+  static final List<String> STRONG_ID_TYPES = List.of("medicareNumber", "socialSecurityNumber");
   private static final int MAX_IDENTIFIER_COUNT = 8;
   private static final EnumNames<Purpose> PURPOSES = new EnumNames<>(EnumSet.allOf(Purpose.class));
   private static final EnumNames<VitalStatus> VITAL_STATUSES =
@@ -54,13 +54,7 @@ public final class PatientJson {
             .find("statedAt", MemberJson::parseTimeOrDate)
             .map(OptionalLong::of)
             .orElseGet(OptionalLong::empty),
-        Stream.of("medicareNumber", "socialSecurityNumber")
-            .flatMap(type ->
-                fields
-                    .find(type, Texts::checkLabel)
-                    .flatMap(value -> PatientStatement.formatStrongId(type, value))
-                    .stream())
-            .toList(),
+        readStrongIds(fields),
         fields.getFlag("localTime"),
         fields.findLong("version", 0, Long.MAX_VALUE).orElse(0L));
   }
@@ -79,6 +73,16 @@ public final class PatientJson {
     json.put("patientId", outcome.patientId());
     json.put("status", outcome.status());
     json.putIfNotEmpty("cause", outcome.cause());
+  }
+
+  static List<String> readStrongIds(JsonFields fields) {
+    return STRONG_ID_TYPES.stream()
+        .flatMap(type ->
+            fields
+                .find(type, Texts::checkLabel)
+                .flatMap(value -> PatientStatement.formatStrongId(type, value))
+                .stream())
+        .toList();
   }
 
   static Demographics readDemographics(JsonFields fields) {

@@ -1,0 +1,220 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.model.MatchGrade;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PatientGrade;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
+import com.cireda.ledger.core.patient.matching.Person;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Keeps the indexes of patient matching up to date, and queues the matcher's tasks. */
+public final class MatchIndexes {
+  private final Directory directory;
+  private final MemberIndex members;
+  private final PatientIndex patients;
+  private final StrongIdIndex strongIds;
+  private final PatientGrades grades;
+  private final MatchQueue queue;
+  private final ProbableMatches probableMatches;
+
+  MatchIndexes(KeyValueReader reader, Directory directory, long openedAt, CacheSizes cacheSizes) {
+    this.directory = directory;
+    members = new MemberIndex(reader, directory);
+    patients = new PatientIndex(reader);
+    strongIds = directory.getStrongIds();
+    grades = new PatientGrades(reader);
+    queue = new MatchQueue(reader);
+    probableMatches = new ProbableMatches(reader, directory, patients, openedAt, cacheSizes);
+  }
+
+  public MemberIndex getMembers() {
+    return members;
+  }
+
+  public PatientIndex getPatients() {
+    return patients;
+  }
+
+  public PatientGrades getGrades() {
+    return grades;
+  }
+
+  public MatchQueue getQueue() {
+    return queue;
+  }
+
+  ProbableMatches getProbableMatches() {
+    return probableMatches;
+  }
+
+  /** {@code routedHolders} are those of the entry's facts that the catalog routed. */
+  void applyChange(
+      CatalogChange change, List<String> routedHolders, long systemTime, KeyValueWriter writer) {
+    new Update(change, systemTime, writer)
+        .applyChange(probableMatches.applyChange(change, routedHolders, systemTime, writer));
+  }
+
+  /** One entry. Its reads return the state before it. */
+  private final class Update {
+    private final CatalogChange change;
+    private final long systemTime;
+    private final KeyValueWriter writer;
+    private final PatientGrades.Editor gradeEditor;
+    private final StrongIdIndex.Editor strongIdEditor;
+    private final Map<Identifier, String> newLinks = new HashMap<>();
+    private final Set<Identifier> queuedPatients = new LinkedHashSet<>();
+    private final Set<String> queuedMemberIds = new LinkedHashSet<>();
+    private final Set<String> queuedStrongIds = new TreeSet<>();
+
+    Update(CatalogChange change, long systemTime, KeyValueWriter writer) {
+      this.change = change;
+      this.systemTime = systemTime;
+      this.writer = writer;
+      gradeEditor = grades.new Editor(systemTime, writer);
+      strongIdEditor = strongIds.new Editor(systemTime);
+    }
+
+    void applyChange(Set<Identifier> newCharts) {
+      applyLinks();
+      change.getMembersList().forEach(this::applyMember);
+      for (String memberId : change.getMatchProgress().getEarlierMemberIdsList()) {
+        members.addMember(
+            Objects.requireNonNull(directory.readMember(memberId, systemTime - 1)), writer);
+      }
+      applyPatients(newCharts);
+      for (PatientGrade next : change.getMatchProgress().getGradesList()) {
+        PatientGrade previous = grades.findGrade(next.getIdentifier());
+        if (previous != null && !newLinks.containsKey(next.getIdentifier())) {
+          gradeEditor.replaceGrade(next.getIdentifier(), previous, next.getGrade());
+        }
+      }
+      if (change.getDistinctPatient().hasIdentifier()) {
+        queuedPatients.add(change.getDistinctPatient().getIdentifier());
+      }
+      gradeEditor.writeCounts();
+      strongIdEditor.writeHolders(this::getHolder, writer);
+      queue.removeTasks(change.getMatchProgress().getTaskKeysList(), systemTime, writer);
+      // A number that has lost holders may no longer count as a placeholder.
+      queuedStrongIds.forEach(strongId -> probableMatches.invalidateKey(strongId, systemTime));
+      if (!patients.isEmpty()) {
+        queue.addTasks(queuedPatients, queuedMemberIds, queuedStrongIds, systemTime, writer);
+      }
+    }
+
+    private void applyLinks() {
+      var hasUnlinkedBySource = new HashMap<String, Boolean>();
+      for (Link link : change.getLinksList()) {
+        Identifier identifier = link.getIdentifier();
+        newLinks.put(identifier, link.getMemberId());
+        if (link.hasRule()) {
+          gradeEditor.addAutomaticLink(link);
+        }
+        boolean hasUnlinked =
+            hasUnlinkedBySource.computeIfAbsent(
+                identifier.getSourceId(),
+                sourceId -> grades.getLatestCounts(sourceId).getUnlinkedCount() > 0);
+        PatientGrade previous = hasUnlinked ? grades.findGrade(identifier) : null;
+        if (previous != null) {
+          gradeEditor.replaceGrade(identifier, previous, null);
+          for (String strongId : getStoredPatient(identifier).getStrongIdsList()) {
+            strongIdEditor.markLinked(strongId);
+            queuedStrongIds.add(strongId);
+          }
+        }
+      }
+    }
+
+    private void applyMember(Member member) {
+      Member previous =
+          Objects.requireNonNullElse(
+              directory.readMember(member.getMemberId(), systemTime - 1),
+              Member.getDefaultInstance());
+      boolean hasOtherDemographics = !member.getDemographics().equals(previous.getDemographics());
+      if (hasOtherDemographics) {
+        members.addMember(member, writer);
+      }
+      strongIdEditor.replaceMember(previous, member);
+      if (hasOtherDemographics
+          || !member.getStrongIdsList().equals(previous.getStrongIdsList())
+          || member.getIdentityVersion() != previous.getIdentityVersion()) {
+        queuedMemberIds.add(member.getMemberId());
+      }
+    }
+
+    private void applyPatients(Set<Identifier> newCharts) {
+      var changed = new LinkedHashMap<Identifier, SourcePatient>();
+      change.getSourcePatientsList().forEach(next -> changed.put(next.getIdentifier(), next));
+      var identifiers = new LinkedHashSet<>(changed.keySet());
+      identifiers.addAll(newCharts);
+      identifiers.addAll(change.getMatchProgress().getEarlierPatientsList());
+      for (Identifier identifier : identifiers) {
+        SourcePatient previous = getStoredPatient(identifier);
+        SourcePatient patient = changed.getOrDefault(identifier, previous);
+        strongIdEditor.replacePatient(previous, patient, change.hasIdentityChange());
+        String holder = getHolder(identifier);
+        boolean isLinked = Keys.isMember(holder);
+        Set<String> previousIds = Set.copyOf(previous.getStrongIdsList());
+        // A new unlinked holder of a number can only prevent links.
+        Set<String> nextIds = new HashSet<>(patient.getStrongIdsList());
+        queuedStrongIds.addAll(
+            isLinked
+                ? Sets.symmetricDifference(previousIds, nextIds)
+                : Sets.difference(previousIds, nextIds));
+        if (isLinked) {
+          probableMatches.invalidateKey(holder, systemTime);
+        } else if (patient.getAliasOf().isEmpty() || newCharts.contains(identifier)) {
+          applyUnlinked(identifier, previous, patient, newCharts.contains(identifier));
+        }
+      }
+    }
+
+    private void applyUnlinked(
+        Identifier identifier, SourcePatient previous, SourcePatient patient, boolean isNewChart) {
+      boolean isNew = grades.findGrade(identifier) == null;
+      if (isNew) {
+        gradeEditor.replaceGrade(identifier, null, MatchGrade.UNMATCHED);
+      }
+      Person person = Person.of(patient);
+      Person indexed = isNew ? null : Person.of(previous);
+      boolean isChanged = !person.equals(indexed);
+      if (isChanged && !person.isAnonymous()) {
+        List<String> indexedKeys =
+            indexed == null || indexed.isAnonymous() ? List.of() : BlockingKeys.listKeys(indexed);
+        patients.addPatient(identifier, person, indexedKeys, systemTime, writer);
+        queuedPatients.add(identifier);
+      }
+      if (isNewChart || (isChanged && probableMatches.hasFacts(identifier, systemTime))) {
+        probableMatches.invalidateMatches(person, systemTime);
+      }
+    }
+
+    private SourcePatient getStoredPatient(Identifier identifier) {
+      return directory.getSourcePatients().get(identifier.getSourceId(), identifier.getPatientId());
+    }
+
+    /** A replica may or may not see this entry's own links before they are committed. */
+    private String getHolder(Identifier identifier) {
+      String memberId = newLinks.get(identifier);
+      return memberId != null
+          ? memberId
+          : directory.getHolder(
+              identifier.getSourceId(), identifier.getPatientId(), systemTime - 1);
+    }
+  }
+}

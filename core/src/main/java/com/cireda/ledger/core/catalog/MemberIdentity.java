@@ -1,0 +1,55 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.matching.Comparison;
+import com.cireda.ledger.core.patient.matching.MatchPolicy;
+import com.cireda.ledger.core.patient.matching.Person;
+import com.google.common.collect.Streams;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * What matching knows about a member. A source may know the person by the name or birth date of a
+ * merged member.
+ *
+ * @param memberIds its own, and those of the members that are merged into it
+ * @param persons one per distinct name, birth date and sex, each with all strong identifiers
+ */
+public record MemberIdentity(Member member, List<String> memberIds, List<Person> persons) {
+  private static final int MAX_MERGED_MEMBER_COUNT = 1000;
+
+  public static MemberIdentity of(Directory directory, Member member, long asOf) {
+    List<Member> mergeTree =
+        member.getMergedFromCount() == 0
+            ? List.of(member)
+            : Streams.stream(directory.iterateMergeTree(member, asOf))
+                .limit(MAX_MERGED_MEMBER_COUNT)
+                .toList();
+    var strongIds = new LinkedHashSet<String>();
+    mergeTree.forEach(merged -> strongIds.addAll(merged.getStrongIdsList()));
+    directory
+        .getSourcePatients()
+        .listStored(member.getIdentifiersList(), asOf)
+        .forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
+    return new MemberIdentity(
+        member,
+        mergeTree.stream().map(Member::getMemberId).toList(),
+        mergeTree.stream()
+            .map(merged -> Person.of(merged.getDemographics(), strongIds))
+            .distinct()
+            .toList());
+  }
+
+  public List<String> getStrongIds() {
+    return persons.getFirst().strongIds();
+  }
+
+  /** Returns the comparison with the highest score. */
+  public Comparison compareWith(Person other) {
+    return Collections.max(
+        persons.stream().map(person -> Comparison.of(person, other)).toList(),
+        Comparator.comparingInt(MatchPolicy::computeScore));
+  }
+}

@@ -1,0 +1,91 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.matching.MemberQuery;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Iterables;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * Members by name and birth date. The index only grows, so a reader checks each member as of its
+ * own system time.
+ */
+public final class MemberIndex {
+  private static final int MAX_MEMBERS_PER_KEY = 256;
+  private static final byte[] NO_VALUE = new byte[0];
+  private static final ScanLimit SCAN_LIMIT = ScanLimit.ofRows(256);
+
+  /** A member that has had {@code indexKey}, as {@link MemberQuery#listIndexKeys} returns it. */
+  public record Posting(String indexKey, String memberId) {}
+
+  private final KeyValueReader reader;
+  private final Directory directory;
+
+  MemberIndex(KeyValueReader reader, Directory directory) {
+    this.reader = reader;
+    this.directory = directory;
+  }
+
+  /** Lists the members that had one of {@code indexKeys} at {@code asOf}, up to a limit per key. */
+  public Collection<Member> listMembers(Collection<String> indexKeys, long asOf) {
+    var members = new LinkedHashMap<String, Member>();
+    for (String indexKey : indexKeys) {
+      byte[] prefix = Keys.encode(indexKey);
+      int memberCount = 0;
+      for (Posting posting : scanRange(prefix, Keys.getPrefixEnd(prefix))) {
+        Member member =
+            members.containsKey(posting.memberId)
+                ? null
+                : directory.readMember(posting.memberId, asOf);
+        if (member != null
+            && MemberQuery.listIndexKeys(member.getDemographics()).contains(indexKey)) {
+          members.put(posting.memberId, member);
+          if (++memberCount == MAX_MEMBERS_PER_KEY) {
+            break;
+          }
+        }
+      }
+    }
+    return members.values();
+  }
+
+  /**
+   * Iterates over the postings whose key starts with {@code prefix}, in order after {@code last}.
+   */
+  public Iterable<Posting> scanPostings(String prefix, Posting last) {
+    byte[] terminated = Keys.encode(prefix);
+    byte[] start = Arrays.copyOf(terminated, terminated.length - 1);
+    byte[] after = Keys.getSuccessor(Keys.encode(last.indexKey, last.memberId));
+    return scanRange(
+        Arrays.compareUnsigned(start, after) > 0 ? start : after, Keys.getPrefixEnd(start));
+  }
+
+  private Iterable<Posting> scanRange(byte[] from, byte[] to) {
+    var scan = new Read.Scan(0, Table.MEMBER_INDEX, from, to, SCAN_LIMIT, false);
+    return Iterables.transform(
+        RowScanner.scanRows(scan, read -> read.execute(reader)), MemberIndex::decodePosting);
+  }
+
+  private static Posting decodePosting(Row row) {
+    String key = Keys.decodeId(row.key());
+    int separator = key.indexOf('\0');
+    return new Posting(key.substring(0, separator), key.substring(separator + 1));
+  }
+
+  void addMember(Member member, KeyValueWriter writer) {
+    List<String> indexKeys = MemberQuery.listIndexKeys(member.getDemographics());
+    for (String indexKey : indexKeys) {
+      writer.put(Table.MEMBER_INDEX, Keys.encode(indexKey, member.getMemberId()), NO_VALUE);
+    }
+  }
+}

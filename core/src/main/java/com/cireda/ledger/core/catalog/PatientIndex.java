@@ -1,0 +1,76 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
+import com.cireda.ledger.core.patient.matching.Person;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Unlinked patients by blocking key. The index only grows, so a reader checks each patient as of
+ * its own system time.
+ */
+public final class PatientIndex {
+  private static final byte[] NO_VALUE = new byte[0];
+
+  /** Has a row once any patient was added, also one without a blocking key. */
+  private static final byte[] USED_KEY = Keys.encode("");
+
+  private final KeyValueReader reader;
+  private volatile boolean isEmpty;
+
+  PatientIndex(KeyValueReader reader) {
+    this.reader = reader;
+    isEmpty = reader.get(Table.MATCH_CANDIDATES, USED_KEY) == null;
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /** Streams the patients that had {@code blockingKey} by {@code asOf}, oldest first. */
+  public Stream<Identifier> streamPatients(String blockingKey, long asOf) {
+    byte[] prefix = Keys.encode(blockingKey);
+    // Most keys are absent, which a lookup finds out far sooner than a scan.
+    if (reader.get(Table.MATCH_CANDIDATES, prefix) == null) {
+      return Stream.empty();
+    }
+    Iterable<Row> rows =
+        RowScanner.scanRows(
+            reader,
+            Table.MATCH_CANDIDATES,
+            Keys.getSuccessor(prefix),
+            Keys.append(prefix, asOf + 1),
+            false);
+    return Streams.stream(rows).map(row -> Messages.parse(Identifier.parser(), row.value()));
+  }
+
+  void addPatient(
+      Identifier identifier,
+      Person person,
+      List<String> indexedKeys,
+      long systemTime,
+      KeyValueWriter writer) {
+    if (isEmpty) {
+      isEmpty = false;
+      writer.put(Table.MATCH_CANDIDATES, USED_KEY, NO_VALUE);
+    }
+    for (String blockingKey : BlockingKeys.listKeys(person)) {
+      if (!indexedKeys.contains(blockingKey)) {
+        writer.put(Table.MATCH_CANDIDATES, Keys.encode(blockingKey), NO_VALUE);
+        writer.put(
+            Table.MATCH_CANDIDATES,
+            Keys.append(Keys.encode(blockingKey, systemTime), Keys.formatHolder(identifier)),
+            identifier.toByteArray());
+      }
+    }
+  }
+}

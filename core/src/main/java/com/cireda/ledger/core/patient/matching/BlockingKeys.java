@@ -1,0 +1,70 @@
+package com.cireda.ledger.core.patient.matching;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.apache.commons.codec.language.Soundex;
+
+/**
+ * The index keys of a person. Two people without a common strong identifier are compared only if
+ * they have a key in common. Searches read ranges of the same keys.
+ */
+public final class BlockingKeys {
+  private static final int YEAR_LENGTH = 4;
+  private static final int MAX_FORMAL_NAME_COUNT = 3;
+  private static final CharMatcher LATIN_LETTER = CharMatcher.inRange('a', 'z');
+
+  private BlockingKeys() {}
+
+  public static List<String> listKeys(Person person) {
+    var keys = new LinkedHashSet<>(listDateKeys(person));
+    List<String> words = person.name().listFullWords();
+    String date = person.birthDate();
+    String year = date.substring(0, Math.min(YEAR_LENGTH, date.length()));
+    if (words.size() == 1) {
+      keys.add(formatNamePrefix(words.getFirst()) + ' ' + year);
+    } else if (words.size() > 1) {
+      // A typing error in the date leaves either the year, or the month and day.
+      keys.add(
+          formatNamePrefix(words.getFirst(), words.getLast())
+              + ' '
+              + date.substring(year.length()));
+      for (int index = 1; index < words.size(); index++) {
+        for (String earlierWord : words.subList(0, index)) {
+          keys.add(formatNamePrefix(words.get(index), earlierWord) + ' ' + year);
+        }
+      }
+    }
+    return List.copyOf(keys);
+  }
+
+  /** Returns the keys of which a probable match without a common strong identifier has one. */
+  public static List<String> listDateKeys(Person person) {
+    if (person.birthDate().length() != DateAgreement.DATE_LENGTH) {
+      return List.of();
+    }
+    var words = new ArrayList<>(person.name().listFullWords());
+    if (!words.isEmpty()) {
+      GivenNames.getFormalNames(words.getFirst()).stream()
+          .limit(MAX_FORMAL_NAME_COUNT)
+          .forEach(words::add);
+    }
+    String prefix = formatDatePrefix(person.birthDate());
+    var keys = new LinkedHashSet<String>();
+    for (String word : words) {
+      keys.add(prefix + (LATIN_LETTER.matchesAllOf(word) ? Soundex.US_ENGLISH.encode(word) : word));
+    }
+    return List.copyOf(keys);
+  }
+
+  /** A date and its swapped form have the same prefix. */
+  static String formatDatePrefix(String date) {
+    return 'd' + Comparators.min(date, DateAgreement.swapDayAndMonth(date));
+  }
+
+  static String formatNamePrefix(String... words) {
+    return 'n' + String.join(" ", words);
+  }
+}

@@ -1,0 +1,40 @@
+package com.cireda.ledger.core.patient.matching;
+
+import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
+import com.cireda.ledger.core.patient.PatientStatement;
+import java.util.List;
+
+/**
+ * How two people compare, field by field.
+ *
+ * @param sameIdTypes the types of strong identifier in which they agree
+ * @param differentIdTypes those that both have, with different values
+ */
+public record Comparison(
+    NameAgreement name,
+    DateAgreement birthDate,
+    Agreement sex,
+    List<String> sameIdTypes,
+    List<String> differentIdTypes) {
+
+  public static Comparison of(Person first, Person second) {
+    List<String> sameIdTypes =
+        listTypes(first.strongIds().stream().filter(second.strongIds()::contains).toList());
+    List<String> secondTypes = listTypes(second.strongIds());
+    return new Comparison(
+        NameAgreement.compareNames(first.name(), second.name()),
+        DateAgreement.compareDates(first.birthDate(), second.birthDate()),
+        DemographicMatch.compareSexes(first.sex(), second.sex()),
+        sameIdTypes,
+        listTypes(first.strongIds()).stream()
+            .filter(type -> secondTypes.contains(type) && !sameIdTypes.contains(type))
+            .toList());
+  }
+
+  private static List<String> listTypes(List<String> strongIds) {
+    return strongIds.isEmpty()
+        ? List.of()
+        : strongIds.stream().map(PatientStatement::getStrongIdType).distinct().sorted().toList();
+  }
+}

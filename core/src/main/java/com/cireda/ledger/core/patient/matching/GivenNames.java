@@ -1,0 +1,43 @@
+package com.cireda.ledger.core.patient.matching;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+
+/** Common given names and their nicknames. The table is part of {@link MatchPolicy#VERSION}. */
+final class GivenNames {
+  private static final ImmutableSetMultimap<String, String> FORMAL_NAMES = readFormalNames();
+
+  private GivenNames() {}
+
+  static boolean isListed(String word) {
+    return FORMAL_NAMES.containsKey(word);
+  }
+
+  /** Returns the names for which {@code word} may stand, including itself if it is formal. */
+  static Set<String> getFormalNames(String word) {
+    return FORMAL_NAMES.get(word);
+  }
+
+  private static ImmutableSetMultimap<String, String> readFormalNames() {
+    var formalNames = ImmutableSetMultimap.<String, String>builder();
+    try {
+      for (String line :
+          Resources.readLines(Resources.getResource(GivenNames.class, "given-names.txt"), UTF_8)) {
+        if (!line.startsWith("#")) {
+          List<String> names = Splitter.on(' ').splitToList(line);
+          names.forEach(name -> formalNames.put(name, names.getFirst()));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return formalNames.build();
+  }
+}

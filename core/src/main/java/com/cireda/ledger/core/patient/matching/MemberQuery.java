@@ -1,0 +1,50 @@
+package com.cireda.ledger.core.patient.matching;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.patient.DemographicMatch;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A search for members. Each of {@code words} must start a word of the name, and {@code birthDate}
+ * must start the birth date. Without a full date, only the last word may be incomplete.
+ */
+public record MemberQuery(List<String> words, String birthDate) {
+  public static MemberQuery of(String name, String birthDate) {
+    return new MemberQuery(PersonName.parse(name).words(), birthDate);
+  }
+
+  /** A member is also indexed without a name, so that the birth date alone finds it. */
+  public static List<String> listIndexKeys(Demographics demographics) {
+    String date = demographics.getBirthDate();
+    var stated = new Person(PersonName.parse(demographics.getName()), date, "", List.of());
+    var keys = new ArrayList<>(BlockingKeys.listKeys(stated));
+    if (date.length() == DateAgreement.DATE_LENGTH && stated.name().listFullWords().isEmpty()) {
+      keys.add(BlockingKeys.formatDatePrefix(date));
+    }
+    return keys;
+  }
+
+  /** Returns the starts of the index keys of all results, or none if the query is too wide. */
+  public List<String> listKeyPrefixes() {
+    if (birthDate.length() == DateAgreement.DATE_LENGTH) {
+      return List.of(BlockingKeys.formatDatePrefix(birthDate));
+    }
+    List<String> fullWords = new PersonName(words, "").listFullWords();
+    if (fullWords.size() < 2) {
+      return fullWords.stream().map(BlockingKeys::formatNamePrefix).toList();
+    }
+    return List.of(
+        BlockingKeys.formatNamePrefix(fullWords.getLast(), fullWords.getFirst()),
+        BlockingKeys.formatNamePrefix(fullWords.getFirst(), fullWords.getLast()));
+  }
+
+  public boolean matchesMember(Demographics demographics) {
+    if (!demographics.getBirthDate().startsWith(birthDate)) {
+      return false;
+    }
+    List<String> nameWords = DemographicMatch.listWords(demographics.getName());
+    return words.stream()
+        .allMatch(word -> nameWords.stream().anyMatch(nameWord -> nameWord.startsWith(word)));
+  }
+}

@@ -1,0 +1,28 @@
+package com.cireda.ledger.core.patient.matching;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.Placeholders;
+import java.util.Collection;
+import java.util.List;
+
+/** The fields that matching compares, without placeholders. */
+public record Person(PersonName name, String birthDate, String sex, List<String> strongIds) {
+  public static Person of(SourcePatient patient) {
+    return of(patient.getCurrent(), patient.getStrongIdsList());
+  }
+
+  public static Person of(Demographics stated, Collection<String> strongIds) {
+    Demographics known = Placeholders.removePlaceholders(stated);
+    return new Person(
+        PersonName.parse(Placeholders.isPossibleName(known.getName()) ? "" : known.getName()),
+        known.getBirthDate(),
+        known.getSex(),
+        strongIds.stream().filter(id -> !Placeholders.isStrongId(id)).distinct().toList());
+  }
+
+  /** Returns whether nothing could match this person. */
+  public boolean isAnonymous() {
+    return strongIds.isEmpty() && (birthDate.isEmpty() || name.words().isEmpty());
+  }
+}

@@ -1,0 +1,74 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Plans one request's links of unlinked patients to existing members, again after a void entry. */
+public final class LinkPlan {
+  private final EnrolmentPlan enrolments = new EnrolmentPlan(/* isStewardEdit= */ false);
+  private final BiConsumer<Snapshot, Proposal> enrolmentEffects;
+
+  public LinkPlan(BiConsumer<Snapshot, Proposal> enrolmentEffects) {
+    this.enrolmentEffects = enrolmentEffects;
+  }
+
+  /** The caller has established that each patient is that member. */
+  public Proposal createProposal(Snapshot snapshot, List<Link> links) {
+    if (links.isEmpty()) {
+      return new Proposal();
+    }
+    var members = new LinkedHashMap<String, Member.Builder>();
+    for (Link link : links) {
+      members
+          .computeIfAbsent(link.getMemberId(), id -> Member.newBuilder().setMemberId(id))
+          .addIdentifiers(link.getIdentifier());
+    }
+    Proposal proposal =
+        enrolments.createProposal(
+            snapshot,
+            members.values().stream()
+                .map(member -> new MemberPatch(member.build(), false, false, true))
+                .toList());
+    for (Link link : links) {
+      SourcePatient patient =
+          snapshot
+              .catalog()
+              .getDirectory()
+              .getSourcePatients()
+              .getVersion(link.getIdentifier(), snapshot.asOf());
+      if (patient.hasCurrent()) {
+        proposal.editCatalog().addSourcePatients(acceptDescription(patient, link.getMemberId()));
+      }
+    }
+    addRules(links, proposal);
+    enrolmentEffects.accept(snapshot, proposal);
+    return proposal;
+  }
+
+  /** Otherwise the source's next record, with the same typing error, would be quarantined. */
+  static SourcePatient acceptDescription(SourcePatient patient, String memberId) {
+    return patient.toBuilder()
+        .setMemberId(memberId)
+        .clearAccepted()
+        .addAccepted(patient.getCurrent().toBuilder().clearDeceasedAt())
+        .clearCorrections()
+        .build();
+  }
+
+  /** Copies the rules of {@code links} to the same links in {@code proposal}. */
+  static void addRules(List<Link> links, Proposal proposal) {
+    if (!links.isEmpty()) {
+      var linksByIdentifier = Maps.uniqueIndex(links, Link::getIdentifier);
+      for (Link.Builder planned : proposal.editCatalog().getLinksBuilderList()) {
+        planned.mergeFrom(linksByIdentifier.getOrDefault(planned.getIdentifier(), planned.build()));
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package com.cireda.ledger.core.service.matching;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.catalog.MemberIdentity;
+import com.cireda.ledger.core.catalog.ProbableMatches;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.MatchGrade;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
+import com.cireda.ledger.core.patient.matching.Comparison;
+import com.cireda.ledger.core.patient.matching.MatchPolicy;
+import com.cireda.ledger.core.patient.matching.Person;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.view.MatchCandidate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Compares patients and members as of one snapshot. */
+final class CandidateFinder {
+  private static final int MAX_CANDIDATE_COUNT = 10;
+  private static final int MAX_PATIENTS_PER_KEY = 1000;
+
+  private final Snapshot snapshot;
+  private final Directory directory;
+  private final ProbableMatches matches;
+
+  CandidateFinder(Snapshot snapshot) {
+    this.snapshot = snapshot;
+    directory = snapshot.catalog().getDirectory();
+    matches = snapshot.catalog().getProbableMatches();
+  }
+
+  SourcePatient getPatient(Identifier identifier) {
+    return directory.getSourcePatients().getVersion(identifier, snapshot.asOf()).toBuilder()
+        .setIdentifier(identifier)
+        .build();
+  }
+
+  boolean isUnlinked(Identifier identifier) {
+    return directory.getLinkedMemberId(identifier, snapshot.asOf()) == null;
+  }
+
+  /** Lists the best candidates of an unlinked patient, by descending score. */
+  List<MatchCandidate.Patient> listCandidates(SourcePatient patient) {
+    Person person = Person.of(patient);
+    var memberIds = new TreeSet<String>();
+    streamHolders(person.strongIds())
+        .forEach(holders -> memberIds.addAll(directory.listMemberIds(holders, snapshot.asOf())));
+    List<String> blockingKeys = person.isAnonymous() ? List.of() : BlockingKeys.listKeys(person);
+    for (Member member :
+        snapshot
+            .catalog()
+            .getMatchIndexes()
+            .getMembers()
+            .listMembers(blockingKeys, snapshot.asOf())) {
+      // Reading a member's strong identifiers takes a lookup per source, and can now only lower it.
+      if (isCandidate(Comparison.of(Person.of(member.getDemographics(), List.of()), person))) {
+        memberIds.add(
+            member.getMergedInto().isEmpty()
+                ? member.getMemberId()
+                : directory.resolveMerges(member.getMemberId(), snapshot.asOf()));
+      }
+    }
+    return memberIds.stream()
+        .map(this::readIdentity)
+        .filter(identity -> !matches.isDistinct(identity, patient.getIdentifier(), snapshot.asOf()))
+        .map(identity -> compareWithPatient(identity, patient, person))
+        .filter(candidate -> isCandidate(candidate.comparison()))
+        .sorted(Comparator.comparingInt(MatchCandidate::getScore).reversed())
+        .limit(MAX_CANDIDATE_COUNT)
+        .toList();
+  }
+
+  MatchCandidate.Patient compareWithPatient(MemberIdentity identity, SourcePatient patient) {
+    return compareWithPatient(identity, patient, Person.of(patient));
+  }
+
+  private MatchCandidate.Patient compareWithPatient(
+      MemberIdentity identity, SourcePatient patient, Person person) {
+    return new MatchCandidate.Patient(
+        identity.member(),
+        patient,
+        matches.hasFacts(patient.getIdentifier(), snapshot.asOf()),
+        identity.compareWith(person));
+  }
+
+  /** Lists the unlinked patients that match the member, or that have one of its numbers. */
+  Set<Identifier> listPatients(MemberIdentity identity) {
+    var patients = new LinkedHashSet<>(listUnlinkedHolders(identity.getStrongIds()));
+    identity.persons().stream()
+        .flatMap(person -> BlockingKeys.listKeys(person).stream())
+        .distinct()
+        .flatMap(key ->
+            snapshot
+                .catalog()
+                .getMatchIndexes()
+                .getPatients()
+                .streamPatients(key, snapshot.asOf())
+                .filter(this::isUnlinked)
+                .limit(MAX_PATIENTS_PER_KEY))
+        .distinct()
+        .filter(id -> isCandidate(identity.compareWith(Person.of(getPatient(id)))))
+        .forEach(patients::add);
+    return patients;
+  }
+
+  List<Identifier> listUnlinkedHolders(List<String> strongIds) {
+    return streamHolders(strongIds)
+        .flatMap(holders -> holders.getIdentifiersList().stream())
+        .filter(this::isUnlinked)
+        .toList();
+  }
+
+  /** Lists the pairs of members that have this number, and no lower number in common. */
+  List<MatchCandidate.Duplicate> listDuplicates(StrongIdHolders holders) {
+    Set<String> memberIds = directory.listMemberIds(holders, snapshot.asOf());
+    if (memberIds.size() < 2 || holders.getOmittedCount() > 0) {
+      return List.of();
+    }
+    List<MemberIdentity> identities = memberIds.stream().sorted().map(this::readIdentity).toList();
+    var duplicates = new ArrayList<MatchCandidate.Duplicate>();
+    for (int index = 0; index < identities.size(); index++) {
+      MemberIdentity first = identities.get(index);
+      for (MemberIdentity second : identities.subList(index + 1, identities.size())) {
+        boolean isLowestNumber =
+            streamHolders(
+                    first.getStrongIds().stream()
+                        .filter(second.getStrongIds()::contains)
+                        .sorted()
+                        .toList())
+                .limit(1)
+                .anyMatch(lowest -> lowest.getStrongId().equals(holders.getStrongId()));
+        MatchCandidate.Duplicate duplicate = compareMembers(first, second);
+        if (isLowestNumber && isCandidate(duplicate.comparison()) && !areDistinct(first, second)) {
+          duplicates.add(duplicate);
+        }
+      }
+    }
+    return duplicates;
+  }
+
+  static MatchCandidate.Duplicate compareMembers(MemberIdentity first, MemberIdentity second) {
+    return new MatchCandidate.Duplicate(
+        first.member(), second.member(), first.compareWith(second.persons().getFirst()));
+  }
+
+  /** Returns whether a steward has distinguished the two, or a split has separated them. */
+  private boolean areDistinct(MemberIdentity first, MemberIdentity second) {
+    return matches.areDistinct(first, second, snapshot.asOf())
+        || hasLostIdentifier(first, second)
+        || hasLostIdentifier(second, first);
+  }
+
+  private boolean hasLostIdentifier(MemberIdentity former, MemberIdentity current) {
+    Set<Identifier> identifiers = Set.copyOf(current.member().getIdentifiersList());
+    return former.memberIds().stream()
+        .flatMap(memberId -> directory.streamVersions(memberId, snapshot.asOf()))
+        .anyMatch(
+            version -> !Collections.disjoint(identifiers, version.member().getIdentifiersList()));
+  }
+
+  MemberIdentity readIdentity(String memberId) {
+    return MemberIdentity.of(
+        directory,
+        Objects.requireNonNull(directory.readMember(memberId, snapshot.asOf())),
+        snapshot.asOf());
+  }
+
+  /** Omits the numbers that have so many holders that they are placeholders. */
+  private Stream<StrongIdHolders> streamHolders(List<String> strongIds) {
+    return strongIds.stream()
+        .map(id -> directory.getStrongIds().getHolders(id, snapshot.asOf()))
+        .filter(holders -> holders.getOmittedCount() == 0);
+  }
+
+  static boolean isCandidate(Comparison comparison) {
+    return MatchPolicy.gradeComparison(comparison) != MatchGrade.UNMATCHED;
+  }
+}

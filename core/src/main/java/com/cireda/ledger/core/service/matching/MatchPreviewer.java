@@ -1,0 +1,97 @@
+package com.cireda.ledger.core.service.matching;
+
+import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.identity.IdentityPlan;
+import com.cireda.ledger.core.service.rules.DryRunChanges;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.MatchCandidate;
+import com.cireda.ledger.core.view.MatchPreview;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Evaluates a member with the facts that a link or a merge would give it. */
+final class MatchPreviewer {
+  private final Snapshot snapshot;
+  private final CandidateFinder finder;
+
+  MatchPreviewer(Snapshot snapshot) {
+    this.snapshot = snapshot;
+    finder = new CandidateFinder(snapshot);
+  }
+
+  MatchPreview previewLink(String memberId, Identifier identifier) {
+    Member member = snapshot.getMember(memberId);
+    IdentityPlan.requireNotMerged(member);
+    snapshot.getSource(identifier.getSourceId());
+    String holder = snapshot.getHolder(identifier.getSourceId(), identifier.getPatientId());
+    if (Keys.isMember(holder)) {
+      throw new LedgerException(
+          Code.IDENTIFIER_TAKEN,
+          IdentityPlan.describeIdentifier(identifier) + " belongs to member '" + holder + "'");
+    }
+    SourcePatient patient = finder.getPatient(identifier);
+    Member.Builder linked = member.toBuilder().addIdentifiers(identifier);
+    DeathReports.applyEarliest(linked.getDemographicsBuilder(), Stream.of(patient));
+    return evaluateMember(
+        finder.compareWithPatient(finder.readIdentity(memberId), patient), linked.build(), holder);
+  }
+
+  MatchPreview previewMerge(String fromMemberId, String intoMemberId) {
+    var merge =
+        IdentityChange.newBuilder().setFromMemberId(fromMemberId).setIntoMemberId(intoMemberId);
+    Member survivor = IdentityPlan.of(snapshot, merge.build()).into();
+    return evaluateMember(
+        CandidateFinder.compareMembers(
+            finder.readIdentity(intoMemberId), finder.readIdentity(fromMemberId)),
+        survivor,
+        fromMemberId);
+  }
+
+  private MatchPreview evaluateMember(MatchCandidate candidate, Member next, String givingHolder) {
+    record Moved(List<Fact> revisions, int factCount) {}
+    var dryRun = new DryRunChanges(snapshot, snapshot.getEnvironment());
+    Moved moved =
+        snapshot.readChart(
+            givingHolder,
+            chart -> {
+              Timeline timeline =
+                  Timeline.of(
+                      chart.loadWithinLimits(),
+                      snapshot.asOf(),
+                      snapshot.getEnvironment().engineVersion());
+              return new Moved(
+                  timeline.getRecords().values().stream()
+                      .flatMap(record -> record.getRevisions().stream())
+                      .toList(),
+                  timeline.listEffective(Timeline::isObservation).size());
+            });
+    Member member = candidate.member();
+    return new MatchPreview(
+        candidate,
+        moved.factCount,
+        next.getDemographics().hasDeceasedAt() && !member.getDemographics().hasDeceasedAt(),
+        snapshot.readChart(
+            member.getMemberId(),
+            chart -> {
+              Timeline timeline = dryRun.createTimeline(chart);
+              timeline.addBlock(
+                  ChartBlock.newBuilder()
+                      .setSystemTime(snapshot.asOf())
+                      .addAllFacts(moved.revisions)
+                      .build(),
+                  _ -> true);
+              return dryRun.listChanges(
+                  member, next, snapshot.readState(member.getMemberId()), timeline);
+            }));
+  }
+}

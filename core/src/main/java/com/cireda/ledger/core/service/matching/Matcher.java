@@ -1,0 +1,182 @@
+package com.cireda.ledger.core.service.matching;
+
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IndexBuild;
+import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.model.MatchGrade;
+import com.cireda.ledger.core.model.MatchProgress;
+import com.cireda.ledger.core.model.MatchTask;
+import com.cireda.ledger.core.model.PatientGrade;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.WriteSummary;
+import com.cireda.ledger.core.service.identity.AutomaticLinks;
+import com.cireda.ledger.core.service.identity.AutomaticLinks.Decision;
+import com.cireda.ledger.core.service.identity.LinkPlan;
+import com.cireda.ledger.core.service.ingestion.SplitEffects;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.view.MatchCandidate;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Completes the catalog's match tasks: links the patients that the policy permits, and grades the
+ * others. Its decisions are logged, so replay repeats none. Matchers on several nodes void each
+ * other.
+ */
+public final class Matcher {
+  private static final String ACTOR = "matcher";
+  private static final String REGISTER = "matchTasks";
+  private static final int MAX_LINK_COUNT = 1000;
+
+  private final Transactions transactions;
+
+  public Matcher(Cluster cluster) {
+    transactions = new Transactions(cluster, null);
+  }
+
+  /** Completes the oldest {@code taskCount} tasks, and returns false if there are none. */
+  public boolean completeTasks(int taskCount) {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    if (listTasks(snapshot, 1).isEmpty()
+        || !snapshot
+            .catalog()
+            .getIndexBuilds()
+            .isComplete(IndexBuild.Index.MEMBERS, snapshot.asOf())) {
+      return false;
+    }
+    var batch = new Batch(taskCount);
+    while (!batch.isComplete) {
+      batch.commitEntry();
+    }
+    return true;
+  }
+
+  private static List<Row> listTasks(Snapshot snapshot, int limit) {
+    return snapshot.catalog().getMatchIndexes().getQueue().listTasks(snapshot.asOf(), limit);
+  }
+
+  /** Takes several entries if it has too many links, or if one of them is refused. */
+  private final class Batch {
+    private final int taskCount;
+    private final Set<Identifier> refusedPatients = new HashSet<>();
+    private int maxLinkCount = MAX_LINK_COUNT;
+    private List<Link> links = List.of();
+    private boolean isComplete;
+
+    Batch(int taskCount) {
+      this.taskCount = taskCount;
+    }
+
+    void commitEntry() {
+      var plan = new LinkPlan(SplitEffects::addEnrolmentEffects);
+      try {
+        transactions.awaitSnapshot(
+            transactions.commitExclusive(
+                Principal.ROOT, REGISTER, snapshot -> createProposal(snapshot, plan)));
+      } catch (LedgerException e) {
+        if (links.isEmpty()
+            || e.getCode() == Code.UNAVAILABLE
+            || e.getCode() == Code.OUTCOME_UNKNOWN) {
+          throw e;
+        }
+        // A link past a limit must not stop the queue. It stays a candidate for a steward.
+        if (links.size() == 1) {
+          refusedPatients.add(links.getFirst().getIdentifier());
+          maxLinkCount = MAX_LINK_COUNT;
+        } else {
+          maxLinkCount = links.size() / 2;
+        }
+        isComplete = false;
+      }
+    }
+
+    private Proposal createProposal(Snapshot snapshot, LinkPlan plan) {
+      List<Row> tasks = listTasks(snapshot, taskCount);
+      var finder = new CandidateFinder(snapshot);
+      var automaticLinks = new AutomaticLinks(snapshot);
+      var decisions = new ArrayList<Decision>();
+      var progress = MatchProgress.newBuilder();
+      isComplete = true;
+      for (Identifier identifier : listPatients(snapshot, finder, tasks)) {
+        PatientGrade stored =
+            snapshot.catalog().getMatchIndexes().getGrades().findGrade(identifier);
+        if (stored == null || !finder.isUnlinked(identifier)) {
+          continue;
+        }
+        if (decisions.size() == maxLinkCount) {
+          isComplete = false;
+          break;
+        }
+        SourcePatient patient = finder.getPatient(identifier);
+        Optional<Decision> decision =
+            refusedPatients.contains(identifier)
+                ? Optional.empty()
+                : automaticLinks.findLink(patient);
+        if (decision.isPresent()) {
+          decisions.add(decision.get());
+          continue;
+        }
+        MatchGrade grade =
+            finder.listCandidates(patient).stream()
+                .findFirst()
+                .map(MatchCandidate::getGrade)
+                .orElse(MatchGrade.UNMATCHED);
+        if (grade != stored.getGrade()) {
+          progress.addGradesBuilder().setIdentifier(identifier).setGrade(grade);
+        }
+      }
+      if (isComplete) {
+        tasks.forEach(task -> progress.addTaskKeys(ByteString.copyFrom(task.key())));
+      }
+      links = decisions.stream().map(Decision::link).toList();
+      Proposal proposal = plan.createProposal(snapshot, links);
+      decisions.forEach(decision -> decision.claimEvidence(proposal));
+      proposal.editCatalog().setMatchProgress(progress);
+      return links.isEmpty() ? proposal : addAudit(snapshot, proposal);
+    }
+  }
+
+  private static Set<Identifier> listPatients(
+      Snapshot snapshot, CandidateFinder finder, List<Row> tasks) {
+    var patients = new LinkedHashSet<Identifier>();
+    for (Row row : tasks) {
+      MatchTask task = Messages.parse(MatchTask.parser(), row.value());
+      patients.addAll(task.getPatientsList());
+      patients.addAll(finder.listUnlinkedHolders(task.getStrongIdsList()));
+      Snapshot before = snapshot.rewindTo(Keys.decodeNumber(row.key()) - 1);
+      var earlierFinder = new CandidateFinder(before);
+      for (String memberId : task.getMemberIdsList()) {
+        patients.addAll(finder.listPatients(finder.readIdentity(memberId)));
+        // The change may have ended a match.
+        if (before.catalog().getDirectory().readMember(memberId, before.asOf()) != null) {
+          patients.addAll(earlierFinder.listPatients(earlierFinder.readIdentity(memberId)));
+        }
+      }
+    }
+    return patients;
+  }
+
+  private static Proposal addAudit(Snapshot snapshot, Proposal proposal) {
+    AuditRecord record =
+        new WriteSummary(snapshot, proposal)
+            .completeRecord(
+                AuditRecord.newBuilder().setActor(ACTOR).setOperation("linkPatients"), true);
+    proposal.editSlice(snapshot.catalog().getPartition(record.getMemberId())).setAudit(record);
+    return proposal;
+  }
+}

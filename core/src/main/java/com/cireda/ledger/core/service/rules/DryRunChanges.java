@@ -1,0 +1,101 @@
+package com.cireda.ledger.core.service.rules;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.EvaluationResult;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.DryRun;
+import com.cireda.ledger.core.partition.FlatDecision;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.Triggers;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.core.view.RuleChange;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Compares a member's standing results with those of an evaluation in {@code environment}. */
+public record DryRunChanges(Snapshot snapshot, Environment environment) {
+  public Timeline createTimeline(StoredChart chart) {
+    return Timeline.of(
+        Triggers.narrowChart(chart, snapshot.asOf(), environment, List.of()).loadWithinLimits(),
+        snapshot.asOf(),
+        environment.engineVersion());
+  }
+
+  /** {@code state} is that of {@code member}, and {@code timeline} that of {@code nextMember}. */
+  public List<RuleChange> listChanges(
+      Member member, Member nextMember, MemberState state, Timeline timeline) {
+    String memberId = member.getMemberId();
+    List<RecommendationState> affected =
+        state.getRecommendationsList().stream().filter(item -> !item.hasWithdrawal()).toList();
+    MemberState before =
+        state.toBuilder().clearRecommendations().addAllRecommendations(affected).build();
+    var versions =
+        new HashMap<>(snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, before)));
+    Function<RecommendationState, RecommendationVersion> getVersion =
+        item -> Objects.requireNonNull(versions.get(VersionId.of(memberId, item)));
+    EvaluationResult result =
+        DryRun.evaluateMember(
+            environment, snapshot.asOf(), nextMember, before, timeline, getVersion);
+    result.getVersionsList().forEach(version -> versions.put(VersionId.of(version), version));
+
+    Function<RecommendationState, RecommendationVersion> getFinding =
+        getVersion.andThen(
+            version -> version.toBuilder().clearSupporting().clearContradicting().build());
+    var changes = new ArrayList<RuleChange>();
+    Set<String> flaggedBefore = listFlaggedRuleIds(snapshot.getEnvironment(), member, state);
+    Set<String> flaggedAfter = listFlaggedRuleIds(environment, nextMember, result.getState());
+    var ruleIds = new LinkedHashSet<String>();
+    result.getState().getRecommendationsList().stream()
+        .filter(next -> !affected.contains(next))
+        .forEach(next -> ruleIds.add(next.getRuleId()));
+    Set<String> flagChangedIds = Sets.symmetricDifference(flaggedBefore, flaggedAfter);
+    ruleIds.addAll(flagChangedIds);
+    for (String ruleId : ruleIds) {
+      RecommendationState standing = Recommendations.findStanding(before, ruleId);
+      RecommendationState next = Recommendations.findStanding(result.getState(), ruleId);
+      Decision decision = standing == null ? Decision.getDefaultInstance() : standing.getDecision();
+      var flagChange =
+          flaggedAfter.contains(ruleId)
+              ? RuleChange.FlagChange.ADDED
+              : RuleChange.FlagChange.REMOVED;
+      changes.add(
+          new RuleChange(
+              memberId,
+              ruleId,
+              standing == null ? null : getFinding.apply(standing),
+              next == null ? null : getFinding.apply(next),
+              RecommendationView.Disposition.of(FlatDecision.of(decision), snapshot.asOf()),
+              flagChangedIds.contains(ruleId) ? flagChange : null));
+    }
+    return changes;
+  }
+
+  private Set<String> listFlaggedRuleIds(Environment inForce, Member member, MemberState state) {
+    Freshness freshness = Freshness.of(inForce, member.getIdentifiersList(), snapshot.asOf());
+    return inForce.rules().getRules().stream()
+        .filter(rule ->
+            rule.neededKinds().stream().anyMatch(freshness::isBehind)
+                || UnknownRecordTable.isIndeterminate(state.getEvaluation(), rule.id()))
+        .map(Rule::id)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+}

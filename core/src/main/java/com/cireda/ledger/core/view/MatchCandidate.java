@@ -1,0 +1,30 @@
+package com.cireda.ledger.core.view;
+
+import com.cireda.ledger.core.model.MatchGrade;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.matching.Comparison;
+import com.cireda.ledger.core.patient.matching.MatchPolicy;
+
+/** Two records that may be one person's. */
+public sealed interface MatchCandidate {
+  Member member();
+
+  Comparison comparison();
+
+  default MatchGrade getGrade() {
+    return MatchPolicy.gradeComparison(comparison());
+  }
+
+  default int getScore() {
+    return MatchPolicy.computeScore(comparison());
+  }
+
+  /** Only a patient who has had a fact flags the member. */
+  record Patient(Member member, SourcePatient patient, boolean hasFacts, Comparison comparison)
+      implements MatchCandidate {}
+
+  /** Two members with the same strong identifier. */
+  record Duplicate(Member member, Member otherMember, Comparison comparison)
+      implements MatchCandidate {}
+}

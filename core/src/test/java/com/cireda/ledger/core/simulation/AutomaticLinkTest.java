@@ -1,0 +1,239 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static com.cireda.ledger.core.simulation.MatchLedger.parseStatement;
+import static com.cireda.ledger.core.simulation.MatchLedger.toIdentifier;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.LinkRule;
+import com.cireda.ledger.core.model.MatchCounts;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.PatientOutcome;
+import com.cireda.ledger.core.patient.PatientOutcome.Status;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.view.MemberEdit;
+import com.google.common.collect.Collections2;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AutomaticLinkTest {
+  private static final String NUMBER = "4HX2KM7WP19";
+  private static final String MARGARET = "Margaret Okafor; 1941-11-23; female; " + NUMBER;
+  private static final String HUSBAND = "Joseph Okafor; 1939-04-02; male; " + NUMBER;
+
+  private MatchLedger match = new MatchLedger(new ScenarioLedger());
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OKAFOR, MARGARET", "Peggy Miller", ""})
+  void everyOrderOfArrivalEndsWithTheAlert(String name) {
+    List<Runnable> steps =
+        List.of(
+            () -> match.putMember("m", MARGARET),
+            () -> match.sendPatient("p", name + "; 1941-11-23; ; 4hx2-km7-wp19"),
+            () -> match.scenario.ingestFacts("p", "r lab loinc:33914-3 1 value=24 source=lab"));
+    for (List<Runnable> order : Collections2.permutations(steps)) {
+      match = new MatchLedger(new ScenarioLedger());
+      match.scenario.enrollMember("m");
+      match.scenario.ingestFacts("m", "d order rx:860975 9");
+      for (Runnable step : order) {
+        step.run();
+        match.runMatcher();
+      }
+      assertThat(match.scenario.formatStanding("m", "metformin-renal")).startsWith("1 critical");
+      assertThat(match.getCounts(match.runMatcher()))
+          .isEqualTo(MatchCounts.newBuilder().setAutomaticLinkCount(1).build());
+      // The source's next record describes the patient in the same way.
+      assertThat(match.sendPatient("p", name + "; 1941-11-23")).isEqualTo(Status.LINKED);
+      assertThat(readLastEdit("m").member().getDemographics().getName())
+          .isEqualTo("Margaret Okafor");
+    }
+  }
+
+  @Test
+  void aPlainMatchIsLinkedInTheStatementsOwnEntry() {
+    match.sendStatements("clinic", true, parseStatement("m", MARGARET));
+
+    assertThat(match.sendPatient("p", MARGARET)).isEqualTo(Status.LINKED);
+    assertThat(readLastEdit("m").linked().getFirst().rule())
+        .contains(
+            LinkRule.newBuilder().setIdentifierType("medicareNumber").setPolicyVersion(1).build());
+  }
+
+  @Test
+  void theMatchersLinkIsAuditedAndChangesNoEarlierAnswer() {
+    match.sendPatient("p", MARGARET);
+    long before = match.runMatcher();
+    match.putMember("m", MARGARET);
+
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+    assertThat(readLastEdit("m").actor()).isEqualTo("matcher");
+    assertThat(match.getCounts(before).getUnlinkedCount()).isEqualTo(1);
+    assertThat(
+            match
+                .ledger
+                .getIdentity()
+                .lookUpLinks(ROOT, List.of(toIdentifier("p")), OptionalLong.of(before))
+                .value())
+        .allMatch(link -> link.getMemberId().isEmpty());
+  }
+
+  @Test
+  void aNumberThatTwoMembersShareLinksOnceOneLosesIt() {
+    match.putMember("wife", MARGARET);
+    match.putMember("husband", HUSBAND);
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEmpty();
+    assertThat(match.listCandidates()).containsExactly("PROBABLE wife p");
+
+    Member husband = Member.newBuilder().setMemberId("husband").build();
+    match
+        .ledger
+        .getSetup()
+        .applyEnrolments(
+            ROOT,
+            List.of(new MemberPatch(husband, false, false, false, List.of("medicareNumber"))));
+    assertThat(match.findMemberId("p")).isEqualTo("wife");
+  }
+
+  @Test
+  void aNumberThatTwoPatientsOfOneRequestShareDoesNotLink() {
+    match.putMember("m", MARGARET);
+
+    assertThat(
+            match.sendStatements(
+                "lab", false, parseStatement("p", MARGARET), parseStatement("q", HUSBAND)))
+        .map(PatientOutcome::status)
+        .containsOnly(Status.UNLINKED);
+    assertThat(match.findMemberId("p")).isEmpty();
+    assertThat(match.findMemberId("q")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Rose Okafor; 1941-11-23; female",
+        "Margaret Okafor; 1941-11-23; male",
+        "Margaret Okafor; 1969-07-21; female",
+        "Margaret Okafor; 1941; female",
+        "Joseph Okafor; 1939-04-02; male"
+      })
+  void aRelativeWithTheMembersNumberIsNotLinked(String relative) {
+    match.putMember("m", MARGARET);
+    match.sendPatient("p", relative + "; " + NUMBER);
+    assertThat(match.findMemberId("p")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Tamira Okafor", ""})
+  void anEnrolledTwinPreventsALinkOnAnInexactName(String name) {
+    match.putMember("m", "Tamika Okafor; 1941-11-23; female; " + NUMBER);
+    match.putMember("twin", "Tamira Okafor; 1941-11-23; female");
+    match.sendPatient("p", name + "; 1941-11-23; female; " + NUMBER);
+    assertThat(match.findMemberId("p")).isEmpty();
+  }
+
+  @Test
+  void aDistinctionPreventsALaterLink() {
+    match.putMember("m", MARGARET);
+    match.sendPatient("p", "Margaret Okafor; 1941-11-23");
+    match.ledger.getMatches(null).distinguishPatient(ROOT, "m", toIdentifier("p"), "Called her");
+    match.sendPatient("p", MARGARET);
+
+    assertThat(match.findMemberId("p")).isEmpty();
+    assertThat(match.listCandidates()).isEmpty();
+  }
+
+  @Test
+  void aSplitUndoesALinkAndImpliesDifferentPeople() {
+    match.scenario.enrollMember("m");
+    match.putMember("m", MARGARET);
+    match.scenario.ingestFacts("m", "d order rx:860975 9");
+    match.sendPatient("p", MARGARET);
+    match.scenario.ingestFacts("p", "r lab loinc:33914-3 1 value=24 source=lab");
+    assertThat(match.scenario.formatStanding("m", "metformin-renal")).startsWith("1 critical");
+
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("m")
+            .setIntoMemberId("other")
+            .addIdentifiers(toIdentifier("p"));
+    match.ledger.getIdentity().commitChange(ROOT, split.build());
+    match.sendPatient("p", MARGARET);
+    match.sendPatient("q", MARGARET);
+
+    assertThat(match.findMemberId("p")).isEqualTo("other");
+    assertThat(match.scenario.formatStanding("m", "metformin-renal")).isEqualTo("none");
+    assertThat(match.listCandidates()).containsExactly("PROBABLE m q", "PROBABLE other q");
+  }
+
+  @Test
+  void aDeathReachesTheMemberWithTheLink() {
+    match.putMember("m", MARGARET);
+    Member stated = MatchLedger.parseMember("", MARGARET);
+    long deceasedAt = match.scenario.getTime() - 1000;
+    match.sendStatements(
+        "lab",
+        false,
+        IdentityLedger.createUpdate(
+            "p",
+            stated.getDemographics().toBuilder().setDeceasedAt(deceasedAt).build(),
+            stated.getStrongIds(0)));
+
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+    assertThat(readLastEdit("m").member().getDemographics().getDeceasedAt()).isEqualTo(deceasedAt);
+  }
+
+  @Test
+  void aRefusedLinkStaysACandidateAndStopsNoOther() {
+    List<Identifier> identifiers =
+        IntStream.range(0, 5000).mapToObj(index -> toIdentifier("id" + index)).toList();
+    String rosa = "Rosa Diaz; 1950-02-03; female; 7TR4NA2CD58";
+    match.sendPatient("p", MARGARET);
+    match.sendPatient("q", rosa);
+    match.runMatcher();
+    match
+        .ledger
+        .getSetup()
+        .enrollMembers(
+            ROOT,
+            List.of(
+                MatchLedger.parseMember("full", MARGARET).toBuilder()
+                    .addAllIdentifiers(identifiers)
+                    .build(),
+                MatchLedger.parseMember("rosa", rosa)));
+
+    assertThat(match.findMemberId("q")).isEqualTo("rosa");
+    assertThat(match.listCandidates()).containsExactly("PROBABLE full p");
+  }
+
+  @Test
+  void thePatientsOfAnEarlierReleaseAreMatchedAfterTheUpgrade() {
+    match = new MatchLedger(new ScenarioLedger(3, RuleBundles.readBundledSource()));
+    match.sendStatements("clinic", true, parseStatement("m", MARGARET));
+    assertThat(match.sendPatient("p", MARGARET)).isEqualTo(Status.UNLINKED);
+    match.sendPatient("q", "Peggy Okafor; 1941-11-23");
+
+    BundleUpgradeTest.upgradeCluster(match.scenario);
+
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+    assertThat(match.listCandidates()).containsExactly("PROBABLE m q");
+  }
+
+  private MemberEdit readLastEdit(String memberId) {
+    return match
+        .ledger
+        .getAuditTrail()
+        .listEdits(ROOT, memberId, ScenarioLedger.FIRST_PAGE)
+        .items()
+        .getFirst();
+  }
+}
