@@ -2840,7 +2840,7 @@ components:
       required: [outcome, systemTime]
       properties:
         outcome: {enum: [applied, conflict, rejected]}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, unknownPackage, unknownRecommendation, unknownObservation, invalid]}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, memberSuspended, unknownPackage, unknownRecommendation, unknownObservation, invalid]}
         detail: {type: string, description: "Why an action is invalid, or which of its fields are unknown."}
         replacement: {$ref: "#/components/schemas/Replacement"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
@@ -2893,7 +2893,7 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         packageId: {type: string}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore], description: "Why the action was not applied."}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, memberSuspended], description: "Why the action was not applied."}
         sequence: {type: integer, description: "Of the device's last action on the version."}
         memberId: {$ref: "#/components/schemas/Id"}
         memberName: {type: string}

@@ -194,6 +194,8 @@ export function explainVerdict(
       return `It was already ${replacement?.decision ? formatDecision(replacement.decision) : "decided on another device"}.`;
     case "conflictBeforeRestore":
       return "It was a conflict before the cluster was restored from a backup, and stays one.";
+    case "memberSuspended":
+      return "A software fault had suspended this member, so the finding is in review and not in the chart.";
     case "unknownPackage":
       return "The cluster has no record of this package for this device. If a restore from a backup lost it, the decision is in review.";
     case "unknownRecommendation":

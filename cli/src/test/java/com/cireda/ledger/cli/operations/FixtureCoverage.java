@@ -131,8 +131,9 @@ final class FixtureCoverage {
           "cireda.RowWrite.Target.PROVIDER_GRANTS",
           "cireda.Credential.signed_out");
 
-  /** Only a defect in evaluation stores this. */
-  private static final String DEFECT_ONLY_NAME = "cireda.Cause.SUSPENSION";
+  /** Only a defect in apply stores these. */
+  private static final Set<String> DEFECT_ONLY_NAMES =
+      Set.of("cireda.Cause.SUSPENSION", "cireda.Verdict.Reason.MEMBER_SUSPENDED");
 
   /** Only release 0.1.0 wrote these, so its fixture covers them. */
   private static final Set<String> FORMAT_1_NAMES =
@@ -157,7 +158,7 @@ final class FixtureCoverage {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
-        .filter(name -> !name.equals(DEFECT_ONLY_NAME) && !PROVIDER_ONLY_NAMES.contains(name))
+        .filter(name -> !DEFECT_ONLY_NAMES.contains(name) && !PROVIDER_ONLY_NAMES.contains(name))
         .filter(name -> !FORMAT_1_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
         .toList();
   }

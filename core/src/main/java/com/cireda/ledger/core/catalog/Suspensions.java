@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The members that partitions do not evaluate, because that failed on every replica. A suspension
+ * The members that partitions do not evaluate, because apply failed for them on every replica. A suspension
  * starts at the entry that failed, which precedes the entry that records it. So a partition must
  * not replay ahead of a catalog that has caught up. The host stores them. Thread-safe.
  */
@@ -16,9 +16,10 @@ public final class Suspensions {
   /**
    * A half-open period of system time.
    *
+   * @param coversChart whether facts are appended without compacting the chart or checking its limits
    * @param failure the exception's class and origin, without its message
    */
-  public record Suspension(String memberId, long startTime, long endTime, String failure) {
+  public record Suspension(String memberId, long startTime, long endTime, boolean coversChart, String failure) {
     public static final long NOT_ENDED = Long.MAX_VALUE;
 
     /** In a proposal, stands for the time of its entry. */
@@ -28,8 +29,12 @@ public final class Suspensions {
       return endTime != NOT_ENDED;
     }
 
+    private boolean containsTime(long systemTime) {
+      return startTime <= systemTime && systemTime < endTime;
+    }
+
     public Suspension withEndTime(long time) {
-      return new Suspension(memberId, startTime, time, failure);
+      return new Suspension(memberId, startTime, time, coversChart, failure);
     }
   }
 
@@ -45,9 +50,18 @@ public final class Suspensions {
 
   public boolean isSuspended(String memberId, long systemTime) {
     List<Suspension> periods = byMemberId.get(memberId);
+    return periods != null && periods.stream().anyMatch(period -> period.containsTime(systemTime));
+  }
+
+  public boolean isChartSuspended(String holder, long systemTime) {
+    List<Suspension> periods = byMemberId.get(holder);
     return periods != null
-        && periods.stream()
-            .anyMatch(period -> period.startTime() <= systemTime && systemTime < period.endTime());
+        && periods.stream().anyMatch(period -> period.coversChart() && period.containsTime(systemTime));
+  }
+
+  /** Whether no member has ever been suspended. */
+  public boolean isEmpty() {
+    return byMemberId.isEmpty();
   }
 
   /** Returns 0 if no suspension has ended. */

@@ -68,11 +68,19 @@ final class ChartStore {
         !slice.getRoutedByCatalog()
             && slice.getFactsRulesActivatedAt() != context.environment().rulesActivatedAt();
     for (HolderFacts group : facts) {
+      if (context.suspensions().isChartSuspended(group.getHolder(), context.systemTime())) {
+        appendUnchecked(group, context);
+        continue;
+      }
+      try {
       var _ =
           appendFacts(
               rulesChanged ? RoutedFacts.summarizeAgain(group, context.environment()) : group,
               false,
               context);
+      } catch (RuntimeException | StackOverflowError | AssertionError e) {
+        throw context.attributeFailure(group.getHolder(), e, /* isInChartWrite= */ true);
+      }
     }
     for (RecordUpdate update : slice.getRecordsList()) {
       context
@@ -211,6 +219,17 @@ final class ChartStore {
                     narrowChart(memberId, chart.loadChart(), environment),
                     Long.MAX_VALUE,
                     environment.engineVersion())));
+  }
+
+  /** Reads and parses nothing. A later append compacts the chart and enforces its limits. */
+  private void appendUnchecked(HolderFacts group, ApplyContext context) {
+    context
+        .writer()
+        .append(
+            Table.CHARTS,
+            Keys.encode(group.getHolder()),
+            RoutedFacts.encodeChartSuffix(group, context.systemTime()));
+    appendListener.accept(group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), context);
   }
 
   /** Returns the facts that the chart refused. */

@@ -137,11 +137,7 @@ final class Evaluator {
     try {
       return evaluation.get();
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
-      // An earlier release may have applied its entry, and answered from it.
-      if (context.environment().engineVersion() < 4) {
-        throw e;
-      }
-      throw new EvaluationException(memberId, context.systemTime(), e);
+      throw context.attributeFailure(memberId, e);
     }
   }
 

@@ -65,8 +65,13 @@ final class RecentRowLoader implements KeyValueWriter {
       if (row != null && row.length <= RecentRows.MAX_ROW_BYTES) {
         recentRows.putRow(key, row);
         // The reader does not show this slice's writes.
-        if (replaced.isWithdrawn() && !hasChangedChart) {
+        String memberId = replaced.id().memberId();
+        if (replaced.isWithdrawn() && !hasChangedChart && !context.isSuspended(memberId)) {
+          try {
           loadComparedFacts(replaced, Messages.parse(RecommendationVersion.parser(), row), context);
+          } catch (RuntimeException | StackOverflowError | AssertionError _) {
+            // No result depends on this cache. The gateway then reads the facts itself.
+          }
         }
       }
     }

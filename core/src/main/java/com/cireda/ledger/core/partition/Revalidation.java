@@ -44,7 +44,7 @@ final class Revalidation {
 
   static boolean isConflict(Verdict verdict) {
     return switch (verdict.getReason()) {
-      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE ->
+      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE, MEMBER_SUSPENDED ->
           true;
       case APPLIED,
           UNKNOWN_PACKAGE,
@@ -54,6 +54,13 @@ final class Revalidation {
           UNRECOGNIZED ->
           false;
     };
+  }
+
+  /** A suspended member has no standing recommendation, so only a finding can be applied. */
+  static Verdict refuseApplied(Verdict verdict) {
+    return verdict.getReason() == Verdict.Reason.APPLIED
+        ? createRefusal(Verdict.Reason.MEMBER_SUSPENDED).build()
+        : verdict;
   }
 
   /** Returns a verdict per citation. The decision of the latest action on a version stands. */

@@ -75,20 +75,28 @@ final class SyncApplication {
     var outcomes = new ArrayList<Outcome>(memberSyncs.size());
     for (FlatMemberSync sync : memberSyncs) {
       Heads.Head head = heads.findHead(sync.memberKey());
-      if (head == null || mayBeOutdated(head) || sync.hasFinding()) {
+      if (head == null || mayBeOutdated(head) || sync.hasFinding() || context.isSuspended(sync.memberKey())) {
         return null;
       }
+      try {
       outcomes.add(
           isRenewable(sync, head, false)
               ? Outcome.ofRenewal(sync, head)
               : decideMember(sync, head, head.latest().state(), false));
+      } catch (RuntimeException | StackOverflowError | AssertionError _) {
+        return null; // It recurs in log order, so that all replicas report the same entry.
+      }
     }
     if (lacksCitedEvent || (recorder != null && !recorder.loadPrevious(false))) {
       return null;
     }
     var rows = new ArrayList<byte[]>(outcomes.size() + 1);
     for (Outcome outcome : outcomes) {
+try {
       rows.add(recordOutcome(outcome));
+      } catch (RuntimeException | StackOverflowError | AssertionError e) {
+        throw context.attributeFailure(Keys.decodeId(outcome.sync().memberKey()), e);
+      }
     }
     return recordDeviceSync(rows);
   }
@@ -96,35 +104,42 @@ final class SyncApplication {
   List<byte[]> applyWithReads() {
     var rows = new ArrayList<byte[]>(memberSyncs.size() + 1);
     for (FlatMemberSync sync : memberSyncs) {
-      Heads.Head head = store.readHead(sync.memberKey());
-      // Replicas agree on whether a member is outdated, but not on whether it may be.
-      if (isRenewable(sync, head, true)
-          && !(mayBeOutdated(head)
-              && evaluator.isOutdated(Keys.decodeId(sync.memberKey()), context))) {
-        rows.add(Outcome.ofRenewal(sync, head).event());
-        continue;
+      try {
+        rows.add(applyMember(sync));
+      } catch (RuntimeException | StackOverflowError | AssertionError e) {
+        throw context.attributeFailure(Keys.decodeId(sync.memberKey()), e);
       }
-      FlatState state = head.latest().state();
-      if (state != null && sync.hasFinding()) {
-        var result =
-            new FindingApplication(store, evaluator, catalog, context, deviceId, sync)
-                .applyActions();
-        rows.add(
-            recordOutcome(
-                createOutcome(
-                    sync, head, result.state(), result.verdicts(), state.findLastDecisionTime())));
-        continue;
-      }
-      // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
-      if (mayBeOutdated(head)) {
-        state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
-      }
-      rows.add(recordOutcome(decideMember(sync, head, state, true)));
     }
     if (recorder != null) {
       var _ = recorder.loadPrevious(true);
     }
     return recordDeviceSync(rows);
+  }
+
+  private byte[] applyMember(FlatMemberSync sync) {
+    Heads.Head head = store.readHead(sync.memberKey());
+    FlatState state = head.latest().state();
+    if (state != null && context.isSuspended(sync.memberKey())) {
+      state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
+      return recordOutcome(decideMember(sync, head, state, true));
+    }
+    // Replicas agree on whether a member is outdated, but not on whether it may be.
+    if (isRenewable(sync, head, true)
+        && !(mayBeOutdated(head)
+            && evaluator.isOutdated(Keys.decodeId(sync.memberKey()), context))) {
+      return Outcome.ofRenewal(sync, head).event();
+    }
+    if (state != null && sync.hasFinding()) {
+      var result =
+          new FindingApplication(store, evaluator, catalog, context, deviceId, sync).applyActions();
+      return recordOutcome(
+          createOutcome(sync, head, result.state(), result.verdicts(), state.findLastDecisionTime()));
+    }
+    // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
+    if (mayBeOutdated(head)) {
+      state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
+    }
+    return recordOutcome(decideMember(sync, head, state, true));
   }
 
   /** The member was up to date at its latest event, so only a later recovery can matter. */
@@ -166,6 +181,9 @@ final class SyncApplication {
                 head.latest(),
                 time -> findEvent(sync.memberKey(), time, mayRead))
             .decideAll(sync.citations());
+    if (sync.hasFinding() && context.isSuspended(sync.memberKey())) {
+      verdicts.replaceAll(Revalidation::refuseApplied);
+    }
     return createOutcome(sync, head, state, verdicts, previousDecisionTime);
   }
 

@@ -321,10 +321,11 @@ final class Explainer {
         cited.getMemberId(), withdrawnAt, cited, previous.getEvaluation().getSystemTime());
   }
 
-  /** Reads the {@link ComparedFacts}, or returns null past the read limit. */
+  /** Reads the {@link ComparedFacts}, or returns null past the read limit or in a suspension. */
   private @Nullable List<Fact> readFacts(
       String memberId, long asOf, RecommendationVersion version, long arrivedAfter) {
-    if (readChartBytes >= maxReadChartBytes) {
+    if (readChartBytes >= maxReadChartBytes
+ || snapshot.catalog().getSuspensions().isSuspended(memberId, asOf)) {
       return null;
     }
     Snapshot then = snapshot.rewindTo(asOf);

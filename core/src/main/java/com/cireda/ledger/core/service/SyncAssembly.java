@@ -201,12 +201,21 @@ final class SyncAssembly {
       if (!event.hasPackage()) {
         return;
       }
-      ChartSummary summary = charts == null ? null : charts.readSummary(memberId);
+      PackageCharts memberCharts = charts;
+      ChartSummary summary = null;
+      try {
+        summary = charts == null ? null : charts.readSummary(memberId);
+      } catch (RuntimeException e) {
+        if (e instanceof LedgerException || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
+          throw e;
+        }
+        memberCharts = null; // The defect that suspended the member must not fail the others.
+      }
       if (budget.tryAddPackage(
           memberId, event.countHeadBytes() + (summary == null ? 0 : summary.countBytes()))) {
         PackageView view =
             assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions());
-        packages.add(charts == null ? view : charts.addChart(view, summary));
+        packages.add(memberCharts == null ? view : memberCharts.addChart(view, summary));
       } else {
         long start = event.parsePackage().getVisits(0).getStart();
         visitsOmittedFrom = OptionalLong.of(Math.min(start, visitsOmittedFrom.orElse(start)));

@@ -16,7 +16,7 @@ final class SuspensionPlanner {
   private SuspensionPlanner() {}
 
   /**
-   * Suspends each member whose evaluation halts its partition. Ends a suspension once the code may
+   * Suspends each member whose failure halts its partition. Ends a suspension once the code may
    * differ: other rules are active, or every replica's process has restarted.
    */
   static Topology planSuspensions(
@@ -46,12 +46,14 @@ final class SuspensionPlanner {
           && topology.suspensions().stream()
               .noneMatch(suspension ->
                   suspension.memberId().equals(failure.getMemberId())
-                      && suspension.endTime() > failure.getSystemTime())) {
+                      && suspension.endTime() > failure.getSystemTime()
+ && (suspension.coversChart() || !failure.getInChartWrite()))) {
         planned.add(
             new Suspension(
                 failure.getMemberId(),
                 failure.getSystemTime(),
                 Suspension.NOT_ENDED,
+failure.getInChartWrite(),
                 failure.getDescription()));
       }
     }

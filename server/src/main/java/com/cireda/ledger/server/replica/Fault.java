@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.partition.EvaluationException;
+import com.cireda.ledger.core.partition.MemberException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
@@ -32,7 +32,7 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
 
   static Fault of(Throwable failure, @Nullable Fault previous) {
     Throwable cause =
-        failure instanceof EvaluationException
+        failure instanceof MemberException
             ? Objects.requireNonNull(failure.getCause())
             : failure;
     int count = previous == null ? 1 : previous.count + 1;

@@ -3,7 +3,7 @@ package com.cireda.ledger.server.replica;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import com.cireda.ledger.core.partition.EvaluationException;
+import com.cireda.ledger.core.partition.MemberException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
@@ -189,7 +189,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       recovery.recordFault(replica.getStoreId(), failure);
     }
     // Suspending a member at an entry that this node has served would change past answers.
-    if (failure instanceof EvaluationException e
+    if (failure instanceof MemberException e
         && !(e.getCause() instanceof StoreException)
         && e.getSystemTime() > replica.getDigests().getServedDigest().getSystemTime()) {
       evaluationFailures.put(
@@ -197,12 +197,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
           EvaluationFailure.newBuilder()
               .setMemberId(e.getMemberId())
               .setSystemTime(e.getSystemTime())
+              .setInChartWrite(e.isInChartWrite())
               .setDescription(Fault.of(e, null).description())
               .build());
     }
   }
 
-  /** Returns, by partition, the failed evaluations at which replicas have halted. */
+  /** Returns, by partition, the members' failures at which replicas have halted. */
   public Map<Integer, EvaluationFailure> getEvaluationFailures() {
     return Map.copyOf(evaluationFailures);
   }

@@ -71,7 +71,7 @@ public record NodeStatus(
     return suspensions.stream()
         .filter(suspension -> !suspension.hasEnded())
         .map(suspension ->
-            "member %s is suspended and gets no advice, because its evaluation fails with %s"
+            "member %s is suspended and gets no advice, because applying its data fails with %s"
                 .formatted(suspension.memberId(), suspension.failure()));
   }
 

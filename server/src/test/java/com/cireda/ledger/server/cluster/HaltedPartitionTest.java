@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** One partition with replicas on n1, n2 and n3. */
 class HaltedPartitionTest {
-  private static final Suspension SUSPENSION = new Suspension("m", 100, Suspension.NOT_ENDED, "");
+  private static final Suspension SUSPENSION = new Suspension("m", 100, Suspension.NOT_ENDED, false, "");
 
   private final Topology topology =
       PlacementPlanner.planInitial(TestNodes.createAddresses(3, 1), Set.of(), 1);
@@ -37,6 +37,16 @@ class HaltedPartitionTest {
 
     reportServing("n3", 0);
     assertThat(planSuspensions(0)).isEmpty();
+  }
+
+  @Test
+  void suspendedMemberIsSuspendedAgainOnlyForItsChart() {
+    reportFailure("n1", 150, true);
+    reportFailure("n2", 150, true);
+    var covering = new Suspension("m", 150, Suspension.NOT_ENDED, true, "");
+
+    assertThat(planSuspensions(0, SUSPENSION)).containsExactly(SUSPENSION, covering);
+    assertThat(planSuspensions(0, covering)).containsExactly(covering);
   }
 
   @Test
@@ -73,12 +83,16 @@ class HaltedPartitionTest {
   }
 
   private void reportFailure(String nodeId, long systemTime) {
+    reportFailure(nodeId, systemTime, false);
+  }
+
+  private void reportFailure(String nodeId, long systemTime, boolean isInChartWrite) {
     reports.recordReport(
         NodeReport.newBuilder()
             .setNodeId(nodeId)
             .putEvaluationFailures(
                 0,
-                EvaluationFailure.newBuilder().setMemberId("m").setSystemTime(systemTime).build())
+                EvaluationFailure.newBuilder().setMemberId("m").setSystemTime(systemTime).setInChartWrite(isInChartWrite).build())
             .build());
   }
 

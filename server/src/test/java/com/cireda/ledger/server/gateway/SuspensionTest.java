@@ -12,12 +12,20 @@ import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.log.LogEntry;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.List;
 import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** The rules throw for every chart that has a record with the id {@code defect}. */
+/** The rules throw for every chart that has a record with the id {@code defect}, and for any weight. */
 class SuspensionTest {
   private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(1));
 
@@ -35,13 +43,7 @@ class SuspensionTest {
           .isEqualTo("applied");
 
       patient.reportEgfr("defect", 1, 25, node.getSystemTime());
-      POLLING.waitUntil(
-          "the member is suspended and its partition serves",
-          () -> {
-            JsonNode status = node.get("/v1/status", ADMIN).json();
-            return status.get("warnings").toString().contains("member failing is suspended")
-                && status.get("waitingFor").isEmpty();
-          });
+      waitUntilSuspended(node, "failing");
 
       JsonNode suspended = tablet.downloadPayload();
       assertThat(suspended.required("recommendations")).isEmpty();
@@ -72,6 +74,65 @@ class SuspensionTest {
     }
   }
 
+  @Test
+  void findingThatFailsGoesToReviewAndItsMemberIsSuspended() throws Exception {
+    try (var node = new TestNode()) {
+      plantDefect(node);
+      activateRules(node, "defective");
+      var tablet = new TestTablet(node, new TestPatient(node, "failing"));
+      String body =
+          """
+          {'actions': [{'sequence': 1, 'kind': 'observe', 'memberId': 'failing', 'packageId': %s,
+            'occurredAt': '%s', 'observation': {'type': 'vital', 'system': 'http://loinc.org',
+            'code': '29463-7', 'value': 77, 'unit': 'kg'}}]}
+          """
+              .formatted(tablet.downloadPayload().get("packageId"), node.getSystemTime());
+
+      var _ = node.tryPost("/v1/devices/" + tablet.deviceId + "/sync", tablet.token, body);
+      waitUntilSuspended(node, "failing");
+
+      assertThat(tablet.sendSync(body).getText("/results/0/reason")).isEqualTo("memberSuspended");
+      assertThat(tablet.downloadPayload().required("recommendations")).isEmpty();
+      var reviews = node.get("/v1/reviews?memberId=failing", ADMIN);
+      assertThat(reviews.listTexts("/items", "cause")).containsExactly("conflict");
+      assertThat(reviews.http().body()).contains("29463-7");
+    }
+  }
+
+  /** An append of 64 KiB always compacts the chart, and this block cannot be parsed. */
+  @Test
+  void chartThatCannotBeWrittenSuspendsOnlyItsMember() throws Exception {
+    try (var node = new TestNode(config -> config.withSetting("partitionCount", 1))) {
+      var patient = new TestPatient(node, "failing");
+      var tablet = new TestTablet(node, patient);
+      var otherTablet = new TestTablet(node, new TestPatient(node, "other"));
+      JsonNode payload = tablet.downloadPayload();
+      var facts =
+          HolderFacts.newBuilder().setHolder("failing").setBlock(ByteString.copyFrom(new byte[65_536]));
+      ByteBuffer slice = ByteBuffer.wrap(Slice.newBuilder().addFacts(facts).build().toByteArray());
+
+      node.findComponent(ReplicatedLog.class)
+          .submit(new LogEntry(List.of(), List.of(), List.of(new com.cireda.ledger.log.Slice(0, slice)), null))
+          .join();
+      waitUntilSuspended(node, "failing");
+
+      assertThat(otherTablet.downloadWithChart().required("recommendations")).isNotEmpty();
+      patient.reportEgfr(2, 19);
+      assertThat(tablet.sendAcceptance(1, payload).getText("/results/0/reason")).isEqualTo("withdrawn");
+      assertThat(tablet.downloadWithChart().required("cannotAssess")).hasSize(12);
+    }
+  }
+
+  private static void waitUntilSuspended(TestNode node, String memberId) {
+    POLLING.waitUntil(
+        "the member is suspended and its partition serves",
+        () -> {
+          JsonNode status = node.get("/v1/status", ADMIN).json();
+          return status.get("warnings").toString().contains("member " + memberId + " is suspended")
+              && status.get("waitingFor").isEmpty();
+        });
+  }
+
   private static void activateRules(TestNode node, String comment) {
     String bundle = node.get("/v1/rules/bundled", ADMIN).getText("/bundle") + "\n# " + comment;
     assertThat(node.send("POST", "/v1/rules/activate", ADMIN, bundle).status()).isEqualTo(200);
@@ -93,6 +154,11 @@ class SuspensionTest {
               && method.getName().equals("evaluate")
               && ((RuleInput) arguments[0])
                   .facts().stream().anyMatch(fact -> fact.getRecordId().equals("defect"))) {
+            throw new IllegalStateException("planted defect");
+          }
+          if (method.getName().equals("isRelevant")
+              && arguments[0] instanceof Fact fact
+              && fact.getCode().equals("29463-7")) {
             throw new IllegalStateException("planted defect");
           }
           Object result = method.invoke(bundle, arguments);

@@ -68,7 +68,7 @@ final class CompactReplyWriter {
             .setSystemTime(result.systemTime());
     switch (verdict.getReason()) {
       case APPLIED -> wire.setOutcome(Wire.Result.Outcome.APPLIED);
-      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE ->
+      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE, MEMBER_SUSPENDED ->
           wire.setOutcome(Wire.Result.Outcome.CONFLICT)
               .setReasonValue(verdict.getReasonValue())
               .setReplacement(encodeReplacement(result, reply));
