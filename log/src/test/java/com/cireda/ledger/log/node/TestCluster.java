@@ -51,7 +51,6 @@ final class TestCluster implements AutoCloseable {
   LogState initialState = LogState.INITIAL;
   int voterCount;
   Duration submitTimeout = TIMEOUT;
-  Duration electionTimeout = Duration.ofMillis(300);
   String bindHost = HOST;
   TlsFiles tls;
 
@@ -95,7 +94,7 @@ final class TestCluster implements AutoCloseable {
         getDirectory(node),
         tls,
         initialState,
-        electionTimeout,
+        Duration.ofMillis(300),
         submitTimeout,
         clocks.getOrDefault(node, Clock.systemUTC()));
   }

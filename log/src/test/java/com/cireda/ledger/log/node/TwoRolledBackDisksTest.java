@@ -23,7 +23,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,9 +30,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.StreamSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.leader.LogAppender;
@@ -267,47 +266,76 @@ class TwoRolledBackDisksTest {
     }
   }
 
+  /** The entry can commit only in its leader's term, which a pause of this JVM can end. */
   @Test
-  @Tag("slow")
   void replyThatPredatesTheLeadersRestartDoesNotEndRecovery() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 5, 5);
-        var silentSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      // The entry can commit only in its leader's term, which a pause of this JVM must not end.
-      cluster.electionTimeout = Duration.ofSeconds(2);
-      int leader = cluster.startAll().findLeader();
-      int follower = (leader + 1) % 5;
-      int holder = (leader + 2) % 5;
+    for (int attempt = 1; ; attempt++) {
+      laggingIds.clear();
+      textIndex.set(Long.MAX_VALUE);
+      var resumption = new CompletableFuture<Boolean>();
+      try (TestCluster cluster = new TestCluster(Files.createTempDirectory(directory, ""), 5, 5)) {
+        try {
+          if (tryStaleReplyScenario(cluster.startAll(), resumption)) {
+            return;
+          }
+        } finally {
+          resumption.complete(true);
+        }
+      }
+      assertThat(attempt).as("attempts whose leader lost its term during the setup").isLessThan(5);
+    }
+  }
+
+  /** Returns false if the leader's term ended before the entry committed. */
+  private boolean tryStaleReplyScenario(TestCluster cluster, CompletableFuture<Boolean> resumption)
+      throws Exception {
+    int leader = cluster.findLeader();
+    int follower = (leader + 1) % 5;
+    int holder = (leader + 2) % 5;
+    var voter = (Voter) readField(cluster.getLog(leader), "voter");
+    long term = voter.getStatus().getTerm();
+    BooleanSupplier hasLostTerm =
+        () -> !voter.getStatus().getLeader() || voter.getStatus().getTerm() != term;
+    CompletableFuture<Receipt> receipt;
+    try {
       laggingIds.addAll(List.of("n" + (leader + 3) % 5, "n" + (leader + 4) % 5));
       copyRunningDisk(cluster, follower, cluster.getLog(leader).submitBarrier().join().index());
       laggingIds.add("n" + holder);
-      CompletableFuture<Receipt> receipt = cluster.getLog(leader).submit(createEntry(TEXT));
-
-      var resumption = new CompletableFuture<Boolean>();
+      receipt = cluster.getLog(leader).submit(createEntry(TEXT));
       pauseAppenderAfterAcknowledgement(cluster.getLog(leader), "n" + follower, resumption);
-      cluster.crashNodes(follower);
-      cluster.restoreDiskCopy(follower);
-      laggingIds.add("n" + follower);
-      cluster.startNodes(follower);
-      waitUntilVotersHaveReplied(cluster.getLog(follower), 5);
-
-      Peer holderPeer = cluster.getPeers(holder).getFirst();
-      try (var _ = redirectPolls(cluster.getLog(follower), holderPeer, silentSocket)) {
-        laggingIds.remove("n" + holder);
-        receipt.join();
-        resumption.complete(true);
-        cluster.crashNodes(leader);
-        cluster.wipeDisk(leader);
-        cluster.startNodes(leader);
-        cluster.crashNodes(holder);
-        laggingIds.clear();
-
-        assertThat(cluster.getLog(follower).submitBarrier())
-            .failsWithin(cluster.electionTimeout.multipliedBy(5))
-            .withThrowableOfType(TimeoutException.class);
+    } catch (RuntimeException | AssertionError e) {
+      if (hasLostTerm.getAsBoolean()) {
+        return false;
       }
-      cluster.startNodes(holder);
-      assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
+      throw e;
     }
+    cluster.crashNodes(follower);
+    cluster.restoreDiskCopy(follower);
+    laggingIds.add("n" + follower);
+    cluster.startNodes(follower);
+    waitUntilVotersHaveReplied(cluster.getLog(follower), 5);
+
+    Peer holderPeer = cluster.getPeers(holder).getFirst();
+    try (var silentSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var _ = redirectPolls(cluster.getLog(follower), holderPeer, silentSocket)) {
+      laggingIds.remove("n" + holder);
+      TestCluster.waitUntil(
+          "the entry commits", () -> receipt.isDone() || hasLostTerm.getAsBoolean());
+      if (!receipt.isDone()) {
+        return false;
+      }
+      resumption.complete(true);
+      cluster.crashNodes(leader);
+      cluster.wipeDisk(leader);
+      cluster.startNodes(leader);
+      cluster.crashNodes(holder);
+      laggingIds.clear();
+
+      assertNoCommit(cluster.getLog(follower));
+    }
+    cluster.startNodes(holder);
+    assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
+    return true;
   }
 
   /**
