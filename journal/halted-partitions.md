@@ -13,8 +13,15 @@ held an admission slot for the 4 s read timeout.
 | Suspend all of a member's entries, and quarantine its facts | Not built. It needs a second path for facts, actions and identity changes, and their replay |
 | Suspend only the member's evaluation | Chosen. Facts are appended without being read, and actions are decided from stored state, so both continue |
 
-Exceptions outside evaluation, such as in sealing a chart, still halt the partition. Reads of it then fail at once, after its first 3 s without a serving replica.
-A sync with one member there gets 202 or 504 and no packages; returning the other members' packages was not built.
+The first version caught only evaluations. A finding for a suspended member evaluated it again, outside that guard, and would have halted the partition.
+Now each member's append, sync and recomputation names its member when it throws.
+
+| Step | Under a suspension | Rejected |
+|---|---|---|
+| Append | If it was the step that failed: the bytes are appended unread | Quarantine: a steward would have to release every row, and an append needs no repair |
+| Decision | The usual checks of the citation, then `withdrawn` | A conflict without those checks: a device would learn of members that it never had |
+| Finding | `memberSuspended`, with a review | Storing it: a retraction must read the chart |
+| Fast path | Leaves any failure to the ordered path | Reporting it: replicas could stop at different entries and never agree |
 
 - **Standing recommendations are withdrawn.** Keeping them would let an action win against a correction that nobody evaluated.
 - **The evaluation keeps its old time**, so the repair raises the reviews for corrections during the suspension.
@@ -26,6 +33,21 @@ A sync with one member there gets 202 or 504 and no packages; returning the othe
 
 Three processes with 15 to 70 ms between them, and an exception planted in one member's evaluation: the worst wait of any sync was 1.05 s, in one run.
 After a restart without the defect, the member had its recommendation again. `SuspensionTest` does the same on one node.
+
+`SuspensionTest` also commits a block that no chart can parse, and a finding on which the rules throw. The partition's other member syncs after each.
+
+## Syncs beside a halted partition
+
+With 25 members per tablet, one halted partition of 64 touches a third of all syncs.
+
+| Option | Result |
+|---|---|
+| Status 200 without those members | Rejected. A 0.3.0 tablet would delete their packages, and the visit would vanish |
+| Verdicts for the other members | Rejected. Both tablets retire actions in order, so they would resend them anyway |
+| Status 202 with the other packages and `unavailableCount` | Chosen. Earlier tablets ignore the packages, and ours treat it as an interrupted download |
+
+A resend cannot be compared with actions in the halted partition. It is answered as a download, and later actions in it are not saved: after a reused number they would be saved twice.
+The checker therefore accepts a 202 below the last sequence, but only for a resend that has grown.
 
 ## Saving actions first
 

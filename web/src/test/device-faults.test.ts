@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { chromium, type Page } from "playwright-core";
+import { Wire } from "../main/tablet/wire";
 import { getVariable, recordDecision, runProgram, submitDecision, TestCluster } from "./cluster";
 import { clickButton, TIMEOUT_MS, waitForText } from "./pages";
 import { unlockAutomatically } from "./passphrase";
@@ -73,6 +75,31 @@ test("a decision survives a kill of the browser", async (context) => {
   await restarted.goto(`${origin}/tablet/`);
   await waitForText(restarted, "Last accepted");
   assert.deepEqual(await cluster.listNotes("killed"), ["before the kill"]);
+});
+
+test("a reply without a halted partition keeps its packages and the undecided decision", async (context) => {
+  const tablet = await openTablet(context, "halted");
+  const reply = {
+    systemTime: BigInt(Date.now()) * 1000n,
+    clinicianId: "halted",
+    unavailableCount: 1,
+  };
+  const body = toBinary(
+    Wire.IncrementalReplySchema,
+    create(Wire.IncrementalReplySchema, { head: { reply } }),
+  );
+  await tablet.route("**/sync", (route) =>
+    route.fulfill({ status: 202, contentType: "application/x-protobuf", body: Buffer.from(body) }),
+  );
+  await recordDecision(tablet, "during the halt");
+  await waitForText(tablet, "Not downloaded yet: 1 package");
+  await waitForText(tablet, "1 decision to send");
+  await tablet.getByRole("article").first().waitFor();
+
+  await tablet.unroute("**/sync");
+  await tablet.reload();
+  await waitForText(tablet, "Nothing to send");
+  assert.deepEqual(await cluster.listNotes("halted"), ["during the halt"]);
 });
 
 test("each address of the app loads offline after a restart of the browser", async (context) => {

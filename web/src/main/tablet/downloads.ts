@@ -114,19 +114,21 @@ export async function* receiveDownload(
   const renewedIds = new Set(shared.renewal?.renewed.map((item) => item.packageId));
   const received = new Map<string, StoredPackage>();
   const headers: Required<Download>["bundleHeaders"] = {};
+  const { unavailableCount = 0 } = sync.reply;
   let missingCount = sync.head.packageCount;
   const applyStep: DownloadStep = (current) => {
     const allHeaders = { ...current?.bundleHeaders, ...headers };
     const kept = (current?.packages ?? []).filter(
       ({ memberId, packageId }) =>
-        !received.has(memberId) && (missingCount > 0 || renewedIds.has(packageId)),
+        !received.has(memberId) &&
+        (missingCount + unavailableCount > 0 || renewedIds.has(packageId)),
     );
     const packages = [...kept, ...received.values()];
     const headerIds = new Set(packages.map((item) => item.headerId));
     return {
       ...shared,
       packages,
-      missingCount,
+      missingCount: missingCount + unavailableCount,
       bundleHeaders: Object.fromEntries(
         Object.entries(allHeaders).filter(([id]) => headerIds.has(id)),
       ),

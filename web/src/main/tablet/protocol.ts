@@ -55,14 +55,20 @@ export async function openSync(
   heldDigests: bigint[] = [],
 ) {
   const body = encodeRequest({ incremental: {}, ...request }, heldDigests);
-  const reader = new ReplyReader(async (onChunk) => {
-    const { status } = await postAsDevice(credentials, "sync", MEDIA_TYPE, body, onChunk);
-    if (status === 202) {
-      throw new Error(RESULTS_NOT_READY);
-    }
-  });
+  const reader = new ReplyReader((onChunk) =>
+    postAsDevice(credentials, "sync", MEDIA_TYPE, body, onChunk),
+  );
   const head = await reader.readHead();
-  return { head, reader, reply: convertReply(head.reply ?? create(Wire.SyncReplySchema)) };
+  const reply = convertReply(head.reply ?? create(Wire.SyncReplySchema));
+  if (reply.results.length < (request.actions?.length ?? 0) && !isPartial(reply)) {
+    throw new Error(RESULTS_NOT_READY);
+  }
+  return { head, reader, reply };
+}
+
+/** Whether `reply` has no verdicts or notices, and only the packages of the partitions that serve. */
+export function isPartial(reply: SyncReply): boolean {
+  return reply.unavailableCount !== undefined;
 }
 
 export async function sendSync(

@@ -3,7 +3,7 @@ import { createOffer, receiveDownload } from "./downloads";
 import { syncWithoutToken } from "./lockedSync";
 import { recordNotices } from "./notices";
 import { findLastVerdict, isSealed, listPending, recordResults, removeExpired } from "./outbox";
-import { fetchStorageKey, openSync, sendSync } from "./protocol";
+import { fetchStorageKey, isPartial, openSync, sendSync } from "./protocol";
 import { applyRecalls, isDeletedBy, listCited } from "./recalls";
 import { type ActiveSession, type ActiveState, getOutbox, isActive } from "./state";
 import { loadState, runExclusively, updateSession, updateState } from "./storage";
@@ -187,7 +187,7 @@ async function exchangeBatch(
   if (reply.recalls.length > 0) {
     await updateSession(session, (current) => applyRecalls(current, reply.recalls));
   }
-  if (await rewindIfBehind(upload, reply.acknowledgedThrough)) {
+  if (!isPartial(reply) && (await rewindIfBehind(upload, reply.acknowledgedThrough))) {
     return false;
   }
   const recordReply = (current: ActiveState) => {
@@ -212,7 +212,7 @@ async function exchangeBatch(
     for await (const applyStep of receiveDownload(session, sync, offer, deviceTimeMs)) {
       await updateSession(session, (current) => {
         // One write: beside packages that are not flagged as outdated, verdicts would show withdrawn items as current.
-        if (current.session.download?.systemTime !== reply.systemTime) {
+        if (!isPartial(reply) && current.session.download?.systemTime !== reply.systemTime) {
           recordReply(current);
         }
         current.session.download = applyStep(current.session.download);
@@ -225,6 +225,9 @@ async function exchangeBatch(
       return false;
     }
     throw failure;
+  }
+  if (isPartial(reply)) {
+    throw new Error("Part of the service is down. The other members' packages are current");
   }
   // A recall is confirmed by a further sync that no longer holds the package.
   return (

@@ -71,7 +71,7 @@ export async function postBytes(
   function reportChunk() {
     if (
       onChunk &&
-      request.status === 200 &&
+      [200, 202].includes(request.status) &&
       request.getResponseHeader("Content-Type") === headers.Accept
     ) {
       const chunk = readBytes(request, offset);

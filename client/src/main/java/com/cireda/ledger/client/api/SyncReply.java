@@ -4,7 +4,10 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to a sync. After status 202, {@code results} and {@code packages} are empty. */
+/**
+ * The reply to a sync. After status 202, {@code results} is empty, and so is {@code packages}
+ * unless a partition has halted.
+ */
 public record SyncReply(
     Instant systemTime,
     long acknowledgedThrough,

@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -349,6 +350,14 @@ public final class Tablet {
             storeDeviceKeys();
             return new SyncReport(null, results, recalls, visitsOmittedFrom);
           }
+          case HALTED -> {
+            return new SyncReport(
+                new IllegalStateException(
+                    "a partition has halted; only the other members' packages have arrived"),
+                results,
+                recalls,
+                null);
+          }
           case PARTIAL -> resendCount = 0;
           case RESEND -> ResumeLimit.backOff(resendCount++);
         }
@@ -425,10 +434,19 @@ public final class Tablet {
       long sentThrough,
       boolean isLastBatch,
       List<SyncReply.Result> results,
-      List<SyncReply.Recall> recalls) {}
+      List<SyncReply.Recall> recalls,
+      boolean isPartial) {
+    /** Its reply has no verdicts or notices, and only the packages of the partitions that serve. */
+    Exchange toPartial() {
+      long beforeActions =
+          request.actions().isEmpty() ? sentThrough : request.actions().getFirst().sequence() - 1;
+      return new Exchange(request, held, 0, beforeActions, isLastBatch, results, recalls, true);
+    }
+  }
 
   private enum Progress {
     COMPLETE,
+    HALTED,
     PARTIAL,
     RESEND
   }
@@ -473,7 +491,8 @@ public final class Tablet {
             sentThrough,
             lastBatch,
             results,
-            recalls);
+            recalls,
+            false);
     ReplyReader reader;
     try {
       if (!CompactCodec.canEncode(request)) {
@@ -516,6 +535,11 @@ public final class Tablet {
       if (head.hasAccess()) {
         access = null;
         accessResult = head.getAccess();
+      }
+      if (head.getReply().hasUnavailableCount()) {
+        Exchange partial = exchange.toPartial();
+        return processReply(
+            partial, reply, false, () -> receivePackages(partial, reply, head, reader));
       }
       return processReply(
           exchange,
@@ -564,6 +588,10 @@ public final class Tablet {
     }
     if (isReassigned) {
       return Progress.RESEND; // The request had the earlier clinician's noticesAfter.
+    }
+    if (exchange.isPartial()) {
+      store.run();
+      return Progress.HALTED;
     }
     boolean decided = isComplete && reply.results().size() == exchange.request().actions().size();
     if (!decided) {
@@ -639,7 +667,11 @@ public final class Tablet {
   }
 
   private synchronized void switchClinician(@Nullable String nextId) {
-    accessEndTime = Objects.requireNonNullElse(notices.receivedThrough(), accessEndTime);
+    accessEndTime =
+        Collections.max(
+            List.of(
+                Objects.requireNonNullElse(notices.receivedThrough(), accessEndTime),
+                packages.getDownloadTime()));
     // Without either id, the entries could never be revealed again.
     if (notices.clinicianId() != null || nextId != null) {
       outbox.hideEntries(Objects.requireNonNullElse(notices.clinicianId(), ""));
@@ -705,7 +737,9 @@ public final class Tablet {
       throw truncation;
     }
     synchronized (this) {
-      undeleted.addAll(store.removePackages(store::isOutdated));
+      if (head.getReply().getUnavailableCount() == 0) {
+        undeleted.addAll(store.removePackages(store::isOutdated));
+      }
       saveDownload(exchange, reply, store);
     }
     distrustsStore = false;
@@ -738,7 +772,7 @@ public final class Tablet {
     newNotices = newNotices.withReply(reply, client.getDeviceId()).withoutRecalled(reply.recalls());
     if (!reply.tokenReplaced()) {
       newOutbox.revealEntries(reply.clinicianId());
-      newNotices = newNotices.withCursor(reply.systemTime());
+      newNotices = exchange.isPartial() ? newNotices : newNotices.withCursor(reply.systemTime());
     }
     boolean hasPackages = exchange.request().packages() == null;
     Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;

@@ -5,9 +5,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The members that partitions do not evaluate, because apply failed for them on every replica. A suspension
- * starts at the entry that failed, which precedes the entry that records it. So a partition must
- * not replay ahead of a catalog that has caught up. The host stores them. Thread-safe.
+ * The members that partitions do not evaluate, because apply failed for them on every replica. A
+ * suspension starts at the entry that failed, which precedes the entry that records it. So a
+ * partition must not replay ahead of a catalog that has caught up. The host stores them.
+ * Thread-safe.
  */
 public final class Suspensions {
   private volatile Map<String, List<Suspension>> byMemberId = Map.of();
@@ -16,10 +17,12 @@ public final class Suspensions {
   /**
    * A half-open period of system time.
    *
-   * @param coversChart whether facts are appended without compacting the chart or checking its limits
+   * @param coversChart whether facts are appended without compacting the chart or checking its
+   *     limits
    * @param failure the exception's class and origin, without its message
    */
-  public record Suspension(String memberId, long startTime, long endTime, boolean coversChart, String failure) {
+  public record Suspension(
+      String memberId, long startTime, long endTime, boolean coversChart, String failure) {
     public static final long NOT_ENDED = Long.MAX_VALUE;
 
     /** In a proposal, stands for the time of its entry. */
@@ -56,7 +59,8 @@ public final class Suspensions {
   public boolean isChartSuspended(String holder, long systemTime) {
     List<Suspension> periods = byMemberId.get(holder);
     return periods != null
-        && periods.stream().anyMatch(period -> period.coversChart() && period.containsTime(systemTime));
+        && periods.stream()
+            .anyMatch(period -> period.coversChart() && period.containsTime(systemTime));
   }
 
   /** Whether no member has ever been suspended. */

@@ -73,11 +73,11 @@ final class ChartStore {
         continue;
       }
       try {
-      var _ =
-          appendFacts(
-              rulesChanged ? RoutedFacts.summarizeAgain(group, context.environment()) : group,
-              false,
-              context);
+        var _ =
+            appendFacts(
+                rulesChanged ? RoutedFacts.summarizeAgain(group, context.environment()) : group,
+                false,
+                context);
       } catch (RuntimeException | StackOverflowError | AssertionError e) {
         throw context.attributeFailure(group.getHolder(), e, /* isInChartWrite= */ true);
       }
@@ -229,7 +229,8 @@ final class ChartStore {
             Table.CHARTS,
             Keys.encode(group.getHolder()),
             RoutedFacts.encodeChartSuffix(group, context.systemTime()));
-    appendListener.accept(group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), context);
+    appendListener.accept(
+        group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), context);
   }
 
   /** Returns the facts that the chart refused. */

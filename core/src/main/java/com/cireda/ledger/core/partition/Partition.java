@@ -86,11 +86,11 @@ public final class Partition {
     var recomputedIds = new HashSet<String>();
     for (Recomputation recomputation : slice.getRecomputationsList()) {
       if (recomputedIds.add(recomputation.getMemberId())) {
-try {
-        evaluator.applyRecomputation(recomputation, context);
-} catch (RuntimeException | StackOverflowError | AssertionError e) {
-throw context.attributeFailure(recomputation.getMemberId(), e);
-}
+        try {
+          evaluator.applyRecomputation(recomputation, context);
+        } catch (RuntimeException | StackOverflowError | AssertionError e) {
+          throw context.attributeFailure(recomputation.getMemberId(), e);
+        }
       }
     }
 

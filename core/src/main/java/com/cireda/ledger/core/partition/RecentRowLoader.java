@@ -68,7 +68,8 @@ final class RecentRowLoader implements KeyValueWriter {
         String memberId = replaced.id().memberId();
         if (replaced.isWithdrawn() && !hasChangedChart && !context.isSuspended(memberId)) {
           try {
-          loadComparedFacts(replaced, Messages.parse(RecommendationVersion.parser(), row), context);
+            loadComparedFacts(
+                replaced, Messages.parse(RecommendationVersion.parser(), row), context);
           } catch (RuntimeException | StackOverflowError | AssertionError _) {
             // No result depends on this cache. The gateway then reads the facts itself.
           }

@@ -44,7 +44,12 @@ final class Revalidation {
 
   static boolean isConflict(Verdict verdict) {
     return switch (verdict.getReason()) {
-      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE, MEMBER_SUSPENDED ->
+      case IDENTITY_CHANGED,
+          WITHDRAWN,
+          SUPERSEDED,
+          ALREADY_DECIDED,
+          CONFLICT_BEFORE_RESTORE,
+          MEMBER_SUSPENDED ->
           true;
       case APPLIED,
           UNKNOWN_PACKAGE,

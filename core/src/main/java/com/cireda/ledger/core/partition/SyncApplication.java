@@ -75,14 +75,17 @@ final class SyncApplication {
     var outcomes = new ArrayList<Outcome>(memberSyncs.size());
     for (FlatMemberSync sync : memberSyncs) {
       Heads.Head head = heads.findHead(sync.memberKey());
-      if (head == null || mayBeOutdated(head) || sync.hasFinding() || context.isSuspended(sync.memberKey())) {
+      if (head == null
+          || mayBeOutdated(head)
+          || sync.hasFinding()
+          || context.isSuspended(sync.memberKey())) {
         return null;
       }
       try {
-      outcomes.add(
-          isRenewable(sync, head, false)
-              ? Outcome.ofRenewal(sync, head)
-              : decideMember(sync, head, head.latest().state(), false));
+        outcomes.add(
+            isRenewable(sync, head, false)
+                ? Outcome.ofRenewal(sync, head)
+                : decideMember(sync, head, head.latest().state(), false));
       } catch (RuntimeException | StackOverflowError | AssertionError _) {
         return null; // It recurs in log order, so that all replicas report the same entry.
       }
@@ -92,8 +95,8 @@ final class SyncApplication {
     }
     var rows = new ArrayList<byte[]>(outcomes.size() + 1);
     for (Outcome outcome : outcomes) {
-try {
-      rows.add(recordOutcome(outcome));
+      try {
+        rows.add(recordOutcome(outcome));
       } catch (RuntimeException | StackOverflowError | AssertionError e) {
         throw context.attributeFailure(Keys.decodeId(outcome.sync().memberKey()), e);
       }
@@ -133,7 +136,8 @@ try {
       var result =
           new FindingApplication(store, evaluator, catalog, context, deviceId, sync).applyActions();
       return recordOutcome(
-          createOutcome(sync, head, result.state(), result.verdicts(), state.findLastDecisionTime()));
+          createOutcome(
+              sync, head, result.state(), result.verdicts(), state.findLastDecisionTime()));
     }
     // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
     if (mayBeOutdated(head)) {

@@ -62,6 +62,11 @@ public interface Cluster {
   /** Returns a position at or after every entry that was committed before this call. */
   Position commitBarrier();
 
+  /** Whether no replica has served {@code partition} for seconds, although this node is ready. */
+  default boolean isHalted(int partition) {
+    return false;
+  }
+
   /** Waits until this node's catalog has reached {@code index}. */
   void awaitCatalog(long index);
 

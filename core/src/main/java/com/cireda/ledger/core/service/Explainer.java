@@ -325,7 +325,7 @@ final class Explainer {
   private @Nullable List<Fact> readFacts(
       String memberId, long asOf, RecommendationVersion version, long arrivedAfter) {
     if (readChartBytes >= maxReadChartBytes
- || snapshot.catalog().getSuspensions().isSuspended(memberId, asOf)) {
+        || snapshot.catalog().getSuspensions().isSuspended(memberId, asOf)) {
       return null;
     }
     Snapshot then = snapshot.rewindTo(asOf);

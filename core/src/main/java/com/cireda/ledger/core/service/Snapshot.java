@@ -64,6 +64,11 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     return catalog.getDirectory().getMember(memberId, asOf);
   }
 
+  /** Whether the partition of a member or device has halted, at present. */
+  boolean isHalted(String id) {
+    return cluster.isHalted(catalog.getPartition(id));
+  }
+
   public Member getMember(String memberId) {
     Member member = findMember(memberId);
     if (member == null) {

@@ -30,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -61,11 +62,21 @@ final class SyncAssembly {
   private final VersionReader versionReader;
   private final Explainer explainer;
   private final @Nullable PackageCharts charts;
+  private final List<SyncPlan.PlannedMember> members;
+  private final OptionalInt unavailableCount;
   private final long acknowledgedThrough;
   private OptionalLong visitsOmittedFrom;
 
-  /** Reads only if {@code commit} lacks the rows of a partition of {@code plan}. */
-  SyncAssembly(SyncPlan plan, Snapshot snapshot, SyncCommit commit, RenderedVersions rendered) {
+  /**
+   * Reads only if {@code commit} lacks the rows of a partition of {@code plan}. If {@code
+   * isPartial}, it omits the members of halted partitions, and all verdicts and notices.
+   */
+  SyncAssembly(
+      SyncPlan plan,
+      Snapshot snapshot,
+      SyncCommit commit,
+      RenderedVersions rendered,
+      boolean isPartial) {
     Map<Integer, List<byte[]>> pushedRows = commit.rowsByPartition();
     versionReader = new VersionReader(snapshot, commit.recentRows());
     explainer = new Explainer(snapshot, versionReader);
@@ -78,12 +89,27 @@ final class SyncAssembly {
     clinicianId = assignments.getClinicianId(snapshot.asOf());
     noticeReader = new NoticeReader(snapshot, deviceId, clinicianId, request);
     followsClinician = request.inbox().followsClinician();
-    results = plan.getSavedResults().toArray(new ActionView[request.actions().size()]);
-    actions = request.actions();
-    events = collectEvents(plan, snapshot, pushedRows);
-    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+    actions = isPartial ? List.of() : request.actions();
+    results =
+        isPartial
+            ? new ActionView[0]
+            : plan.getSavedResults().toArray(new ActionView[actions.size()]);
+    members =
+        isPartial
+            ? plan.getMembers().stream()
+                .filter(member -> !snapshot.isHalted(member.memberId()))
+                .toList()
+            : plan.getMembers();
+    unavailableCount =
+        isPartial
+            ? OptionalInt.of(countPackages(plan.getMembers()) - countPackages(members))
+            : OptionalInt.empty();
+    events = collectEvents(plan, pushedRows);
+    for (SyncPlan.PlannedMember member : members) {
       FlatEvent event = Objects.requireNonNull(events.get(member.memberId()));
-      addResults(member, event.listVerdicts());
+      if (!isPartial) {
+        addResults(member, event.listVerdicts());
+      }
       FlatState state = event.state();
       if (state != null) {
         noticeReader.addMember(member.memberId(), state);
@@ -97,7 +123,7 @@ final class SyncAssembly {
       }
     }
     rendered.removeRendered(unreadVersionIds);
-    charts = request.includeCharts() ? planCharts(plan, pushedRows, rendered.getCharts()) : null;
+    charts = request.includeCharts() ? planCharts(pushedRows, rendered.getCharts()) : null;
     for (ActionView result : results) {
       if (result == null) {
         continue;
@@ -110,9 +136,11 @@ final class SyncAssembly {
         }
       }
     }
-    recalls = new Recalls(snapshot, deviceId, assignments, isUploadOnly, request.held(), events);
+    recalls =
+        new Recalls(
+            snapshot, deviceId, assignments, isUploadOnly, selectReadable(request.held()), events);
     if (!isUploadOnly) {
-      request.inbox().cited().forEach(recalls::addCited);
+      selectReadable(request.inbox().cited()).forEach(recalls::addCited);
     }
     acknowledgedThrough =
         plan.hasNewActions()
@@ -120,10 +148,19 @@ final class SyncAssembly {
             : findCursor(plan, pushedRows);
   }
 
-  private PackageCharts planCharts(
-      SyncPlan plan, Map<Integer, List<byte[]>> pushedRows, RenderedCharts rendered) {
+  private static int countPackages(List<SyncPlan.PlannedMember> planned) {
+    return (int) planned.stream().filter(SyncPlan.PlannedMember::isVisited).count();
+  }
+
+  private List<HeldPackage> selectReadable(List<HeldPackage> packages) {
+    return unavailableCount.isEmpty()
+        ? packages
+        : packages.stream().filter(item -> !snapshot.isHalted(item.memberId())).toList();
+  }
+
+  private PackageCharts planCharts(Map<Integer, List<byte[]>> pushedRows, RenderedCharts rendered) {
     var planned = new PackageCharts(snapshot);
-    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+    for (SyncPlan.PlannedMember member : members) {
       List<byte[]> rows = pushedRows.get(member.partition());
       long changedAt =
           rows == null
@@ -167,7 +204,9 @@ final class SyncAssembly {
     List<PackageView> packages = assemblePackages(versions);
 
     List<ReviewView> notices =
-        noticeReader.needsReads() && !isUploadOnly ? noticeReader.readNotices() : List.of();
+        noticeReader.needsReads() && !isUploadOnly && unavailableCount.isEmpty()
+            ? noticeReader.readNotices()
+            : List.of();
     if (followsClinician) {
       // The explanations in this reply may already predate a change of identity.
       Stream.concat(outdatedResults.stream(), notices.stream().map(ReviewView::action))
@@ -178,7 +217,7 @@ final class SyncAssembly {
         snapshot.asOf(),
         clinicianId,
         acknowledgedThrough,
-        true,
+        unavailableCount.isEmpty(),
         Lists.transform(actions, this::getResult),
         notableResults,
         replacements,
@@ -188,7 +227,8 @@ final class SyncAssembly {
         notices.isEmpty() ? List.of() : explainer.explainReviews(notices),
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration(),
         visitsOmittedFrom,
-        isUploadOnly);
+        isUploadOnly,
+        unavailableCount);
   }
 
   /** Assembles the packages that fit the reply. {@code versions} has the unread versions. */
@@ -206,7 +246,8 @@ final class SyncAssembly {
       try {
         summary = charts == null ? null : charts.readSummary(memberId);
       } catch (RuntimeException e) {
-        if (e instanceof LedgerException || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
+        if (e instanceof LedgerException
+            || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
           throw e;
         }
         memberCharts = null; // The defect that suspended the member must not fail the others.
@@ -224,10 +265,10 @@ final class SyncAssembly {
     return packages;
   }
 
-  private static Map<String, FlatEvent> collectEvents(
-      SyncPlan plan, Snapshot snapshot, Map<Integer, List<byte[]>> pushedRows) {
+  private Map<String, FlatEvent> collectEvents(
+      SyncPlan plan, Map<Integer, List<byte[]>> pushedRows) {
     var reads = new ArrayList<Read>();
-    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+    for (SyncPlan.PlannedMember member : members) {
       if (!pushedRows.containsKey(member.partition())) {
         reads.add(
             member.offeredPackageId().isEmpty()
@@ -236,8 +277,8 @@ final class SyncAssembly {
       }
     }
     Iterator<List<Row>> answers = snapshot.streamRows(reads);
-    Map<String, FlatEvent> events = LinkedHashMap.newLinkedHashMap(plan.getMembers().size());
-    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+    Map<String, FlatEvent> events = LinkedHashMap.newLinkedHashMap(members.size());
+    for (SyncPlan.PlannedMember member : members) {
       List<byte[]> rows = pushedRows.get(member.partition());
       byte[] event = rows == null ? answers.next().getFirst().value() : rows.get(member.rowIndex());
       FlatEvent latest = FlatEvent.of(event);

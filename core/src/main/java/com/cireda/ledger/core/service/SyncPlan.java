@@ -42,6 +42,7 @@ final class SyncPlan {
       List<FlatAction> actions,
       int[] citationIndexes,
       boolean hasExtraFields,
+      boolean isVisited,
       ByteSpan visits,
       String offeredPackageId) {}
 
@@ -55,6 +56,7 @@ final class SyncPlan {
 
   private boolean proposed;
   private boolean isUploadOnly;
+  private boolean isBlocked;
   private List<ActionView> savedResults = List.of();
   private List<PlannedMember> members = List.of();
   private int partitionCount;
@@ -98,7 +100,7 @@ final class SyncPlan {
   Proposal createProposal(Snapshot snapshot) {
     String clinicianId = authenticateDevice(snapshot).getClinicianId();
     if (proposed && !request.actions().isEmpty()) {
-      savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
+      matchSavedActions(snapshot);
     }
     boolean mayRead = proposed;
     proposed = true;
@@ -109,7 +111,8 @@ final class SyncPlan {
         && !(mayRead && new SavedActions(snapshot, device.id()).holdsPackages())) {
       throw createReassignedException();
     }
-    List<FlatAction> actions = sentActions.subList(savedResults.size(), sentActions.size());
+    List<FlatAction> actions =
+        isBlocked ? List.of() : sentActions.subList(savedResults.size(), sentActions.size());
     var actionsByMember = new LinkedHashMap<String, List<FlatAction>>();
     for (FlatAction action : actions) {
       actionsByMember
@@ -163,6 +166,25 @@ final class SyncPlan {
     return proposal;
   }
 
+  private void matchSavedActions(Snapshot snapshot) {
+    isBlocked = false;
+    try {
+      savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
+    } catch (LedgerException e) {
+      isBlocked =
+          e.getCode() == LedgerException.Code.UNAVAILABLE
+              && request.includePackages()
+              && !isUploadOnly
+              && !snapshot.isHalted(device.id())
+              && sentActions.stream()
+                  .anyMatch(action -> snapshot.isHalted(getEventMemberId(action.memberId())));
+      if (!isBlocked) {
+        throw e;
+      }
+      savedResults = List.of();
+    }
+  }
+
   /** A token that a reassignment replaced cannot act on later packages. */
   Credential authenticateDevice(Snapshot snapshot) {
     OptionalLong reassignedAt = snapshot.findReassignmentTime(device);
@@ -204,7 +226,15 @@ final class SyncPlan {
   }
 
   boolean hasNewActions() {
-    return savedResults.size() < request.actions().size();
+    return !isBlocked && savedResults.size() < request.actions().size();
+  }
+
+  /**
+   * Whether a halted partition has resent actions, which therefore cannot be compared with the
+   * saved ones. The proposal then has no actions, and only issues packages.
+   */
+  boolean isBlocked() {
+    return isBlocked;
   }
 
   /** Returns the members of the last proposal, those to package first, by soonest visit. */

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The main job: one log entry saves a device's actions, decides them and issues its packages. */
@@ -322,10 +323,11 @@ public final class SyncService {
       Executor workers) {
     Position position = commit.commit().position();
     Supplier<SyncAssembly> assembly =
-        Suppliers.memoize(
-            () -> new SyncAssembly(plan, transactions.awaitSnapshot(position), commit, rendered));
+        Suppliers.memoize(() ->
+            new SyncAssembly(plan, transactions.awaitSnapshot(position), commit, rendered, false));
     try {
-      if (commit.rowsByPartition().size() == plan.countPartitions()
+      if (!plan.isBlocked()
+          && commit.rowsByPartition().size() == plan.countPartitions()
           && cluster.getCatalog().getPosition().index() >= position.index()
           && !assembly.get().needsReads()) {
         CacheCounter.REPLIES.recordLookup(true);
@@ -337,19 +339,39 @@ public final class SyncService {
     CacheCounter.REPLIES.recordLookup(false);
     return CompletableFuture.supplyAsync(
             () -> {
+              if (plan.isBlocked()) {
+                return buildPartialReply(plan, commit, rendered);
+              }
               try {
                 return assembly.get().buildReply();
               } catch (LedgerException _) {
-                return createIncompleteReply(plan, position);
+                return buildPartialReply(plan, commit, rendered);
               }
             },
             workers)
         .thenApplyAsync(Function.identity(), eventLoop);
   }
 
+  /** Returns the packages of the members whose partitions serve, if another has halted. */
+  private SyncReply buildPartialReply(SyncPlan plan, SyncCommit commit, RenderedVersions rendered) {
+    Position position = commit.commit().position();
+    if (!plan.getRequest().includePackages()
+        || plan.isUploadOnly()
+        || IntStream.range(0, cluster.getCatalog().getPartitionCount())
+            .noneMatch(cluster::isHalted)) {
+      return createIncompleteReply(plan, position);
+    }
+    try {
+      return new SyncAssembly(plan, transactions.awaitSnapshot(position), commit, rendered, true)
+          .buildReply();
+    } catch (LedgerException _) {
+      return createIncompleteReply(plan, position);
+    }
+  }
+
   private static SyncReply createIncompleteReply(SyncPlan plan, Position position) {
     List<Action> actions = plan.getRequest().actions();
-    if (actions.isEmpty()) {
+    if (actions.isEmpty() || plan.isBlocked()) {
       throw new LedgerException(Code.OUTCOME_UNKNOWN, "the packages were not ready in time");
     }
     return SyncReply.ofIncomplete(position.systemTime(), actions.getLast().getSequence());

@@ -76,6 +76,7 @@ final class SyncSlices {
         actions,
         citationIndexes,
         hasExtraFields,
+        !visits.isEmpty(),
         offeredVisits,
         offeredPackageId);
   }

@@ -4,12 +4,13 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
  * The answer to a sync.
  *
- * @param clinicianId the device's current clinician; empty unless {@code complete}
+ * @param clinicianId the device's current clinician; empty unless {@link #hasDownload}
  * @param complete false when the actions are saved but their verdicts were not ready in time
  * @param notableResults at least those that were not applied at {@code systemTime} without a detail
  * @param replacements the versions that the {@code SUPERSEDED} verdicts name
@@ -19,6 +20,8 @@ import java.util.OptionalLong;
  * @param visitsOmittedFrom present if {@code packages} lacks visits that start then or later
  * @param isUploadOnly whether the caller may only upload, as with a token that a reassignment
  *     replaced
+ * @param unavailableCount present if an incomplete reply has the packages and recalls of all
+ *     members whose partitions serve; it counts the packages of the others
  */
 public record SyncReply(
     long systemTime,
@@ -34,7 +37,8 @@ public record SyncReply(
     List<ExplainedReview> notices,
     int signingKeyGeneration,
     OptionalLong visitsOmittedFrom,
-    boolean isUploadOnly) {
+    boolean isUploadOnly,
+    OptionalInt unavailableCount) {
   /** Returns the reply to a sync that is saved, but whose verdicts were not ready in time. */
   public static SyncReply ofIncomplete(long systemTime, long acknowledgedThrough) {
     return new SyncReply(
@@ -51,7 +55,13 @@ public record SyncReply(
         List.of(),
         0,
         OptionalLong.empty(),
-        false);
+        false,
+        OptionalInt.empty());
+  }
+
+  /** Whether {@code packages} and {@code recalls} are valid. */
+  public boolean hasDownload() {
+    return complete || unavailableCount.isPresent();
   }
 
   /** Returns the id of the version that superseded the one that {@code result} cites. */

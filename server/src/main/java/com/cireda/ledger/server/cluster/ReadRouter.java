@@ -82,12 +82,21 @@ public final class ReadRouter {
   /** Waiting for a halted partition would hold the admission slots that other requests need. */
   public void requireNotHalted(List<? extends Read> reads) {
     for (Read read : reads) {
-      if (reports.isHalted(read.partition()) && !isServedLocally(read.partition())) {
+      if (isHalted(read.partition())) {
         throw new LedgerException(
             LedgerException.Code.UNAVAILABLE,
             "no replica of partition " + read.partition() + " is serving");
       }
     }
+  }
+
+  /** While a node starts, its partitions are only replaying. */
+  public boolean isHaltedWhileReady(int partition) {
+    return isHalted(partition) && reports.getLast(nodeId).getReady();
+  }
+
+  private boolean isHalted(int partition) {
+    return reports.isHalted(partition) && !isServedLocally(partition);
   }
 
   private List<List<Row>> routeReads(long index, List<? extends Read> reads, boolean isLarge) {

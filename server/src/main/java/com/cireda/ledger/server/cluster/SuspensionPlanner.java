@@ -47,13 +47,13 @@ final class SuspensionPlanner {
               .noneMatch(suspension ->
                   suspension.memberId().equals(failure.getMemberId())
                       && suspension.endTime() > failure.getSystemTime()
- && (suspension.coversChart() || !failure.getInChartWrite()))) {
+                      && (suspension.coversChart() || !failure.getInChartWrite()))) {
         planned.add(
             new Suspension(
                 failure.getMemberId(),
                 failure.getSystemTime(),
                 Suspension.NOT_ENDED,
-failure.getInChartWrite(),
+                failure.getInChartWrite(),
                 failure.getDescription()));
       }
     }

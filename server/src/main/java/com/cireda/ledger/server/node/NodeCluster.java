@@ -63,6 +63,11 @@ public final class NodeCluster implements Cluster {
     return syncs.submitSync(proposal).thenApply(commit -> commit.addRecentRows(this::findLocalRow));
   }
 
+  @Override
+  public boolean isHalted(int partition) {
+    return router.isHaltedWhileReady(partition);
+  }
+
   private byte @Nullable [] findLocalRow(int partition, byte[] key) {
     PartitionReplica replica = replicas.findPartition(partition);
     return replica == null || !replica.isServing()

@@ -32,9 +32,7 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
 
   static Fault of(Throwable failure, @Nullable Fault previous) {
     Throwable cause =
-        failure instanceof MemberException
-            ? Objects.requireNonNull(failure.getCause())
-            : failure;
+        failure instanceof MemberException ? Objects.requireNonNull(failure.getCause()) : failure;
     int count = previous == null ? 1 : previous.count + 1;
     long delayNanos = RETRY_STEP.toNanos() * Math.min(count - 1, MAX_RETRY_STEP_COUNT);
     return new Fault(

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** One partition with replicas on n1, n2 and n3. */
 class HaltedPartitionTest {
-  private static final Suspension SUSPENSION = new Suspension("m", 100, Suspension.NOT_ENDED, false, "");
+  private static final Suspension SUSPENSION =
+      new Suspension("m", 100, Suspension.NOT_ENDED, false, "");
 
   private final Topology topology =
       PlacementPlanner.planInitial(TestNodes.createAddresses(3, 1), Set.of(), 1);
@@ -92,7 +93,11 @@ class HaltedPartitionTest {
             .setNodeId(nodeId)
             .putEvaluationFailures(
                 0,
-                EvaluationFailure.newBuilder().setMemberId("m").setSystemTime(systemTime).setInChartWrite(isInChartWrite).build())
+                EvaluationFailure.newBuilder()
+                    .setMemberId("m")
+                    .setSystemTime(systemTime)
+                    .setInChartWrite(isInChartWrite)
+                    .build())
             .build());
   }
 

@@ -5,27 +5,29 @@ import static com.cireda.ledger.server.gateway.TestNode.getField;
 import static com.cireda.ledger.server.gateway.TestNode.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.rules.RuleInput;
+import com.cireda.ledger.log.LogEntry;
+import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.HolderFacts;
-import com.cireda.ledger.core.model.Slice;
-import com.cireda.ledger.log.LogEntry;
-import com.cireda.ledger.log.ReplicatedLog;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.util.List;
-import com.google.common.reflect.Reflection;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** The rules throw for every chart that has a record with the id {@code defect}, and for any weight. */
+/**
+ * The rules throw for every chart that has a record with the id {@code defect}, and for any weight.
+ */
 class SuspensionTest {
   private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(1));
 
@@ -108,17 +110,22 @@ class SuspensionTest {
       var otherTablet = new TestTablet(node, new TestPatient(node, "other"));
       JsonNode payload = tablet.downloadPayload();
       var facts =
-          HolderFacts.newBuilder().setHolder("failing").setBlock(ByteString.copyFrom(new byte[65_536]));
+          HolderFacts.newBuilder()
+              .setHolder("failing")
+              .setBlock(ByteString.copyFrom(new byte[65_536]));
       ByteBuffer slice = ByteBuffer.wrap(Slice.newBuilder().addFacts(facts).build().toByteArray());
 
       node.findComponent(ReplicatedLog.class)
-          .submit(new LogEntry(List.of(), List.of(), List.of(new com.cireda.ledger.log.Slice(0, slice)), null))
+          .submit(
+              new LogEntry(
+                  List.of(), List.of(), List.of(new com.cireda.ledger.log.Slice(0, slice)), null))
           .join();
       waitUntilSuspended(node, "failing");
 
       assertThat(otherTablet.downloadWithChart().required("recommendations")).isNotEmpty();
       patient.reportEgfr(2, 19);
-      assertThat(tablet.sendAcceptance(1, payload).getText("/results/0/reason")).isEqualTo("withdrawn");
+      assertThat(tablet.sendAcceptance(1, payload).getText("/results/0/reason"))
+          .isEqualTo("withdrawn");
       assertThat(tablet.downloadWithChart().required("cannotAssess")).hasSize(12);
     }
   }

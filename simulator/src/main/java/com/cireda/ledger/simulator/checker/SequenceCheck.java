@@ -77,9 +77,24 @@ final class SequenceCheck {
     }
   }
 
+  /** Nothing is saved behind resent actions that a halted partition has not decided. */
+  private boolean mayBeBlocked(SyncAttempt attempt) {
+    return !attempt.isFinal()
+        && attempts.stream()
+            .anyMatch(other ->
+                !other.equals(attempt)
+                    && !attempt.precedes(other)
+                    && other.operation().mayHaveCommitted()
+                    && other.getLastSequence() >= attempt.getFirstSequence()
+                    && other.getLastSequence() < attempt.getLastSequence());
+  }
+
   /** The cursor covers every earlier acknowledgement, and nothing that was only refused. */
   private void checkCursor(SyncAttempt attempt, SyncReply reply) {
-    long lowest = attempt.operation().isSuccessful() ? attempt.getLastSequence() : 0;
+    long lowest =
+        attempt.operation().isSuccessful() && !mayBeBlocked(attempt)
+            ? attempt.getLastSequence()
+            : 0;
     long highest = 0;
     for (SyncAttempt other : attempts) {
       if (other.precedes(attempt)

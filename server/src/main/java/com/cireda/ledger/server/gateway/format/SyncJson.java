@@ -53,6 +53,9 @@ public final class SyncJson {
     if (reply.visitsOmittedFrom().isPresent()) {
       json.putTime("visitsOmittedFrom", reply.visitsOmittedFrom().getAsLong());
     }
+    if (reply.unavailableCount().isPresent()) {
+      json.put("unavailableCount", reply.unavailableCount().getAsInt());
+    }
     if (reply.isUploadOnly()) {
       json.put("tokenReplaced", true);
     }

@@ -41,7 +41,12 @@ public final class VerdictJson {
     Verdict verdict = view.verdict();
     switch (verdict.getReason()) {
       case APPLIED -> json.put("outcome", "applied");
-      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE, MEMBER_SUSPENDED -> {
+      case IDENTITY_CHANGED,
+          WITHDRAWN,
+          SUPERSEDED,
+          ALREADY_DECIDED,
+          CONFLICT_BEFORE_RESTORE,
+          MEMBER_SUSPENDED -> {
         json.put("outcome", "conflict");
         json.put("reason", verdict.getReason());
         json.putObject("replacement", _ -> writeReplacement(json, verdict, successor));

@@ -36,6 +36,7 @@ final class CompactReplyWriter {
             .setDecidedCount(reply.results().size());
     setIfNotEmpty(reply.clinicianId(), wire::setClinicianId);
     reply.visitsOmittedFrom().ifPresent(wire::setVisitsOmittedFrom);
+    reply.unavailableCount().ifPresent(wire::setUnavailableCount);
     if (reply.isUploadOnly()) {
       wire.setTokenReplaced(true);
     }
@@ -68,7 +69,12 @@ final class CompactReplyWriter {
             .setSystemTime(result.systemTime());
     switch (verdict.getReason()) {
       case APPLIED -> wire.setOutcome(Wire.Result.Outcome.APPLIED);
-      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE, MEMBER_SUSPENDED ->
+      case IDENTITY_CHANGED,
+          WITHDRAWN,
+          SUPERSEDED,
+          ALREADY_DECIDED,
+          CONFLICT_BEFORE_RESTORE,
+          MEMBER_SUSPENDED ->
           wire.setOutcome(Wire.Result.Outcome.CONFLICT)
               .setReasonValue(verdict.getReasonValue())
               .setReplacement(encodeReplacement(result, reply));

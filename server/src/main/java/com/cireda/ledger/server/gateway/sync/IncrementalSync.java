@@ -94,7 +94,7 @@ public final class IncrementalSync {
             eventLoop)
         .thenCompose(reply -> {
           boolean isFinal =
-              !reply.complete()
+              !reply.hasDownload()
                   || reply.isUploadOnly()
                   || (writes.isEmpty()
                       && reply.packages().size() <= SyncCodec.MAX_EVENT_LOOP_PACKAGE_COUNT
@@ -112,7 +112,7 @@ public final class IncrementalSync {
 
   private SyncReply finishSync(SyncReply first) {
     try {
-      accessResult = writes.commitWrites(ledger, httpRequest);
+      accessResult = first.complete() ? writes.commitWrites(ledger, httpRequest) : null;
       SyncReply reply = writes.access() == null ? first : repeatSync(Set.of(), first);
       Set<String> changedIds = findChangedMembers(reply);
       if (changedIds.isEmpty()) {
@@ -175,7 +175,7 @@ public final class IncrementalSync {
         Wire.IncrementalReply.Head.newBuilder()
             .setReply(CompactReplyWriter.encodeWithoutBundle(reply))
             .setPackageCount(issued.size());
-    if (reply.complete() && request.includePackages()) {
+    if (reply.hasDownload() && request.includePackages()) {
       addKeys(service.getSigningKeys(reply), head);
     }
     if (accessResult != null) {

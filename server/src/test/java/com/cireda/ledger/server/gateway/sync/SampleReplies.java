@@ -41,6 +41,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -123,7 +124,8 @@ final class SampleReplies {
         List.of(new ExplainedReview(review, explanation)),
         0,
         OptionalLong.empty(),
-        false);
+        false,
+        OptionalInt.empty());
   }
 
   private static ActionView createResult(long sequence, long systemTime, Verdict.Reason reason) {

@@ -1,0 +1,167 @@
+package com.cireda.ledger.server.gateway;
+
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static com.cireda.ledger.server.gateway.TestNode.readField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.PackageView;
+import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.ReplicaSupervisor;
+import com.cireda.ledger.testing.Polling;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One clinician visits two members, and the partition of one of them does not open. */
+class HaltedSyncTest {
+  private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(1));
+  private static final int HALTED_PARTITION = 0;
+
+  private TestNode node;
+  private TestPatient served;
+  private TestPatient halted;
+  private TestTablet tablet;
+  private Path lockFile;
+
+  @BeforeEach
+  void startNode() throws Exception {
+    node = new TestNode();
+    served = new TestPatient(node, chooseMemberId(false));
+    halted = new TestPatient(node, chooseMemberId(true));
+    tablet = new TestTablet(node, served);
+    node.post(
+        "/v1/visits",
+        ADMIN,
+        "{'visits': [{'visitId': 'second', 'clinicianId': '%s', 'memberId': '%s', 'start': '%s'}]}"
+            .formatted(served.memberId, halted.memberId, node.getSystemTime()));
+    lockFile = node.config.dataDir().resolve("stores/partition-" + HALTED_PARTITION + "/LOCK");
+  }
+
+  @AfterEach
+  void stopNode() throws IOException {
+    node.close();
+  }
+
+  @Test
+  void syncSavesItsActionsAndGetsTheOtherPackagesUntilThePartitionReturns() throws Exception {
+    JsonNode payload = TestNode.parseJson(tablet.sendSync("{}").getText("/packages/1/payload"));
+    String first = halted.formatAcceptance(1, payload);
+    String second = halted.formatAcceptance(2, payload);
+    haltPartition();
+
+    assertPartial(sendActions(), 0);
+    assertPartial(sendActions(first), 1);
+    assertPartial(sendActions(first), 1);
+    assertPartial(sendActions(first, second), 1);
+
+    resumePartition();
+    Response reply = sendActions(first, second);
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.listTexts("/results", "outcome")).containsExactly("applied", "applied");
+    assertThat(reply.json().get("packages")).hasSize(2);
+  }
+
+  @Test
+  void tabletGetsNewAdviceForOneMemberAndKeepsThePackageOfTheOther() throws Exception {
+    try (var transport =
+        new Transport(
+            TransportOptions.of(
+                List.of(URI.create(node.config.node().toUrl())), node.config.tls().caFile()))) {
+      var device =
+          new Tablet(
+              new DeviceClient(transport, tablet.deviceId, tablet.token),
+              new MemoryTabletStorage(),
+              InstantSource.system());
+      assertThat(device.sync().failure()).isNull();
+      MemberPackage held = device.findPackage(halted.memberId).orElseThrow().payload();
+      var _ = device.recordDecision(held, held.recommendations().getFirst(), Decision.of("accept"));
+      haltPartition();
+
+      for (int egfr : List.of(90, 20)) {
+        served.reportEgfr(200 - egfr, egfr);
+        assertThat(device.sync().failure()).hasMessageContaining("halted");
+        PackageView current = device.findPackage(served.memberId).orElseThrow();
+        assertThat(current.isOutdated()).isFalse();
+        assertThat(current.payload().recommendations().isEmpty()).isEqualTo(egfr == 90);
+        assertThat(device.findPackage(halted.memberId).orElseThrow().isOutdated()).isTrue();
+        assertThat(device.countPendingActions()).isOne();
+      }
+
+      resumePartition();
+      assertThat(device.sync().results())
+          .extracting(SyncReply.Result::outcome)
+          .containsExactly("applied");
+      assertThat(device.getPackages()).hasSize(2).noneMatch(PackageView::isOutdated);
+    }
+  }
+
+  /** The member's device and sources are in partitions that serve. */
+  private String chooseMemberId(boolean isHalted) {
+    return IntStream.range(0, 1000)
+        .mapToObj(number -> "m" + number)
+        .filter(id -> isInHaltedPartition(id) == isHalted && !isInHaltedPartition(id + "-tablet"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean isInHaltedPartition(String id) {
+    return Keys.getPartition(id, node.config.partitionCount()) == HALTED_PARTITION;
+  }
+
+  private void haltPartition() throws Exception {
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+    var replicas =
+        (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
+    replicas.findPartition(HALTED_PARTITION).fail(new IOException("planted failure"));
+    POLLING.waitUntil(
+        "reads of the partition fail at once",
+        () -> readHaltedMember().http().body().contains("no replica of partition"));
+  }
+
+  private void resumePartition() throws IOException {
+    Files.delete(lockFile);
+    POLLING.waitUntil("the partition serves", () -> readHaltedMember().status() == 200);
+  }
+
+  private Response readHaltedMember() {
+    return node.send("GET", "/v1/members/" + halted.memberId + "/recommendations", ADMIN, null);
+  }
+
+  private Response sendActions(String... actions) {
+    return node.tryPost(
+        "/v1/devices/" + tablet.deviceId + "/sync",
+        tablet.token,
+        "{'chart': true, 'actions': [" + String.join(",", actions) + "]}");
+  }
+
+  private void assertPartial(Response reply, long acknowledgedThrough) {
+    assertThat(reply.status()).as(reply.http().body()).isEqualTo(202);
+    assertThat(reply.json().get("acknowledgedThrough").asLong()).isEqualTo(acknowledgedThrough);
+    assertThat(reply.json().get("unavailableCount").asInt()).isOne();
+    assertThat(reply.json().get("results")).isEmpty();
+    assertThat(reply.listTexts("/packages", "payload"))
+        .singleElement()
+        .asString()
+        .contains("\"memberId\":\"" + served.memberId + "\"");
+  }
+}
