@@ -8,7 +8,6 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
@@ -111,7 +110,7 @@ public final class RecordEntries {
 
   private void addStoredEntry(String recordId, byte[] entry) {
     countLoadedBytes(entry.length);
-    stored.put(recordId, Messages.parse(RecordHolders.parser(), entry));
+    stored.put(recordId, RecordEntryCodec.decodeEntry(entry));
   }
 
   private void countLoadedBytes(long byteCount) {
@@ -219,13 +218,17 @@ public final class RecordEntries {
   }
 
   public void proposeChanges() {
+    boolean hasShortForm = snapshot.getEnvironment().engineVersion() >= 4;
     changed.forEach((recordId, entry) ->
         proposal
             .editSlice(snapshot.catalog().getPartition(recordId))
             .addRecords(
                 RecordUpdate.newBuilder()
                     .setKey(ByteString.copyFrom(Keys.encode(sourceId, recordId)))
-                    .setHolders(entry.toByteString())));
+                    .setHolders(
+                        hasShortForm
+                            ? RecordEntryCodec.encodeEntry(entry)
+                            : entry.toByteString())));
   }
 
   /** Also keeps the other loaded records, so that later rows need not read the chart again. */
