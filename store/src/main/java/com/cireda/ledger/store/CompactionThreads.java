@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Runs the merges of all stores on threads that requests preempt but cannot starve, because a merge
  * holds its store's merge lock. One thread takes only overdue merges, and builds the key filters.
- * One takes those that are due, with pauses between them, and the others join it for late ones.
+ * One takes those that are due, with pauses between them, and the others join it for late ones. A
+ * bulk load needs the CPU time and ends soon, so meanwhile only pressing merges run.
  */
 final class CompactionThreads implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -25,6 +26,8 @@ final class CompactionThreads implements AutoCloseable {
   private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
   private final Map<Store, Compactor> compactors = new ConcurrentHashMap<>();
+  private final AppendRate appendRate =
+      new AppendRate(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("store-merge-", 0).daemon().factory());
@@ -40,6 +43,10 @@ final class CompactionThreads implements AutoCloseable {
     }
   }
 
+  AppendRate getAppendRate() {
+    return appendRate;
+  }
+
   void addStore(Store store, Compactor compactor) {
     compactors.put(store, compactor);
   }
@@ -53,7 +60,10 @@ final class CompactionThreads implements AutoCloseable {
             if (minUrgency == Urgency.OVERDUE) {
               entry.getKey().buildKeyFilterIfDue();
             }
-            hasMerged |= mergeAndPause(entry.getValue(), minUrgency);
+            boolean isDeferred =
+                minUrgency != Urgency.OVERDUE && appendRate.detectBulkLoad(System.nanoTime());
+            hasMerged |=
+                mergeAndPause(entry.getValue(), isDeferred ? Urgency.PRESSING : minUrgency);
           } catch (StoreException _) {
             // The store is closed, or has recorded the failure and will be replaced.
             compactors.remove(entry.getKey());

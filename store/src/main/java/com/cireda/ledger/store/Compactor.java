@@ -20,6 +20,8 @@ final class Compactor {
   enum Urgency {
     DUE(1),
     LATE(1.5),
+    /** Too late to wait for the end of a bulk load. */
+    PRESSING(2),
     OVERDUE(2.5);
 
     private final double widthFactor;

@@ -100,7 +100,7 @@ public final class StorageEngine implements AutoCloseable {
     // Small blocks repeat the same code systems, which a dictionary per file stores once.
     compressionOptions =
         new CompressionOptions()
-            .setLevel(1)
+            .setLevel(2)
             .setMaxDictBytes(DICTIONARY_BYTES)
             .setZStdMaxTrainBytes(32 * DICTIONARY_BYTES)
             .setEnabled(true);
@@ -177,7 +177,14 @@ public final class StorageEngine implements AutoCloseable {
       var opened = new Database(database, families, resources, openRecord, wasOpenedElsewhere);
       var compactor =
           new Compactor(opened, isCatalog ? CATALOG_MERGE_WIDTH : PARTITION_MERGE_WIDTH);
-      var store = new Store(opened, compactor, ringBytes, drainThreads, background);
+      var store =
+          new Store(
+              opened,
+              compactor,
+              compactionThreads.getAppendRate(),
+              ringBytes,
+              drainThreads,
+              background);
       compactionThreads.addStore(store, compactor);
       return store;
     } catch (RocksDBException e) {

@@ -34,6 +34,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   private final Database database;
   private final Compactor compactor;
+  private final AppendRate appendRate;
   private final WriteBuffer buffer;
   private final RecordKeys recordKeys;
   private final long openedCommitIndex;
@@ -45,11 +46,13 @@ public final class Store implements KeyValueReader, AutoCloseable {
   Store(
       Database database,
       Compactor compactor,
+      AppendRate appendRate,
       int bufferBytes,
       Executor drainExecutor,
       BackgroundRunner background) {
     this.database = database;
     this.compactor = compactor;
+    this.appendRate = appendRate;
     try {
       database.detectEdit();
       byte[] stored = database.get(StoreKeys.STATE);
@@ -168,6 +171,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     long digest =
         (state.digest() + position.index()) * DIGEST_MULTIPLIER + writes.computeChecksum();
     recordKeys.addKeys(writes.getWrites());
+    appendRate.addAppends(writes.getAppendCount());
     buffer.commit(writes.getWrites(), new StoreState(position, position.index(), digest));
   }
 

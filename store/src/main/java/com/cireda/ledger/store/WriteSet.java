@@ -12,6 +12,7 @@ public class WriteSet implements KeyValueWriter {
   private static final byte[] NO_VALUE = new byte[0];
 
   private final List<Write> writes = new ArrayList<>();
+  private int appendCount;
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
@@ -21,6 +22,7 @@ public class WriteSet implements KeyValueWriter {
   @Override
   public void append(Table table, byte[] key, byte[] suffix) {
     writes.add(new Write(Operation.APPEND, StoreKeys.encode(table, key), suffix));
+    appendCount++;
   }
 
   @Override
@@ -31,6 +33,10 @@ public class WriteSet implements KeyValueWriter {
   /** Sets the value that {@link Store#getAttachment} returns. */
   public void putAttachment(byte[] value) {
     writes.add(new Write(Operation.PUT, StoreKeys.ATTACHMENT, value));
+  }
+
+  int getAppendCount() {
+    return appendCount;
   }
 
   List<Write> getWrites() {

@@ -1,0 +1,37 @@
+package com.cireda.ledger.store;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Tells a bulk load by the rate at which all stores append to charts. Thread-safe. */
+final class AppendRate {
+  private static final Duration SAMPLE_DURATION = Duration.ofSeconds(1);
+
+  /** Twice the live feed for which a CPU is sized. */
+  private static final int MIN_BULK_RATE_PER_CPU = 10_000;
+
+  private final LongAdder appendCount = new LongAdder();
+  private final long minBulkRate;
+  private long sampleStartNanos;
+  private boolean isBulkLoad;
+
+  AppendRate(int cpuCount, long nowNanos) {
+    minBulkRate = (long) cpuCount * MIN_BULK_RATE_PER_CPU;
+    sampleStartNanos = nowNanos;
+  }
+
+  void addAppends(int count) {
+    if (count > 0) {
+      appendCount.add(count);
+    }
+  }
+
+  synchronized boolean detectBulkLoad(long nowNanos) {
+    long elapsedNanos = nowNanos - sampleStartNanos;
+    if (elapsedNanos >= SAMPLE_DURATION.toNanos()) {
+      isBulkLoad = 1e9 * appendCount.sumThenReset() / elapsedNanos >= minBulkRate;
+      sampleStartNanos = nowNanos;
+    }
+    return isBulkLoad;
+  }
+}
