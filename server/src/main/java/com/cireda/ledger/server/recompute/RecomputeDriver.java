@@ -43,8 +43,11 @@ public final class RecomputeDriver {
    */
   private static final int YIELDING_STEP_MEMBER_COUNT = 20;
 
-  private static final int MAX_THREAD_COUNT =
+  private static final int THREAD_COUNT_BESIDE_SYNCS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  private static final int MAX_THREAD_COUNT =
+      Math.min(Runtime.getRuntime().availableProcessors(), 8);
 
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
 
@@ -190,7 +193,8 @@ public final class RecomputeDriver {
             maySweep,
             yieldsToLoad ? YIELDING_STEP_MEMBER_COUNT : Integer.MAX_VALUE);
     // Only a backlog fills the previous step.
-    int threadCount = previous.candidates().isEmpty() ? 1 : MAX_THREAD_COUNT;
+    int backlogThreadCount = budget.hasRecentSync() ? THREAD_COUNT_BESIDE_SYNCS : MAX_THREAD_COUNT;
+    int threadCount = previous.candidates().isEmpty() ? 1 : backlogThreadCount;
     PreemptibleThreads.runCopiesAndJoin(
         () -> builder.evaluateCandidates(driven, catalog), threadCount, evaluationThreads);
     return builder.buildStep();
