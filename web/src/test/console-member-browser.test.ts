@@ -61,7 +61,9 @@ describe("a member in the console", { concurrency: 3 }, () => {
     await checkLayout(page, "member-matches");
     await clickButton(twin, "Different people");
     await twin.waitFor({ state: "detached" });
-    await clickButton(page.getByRole("region", { name: `Is lab-${id}: same` }), "Same person");
+    const same = page.getByRole("region", { name: `Is lab-${id}: same` });
+    await same.getByRole("textbox").fill("The same address");
+    await clickButton(same, "Same person");
 
     await waitForText(page.getByRole("row", { name: "4 mmol/L" }), "Joined this member");
     await page.getByRole("article").first().waitFor();

@@ -2023,7 +2023,10 @@ components:
           items:
             type: object
             required: [patientId, factCount]
-            properties: {patientId: {$ref: "#/components/schemas/Id"}, factCount: {type: integer}}
+            properties:
+              patientId: {$ref: "#/components/schemas/Id"}
+              factCount: {type: integer}
+              stated: {$ref: "#/components/schemas/Demographics", description: What the source says about the patient.}
     TokenReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}]

@@ -1,9 +1,11 @@
-import { Badge, Field, Form, type FormValues, Panel } from "../shared/components";
+import { Badge, Field, Form, type FormValues, Notice, Panel } from "../shared/components";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { findOtherSide, formatMatchRoute, type OtherSide } from "./candidates";
+import { formatIdentifier } from "./edits";
 import { PagedQuery } from "./queries";
-import { navigateTo } from "./routes";
-import { callApi } from "./session";
+import { formatRoute, navigateTo, type Route } from "./routes";
+import { callApi, hasPermission } from "./session";
 import { MemberLink, Table } from "./tables";
 
 async function openLinkedMember({ getText }: FormValues): Promise<void> {
@@ -18,11 +20,19 @@ async function openLinkedMember({ getText }: FormValues): Promise<void> {
   navigateTo("members", memberId);
 }
 
-function MemberTable({ members }: { members: Schemas["Member"][] }) {
+function MemberTable({
+  members,
+  other,
+  formatDuplicateRoute,
+}: {
+  members: Schemas["Member"][];
+  other?: OtherSide;
+  formatDuplicateRoute(memberId: string): string;
+}) {
   return (
-    <Table
+    <Table<Schemas["Member"]>
       rows={members}
-      emptyText="No member id has this prefix."
+      emptyText="No member matches."
       columns={{
         Member: (member) => <MemberLink memberId={member.memberId} />,
         Name: ({ name, mergedInto }) => (
@@ -33,21 +43,63 @@ function MemberTable({ members }: { members: Schemas["Member"][] }) {
         Born: (member) => member.birthDate,
         Sex: (member) => member.sex,
         Identifiers: (member) => member.identifiers.length,
+        ...(hasPermission("correctData") && {
+          "Same person?": ({ memberId, mergedInto }) => {
+            if (
+              mergedInto ||
+              (other && "otherMemberId" in other && other.otherMemberId === memberId)
+            ) {
+              return "";
+            }
+            return other ? (
+              <a href={formatMatchRoute(memberId, other)}>Compare</a>
+            ) : (
+              <a href={formatDuplicateRoute(memberId)}>Find a duplicate</a>
+            );
+          },
+        }),
       }}
     />
   );
 }
 
-export function MemberSearchPage({ prefix }: { prefix: string }) {
+/** With the parameters of an `OtherSide`, each result can be compared with that. */
+export function MemberSearchPage(route: Route) {
+  const query = {
+    name: route.getParameter("name"),
+    birthDate: route.getParameter("birthDate"),
+    prefix: route.getParameter("prefix"),
+  };
+  const other = findOtherSide(route);
   return (
     <>
       <h1>Members</h1>
+      {other && (
+        <Notice tone="info">
+          Find the member to compare with{" "}
+          {"otherMemberId" in other ? `member ${other.otherMemberId}` : formatIdentifier(other)}.
+        </Notice>
+      )}
       <div class="panel columns">
         <Form
-          key={prefix}
-          onSubmit={({ getText }) => navigateTo("members", "", { prefix: getText("prefix") })}
+          key={JSON.stringify(query)}
+          onSubmit={({ getText }) =>
+            navigateTo("members", "", {
+              name: getText("name"),
+              birthDate: getText("birthDate"),
+              prefix: getText("prefix"),
+              ...other,
+            })
+          }
         >
-          <Field label="Member id starts with" name="prefix" defaultValue={prefix} />
+          <Field label="Name" name="name" defaultValue={query.name} />
+          <Field
+            label="Birth date"
+            name="birthDate"
+            placeholder="YYYY-MM-DD"
+            defaultValue={query.birthDate}
+          />
+          <Field label="Member id starts with" name="prefix" defaultValue={query.prefix} />
           <button type="submit" class="primary">
             Search
           </button>
@@ -60,9 +112,17 @@ export function MemberSearchPage({ prefix }: { prefix: string }) {
       </div>
       <Panel title="Results">
         <PagedQuery<Schemas["MemberPage"]>
-          path={appendQuery("/v1/members", { prefix, limit: "25" })}
+          path={appendQuery("/v1/members", { ...query, limit: "25" })}
         >
-          {(pages) => <MemberTable members={pages.flatMap((page) => page.members)} />}
+          {(pages) => (
+            <MemberTable
+              members={pages.flatMap((page) => page.members)}
+              other={other}
+              formatDuplicateRoute={(otherMemberId) =>
+                formatRoute("members", "", { ...query, otherMemberId })
+              }
+            />
+          )}
         </PagedQuery>
       </Panel>
     </>

@@ -101,20 +101,30 @@ export function RulePreview({ counts, changes }: RuleEffects) {
         {changes.length === MAX_LISTED_COUNT &&
           ` The first ${MAX_LISTED_COUNT} changes are listed.`}
       </p>
-      {changes.length > 0 && (
-        <Table
-          rows={changes}
-          columns={{
-            Member: (change) => <MemberLink memberId={change.memberId} />,
-            Rule: (change) => change.ruleId,
-            Effect: ({ effect, reopens }) =>
-              formatLabel(effect) + (reopens ? `, no longer ${reopens}` : ""),
-            "Cannot assess": ({ cannotAssess }) => formatLabel(cannotAssess ?? "unchanged"),
-            Before: (change) => <FindingText finding={change.before} />,
-            After: (change) => <FindingText finding={change.after} />,
-          }}
-        />
-      )}
+      {changes.length > 0 && <RuleChangeTable changes={changes} showsMembers />}
     </>
+  );
+}
+
+export function RuleChangeTable({
+  changes,
+  showsMembers,
+}: {
+  changes: RuleChange[];
+  showsMembers?: boolean;
+}) {
+  return (
+    <Table<RuleChange>
+      rows={changes}
+      columns={{
+        ...(showsMembers && { Member: (change) => <MemberLink memberId={change.memberId} /> }),
+        Rule: (change) => change.ruleId,
+        Effect: ({ effect, reopens }) =>
+          formatLabel(effect) + (reopens ? `, no longer ${reopens}` : ""),
+        "Cannot assess": ({ cannotAssess }) => formatLabel(cannotAssess ?? "unchanged"),
+        Before: (change) => <FindingText finding={change.before} />,
+        After: (change) => <FindingText finding={change.after} />,
+      }}
+    />
   );
 }

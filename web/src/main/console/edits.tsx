@@ -6,6 +6,14 @@ import { loadJoined } from "./queries";
 import { formatRoute } from "./routes";
 import { MemberLink } from "./tables";
 
+export const FIELD_LABELS = {
+  name: "Name",
+  birthDate: "Birth date",
+  sex: "Sex",
+  medicareNumber: "Medicare number",
+  socialSecurityNumber: "Social Security number",
+};
+
 type Move = Schemas["IdentifierMove"];
 
 /** `before` is absent in the member's enrolment. */
@@ -73,6 +81,8 @@ function MoveLines({ moves, preposition }: { moves: Move[]; preposition: "from" 
         .map((move) => (
           <span key={move}>
             <Badge>{formatIdentifier(move)}</Badge>{" "}
+            {move.matchedBy &&
+              `automatically, by ${FIELD_LABELS[move.matchedBy]} (match policy ${move.policyVersion}) `}
           </span>
         ))}
     </p>

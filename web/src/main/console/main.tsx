@@ -10,6 +10,7 @@ import { DevicePage } from "./DevicePage";
 import { DevicesPage } from "./DevicesPage";
 import { deleteDrafts } from "./drafts";
 import { IdentityPage, TracePage } from "./IdentityPage";
+import { MatchPage } from "./MatchPage";
 import { MemberPage } from "./MemberPage";
 import { MemberSearchPage } from "./MemberSearchPage";
 import { OverviewPage } from "./OverviewPage";
@@ -61,7 +62,7 @@ function RoutedPage(route: Route) {
       return id ? (
         <MemberPage memberId={id} asOf={getParameter("asOf")} validAt={getParameter("validAt")} />
       ) : (
-        <MemberSearchPage prefix={getParameter("prefix")} />
+        <MemberSearchPage {...route} />
       );
     case "worklist":
       return <WorklistPage {...route} />;
@@ -74,7 +75,9 @@ function RoutedPage(route: Route) {
     case "reviews":
       return <ReviewsPage memberId={id} status={getParameter("status")} />;
     case "patients":
-      return <PatientsPage sourceId={id} />;
+      return <PatientsPage sourceId={id} grade={getParameter("grade")} />;
+    case "match":
+      return <MatchPage {...route} />;
     case "quarantine":
       return <QuarantinePage sourceId={id} />;
     case "package":

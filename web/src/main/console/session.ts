@@ -139,7 +139,7 @@ export class UnknownOutcomeError extends Error {
 const pendingWrites = new Map<string, { idempotencyKey: string; mayBeApplied: boolean }>();
 
 /** Posts an idempotent write. Any failure but `UnknownOutcomeError` applied nothing. */
-export async function sendWrite(path: string, body: object | string): Promise<void> {
+export async function sendWrite<Reply = void>(path: string, body: object | string): Promise<Reply> {
   const content = JSON.stringify([path, body]);
   const write = pendingWrites.get(content) ?? {
     idempotencyKey: crypto.randomUUID(),
@@ -147,8 +147,9 @@ export async function sendWrite(path: string, body: object | string): Promise<vo
   };
   pendingWrites.set(content, write);
   try {
-    await sendAsUser(path, body, write.idempotencyKey);
+    const reply = await sendAsUser<Reply>(path, body, write.idempotencyKey);
     pendingWrites.delete(content);
+    return reply;
   } catch (error) {
     if (isFinalRefusal(error)) {
       pendingWrites.delete(content);

@@ -80,15 +80,16 @@ public record PatientStatement(
   }
 
   /**
-   * Returns empty for a placeholder such as 999-99-9999, or XXX-XX-1234. The value itself is never
-   * stored.
+   * Returns empty for a placeholder such as 999-99-9999, XXX-XX-1234 or 5.21488E+08. The value
+   * itself is never stored.
    */
   public static Optional<String> formatStrongId(String type, String value) {
     String normalized = value.replaceAll("[^\\p{Alnum}]", "").toUpperCase(Locale.ROOT);
     if (normalized.length() < 9
         || normalized.chars().distinct().count() == 1
         || normalized.chars().noneMatch(Character::isDigit)
-        || normalized.startsWith("XXX")) {
+        || normalized.startsWith("XXX")
+        || value.contains("E+")) {
       return Optional.empty();
     }
     return Optional.of(type + ':' + Keys.computeDigest(normalized));

@@ -1,4 +1,10 @@
 package com.cireda.ledger.core.patient;
 
-/** A patient whose effective facts no rule sees, because no member has the identifier. */
-public record UnlinkedPatient(String patientId, int factCount) {}
+import com.cireda.ledger.core.model.Demographics;
+
+/**
+ * A patient whose effective facts no rule sees, because no member has the identifier.
+ *
+ * @param stated what the source says about the patient; empty before engine version 4
+ */
+public record UnlinkedPatient(String patientId, int factCount, Demographics stated) {}

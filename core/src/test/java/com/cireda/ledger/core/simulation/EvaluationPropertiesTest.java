@@ -106,6 +106,9 @@ class EvaluationPropertiesTest {
 
     assertThat(scenario.ledger.getPatients().listUnlinkedPatients(ROOT, "clinic", request))
         .isEqualTo(
-            new Page<>(request.asOf().orElseThrow(), List.of(new UnlinkedPatient("z", 1)), null));
+            new Page<>(
+                request.asOf().orElseThrow(),
+                List.of(new UnlinkedPatient("z", 1, Demographics.getDefaultInstance())),
+                null));
   }
 }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.patient.UnlinkedPatient;
 import com.cireda.ledger.core.service.PageRequest;
@@ -87,7 +89,7 @@ public final class UnlinkedPatients {
                           .filter(Timeline::isObservation)
                           .size());
           if (factCount > 0) {
-            patients.add(new UnlinkedPatient(id, factCount));
+            patients.add(new UnlinkedPatient(id, factCount, getStated(snapshot, sourceId, id)));
           }
           if (patients.size() == page.limit()) {
             return new Page<>(snapshot.asOf(), patients, id);
@@ -96,6 +98,18 @@ public final class UnlinkedPatients {
       }
     }
     return new Page<>(snapshot.asOf(), patients, cursor);
+  }
+
+  private static Demographics getStated(Snapshot snapshot, String sourceId, String patientId) {
+    var identifier = Identifier.newBuilder().setSourceId(sourceId).setPatientId(patientId).build();
+    return snapshot.getEnvironment().engineVersion() < 4
+        ? Demographics.getDefaultInstance()
+        : snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .getVersion(identifier, snapshot.asOf())
+            .getCurrent();
   }
 
   /** Returns the next patient ids after {@code afterId} in key order, without a gap. */

@@ -91,7 +91,14 @@ class MatchPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"999-99-9999", "123-45-6789", "XXX-XX-7730", "***-**-7730", "NOT PROVIDED"})
+  @CsvSource({
+    "999-99-9999",
+    "123-45-6789",
+    "XXX-XX-7730",
+    "***-**-7730",
+    "NOT PROVIDED",
+    "5.21488E+08"
+  })
   void aPlaceholderIsNoStrongIdentifier(String number) {
     assertThat(createPerson("Ruth Okafor", "1941-11-03", "", number).strongIds()).isEmpty();
   }

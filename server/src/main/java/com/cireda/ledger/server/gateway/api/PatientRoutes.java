@@ -158,6 +158,9 @@ public final class PatientRoutes {
         (json, patient) -> {
           json.put("patientId", patient.patientId());
           json.put("factCount", patient.factCount());
+          if (patient.stated().getSerializedSize() > 0) {
+            json.putObject("stated", _ -> MemberJson.writeDemographics(json, patient.stated()));
+          }
         });
   }
 
