@@ -398,17 +398,22 @@ class TabletTest {
   /** Syncs with a gateway that applies the action with sequence 1 and names {@code clinicianId}. */
   private void syncAsClinician(String clinicianId) throws Exception {
     var gatewayUrl =
-        stubs.startGateway((request, body) ->
-            StubCodec.sendReply(
-                request,
-                200,
-                Wire.SyncReply.newBuilder()
-                    .setSystemTime(StubCodec.toMicros(StubLedger.START))
-                    .setClinicianId(clinicianId)
-                    .setAcknowledgedThrough(1)
-                    .setFirstSequence(1)
-                    .setDecidedCount(StubCodec.decodeRequest(request, body).actions().size())
-                    .build()));
+        stubs.startGateway((request, body) -> {
+          if (!request.path().endsWith("/sync")) {
+            StubGateways.sendJson(request, 404, Map.of("code", "notFound"));
+            return;
+          }
+          StubCodec.sendReply(
+              request,
+              200,
+              Wire.SyncReply.newBuilder()
+                  .setSystemTime(StubCodec.toMicros(StubLedger.START))
+                  .setClinicianId(clinicianId)
+                  .setAcknowledgedThrough(1)
+                  .setFirstSequence(1)
+                  .setDecidedCount(StubCodec.decodeRequest(request, body).actions().size())
+                  .build());
+        });
     try (var clinicianTransport =
         new Transport(TransportOptions.of(List.of(gatewayUrl), stubs.caFile))) {
       tablet = openTablet(clinicianTransport);
