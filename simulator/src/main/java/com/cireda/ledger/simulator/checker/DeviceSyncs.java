@@ -15,11 +15,14 @@ import java.util.stream.Collectors;
 /**
  * When a device synced, and which packages of members with identity changes it then held.
  *
- * @param isComplete false if the device may have synced at times that no reply shows
+ * @param isComplete false if the device may have committed a sync without a final reply
+ * @param floorsByRepeatedTime for each sync that may have committed twice, the earliest time of its
+ *     first commit
  * @param receiptsByTime the latest package that each sync shows to precede it, as {@link #toOrder}
  */
 record DeviceSyncs(
     boolean isComplete,
+    NavigableMap<Long, Long> floorsByRepeatedTime,
     NavigableMap<Long, Set<String>> heldByTime,
     Map<Long, String> receiptsByTime) {
   /** New actions follow every earlier sync. */
@@ -28,6 +31,7 @@ record DeviceSyncs(
   static DeviceSyncs of(List<SyncAttempt> attempts, Members members) {
     NavigableMap<Long, Set<String>> heldByTime = new TreeMap<>();
     Map<Long, String> receiptsByTime = new HashMap<>();
+    NavigableMap<Long, Long> floorsByRepeatedTime = new TreeMap<>();
     long sentThrough = 0;
     for (SyncAttempt attempt : attempts) {
       boolean hasNewActions = attempt.getLastSequence() > sentThrough;
@@ -35,6 +39,10 @@ record DeviceSyncs(
         sentThrough = attempt.getLastSequence();
       }
       if (attempt.isFinal()) {
+        if (attempt.mayHaveRepeated()) {
+          floorsByRepeatedTime.merge(
+              attempt.operation().systemTime(), attempt.operation().floor(), Math::min);
+        }
         receiptsByTime.put(
             attempt.operation().systemTime(),
             hasNewActions
@@ -53,12 +61,25 @@ record DeviceSyncs(
     }
     return new DeviceSyncs(
         attempts.stream()
-            .allMatch(attempt ->
-                attempt.isFinal()
-                    ? !attempt.mayHaveRepeated()
-                    : !attempt.operation().mayHaveCommitted()),
+            .allMatch(attempt -> attempt.isFinal() || !attempt.operation().mayHaveCommitted()),
+        floorsByRepeatedTime,
         heldByTime,
         receiptsByTime);
+  }
+
+  /**
+   * Whether {@code actual} can be the first sync of some kind after {@code after}, if {@code
+   * expected} is the first that a reply shows.
+   */
+  boolean isPossibleTime(long actual, long expected, long after) {
+    return actual == expected
+        || (actual > after && actual < expected && mayHaveUnseenCommit(actual));
+  }
+
+  private boolean mayHaveUnseenCommit(long time) {
+    return !isComplete
+        || floorsByRepeatedTime.tailMap(time, true).values().stream()
+            .anyMatch(floor -> floor <= time);
   }
 
   /** Returns the first known sync in ({@code after}, {@code through}]. */

@@ -106,7 +106,8 @@ final class PackageCheck {
         attempt.request().isUploadOnly()
             ? new Schedule.Caseload(Set.of(), Set.of())
             : catalog.schedule().getCaseload(deviceId, reply.systemTime(), catalog.members());
-    int missingCount = Objects.requireNonNullElse(reply.missingCount(), 0);
+    SyncReply.Download download = reply.download();
+    int missingCount = download == null ? 0 : download.missingCount();
     findings.addCount("truncatedReplies", Math.min(missingCount, 1));
     if (caseload.required().stream().filter(memberId -> !memberIds.contains(memberId)).count()
             > missingCount
@@ -151,7 +152,9 @@ final class PackageCheck {
   private void checkRecalls(SyncAttempt attempt, SyncReply reply) {
     if (!reply.recalls().stream()
         .allMatch(recalled ->
-            attempt.request().held().contains(recalled) || mayBeCited(recalled, reply))) {
+            attempt.request().held().contains(recalled)
+                || (attempt.request().cited().contains(recalled)
+                    && hasChangedIdentity(recalled, reply)))) {
       findings.reportViolation(
           Violation.Kind.RECALL,
           attempt.operation() + " recalled a package that the device did not list");
@@ -174,15 +177,14 @@ final class PackageCheck {
   }
 
   /** A tablet's actions and notices also cite packages, which only a change of identity recalls. */
-  private boolean mayBeCited(SyncRequest.HeldPackage recalled, SyncReply reply) {
+  private boolean hasChangedIdentity(SyncRequest.HeldPackage recalled, SyncReply reply) {
     ShownState shown = packagesById.get(recalled.packageId());
     int issuedVersion = shown == null ? 1 : shown.identityVersion();
-    return reply.isIncremental()
-        && catalog
-            .members()
-            .findState(recalled.memberId(), reply.systemTime())
-            .filter(member -> member.identityVersion() > issuedVersion)
-            .isPresent();
+    return catalog
+        .members()
+        .findState(recalled.memberId(), reply.systemTime())
+        .filter(member -> member.identityVersion() > issuedVersion)
+        .isPresent();
   }
 
   private void expectEqual(

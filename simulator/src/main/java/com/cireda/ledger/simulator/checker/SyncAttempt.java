@@ -46,7 +46,9 @@ record SyncAttempt(Operation operation, SyncRequest request, @Nullable SyncReply
    * could not renew.
    */
   boolean mayHaveRepeated() {
-    return reply != null && reply.isIncremental();
+    SyncReply.Download download = reply == null ? null : reply.download();
+    return download != null
+        && (download.hasAccess() || (download.issuedCount() > 0 && !request.held().isEmpty()));
   }
 
   long getFirstSequence() {

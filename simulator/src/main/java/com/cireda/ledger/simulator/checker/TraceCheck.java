@@ -195,8 +195,9 @@ record TraceCheck(
       listed.add(item.packageId());
       DeviceSyncs syncs =
           syncsByDevice.getOrDefault(
-              item.deviceId(), new DeviceSyncs(true, new TreeMap<>(), Map.of()));
-      if (!syncs.isComplete() && !knownIds.contains(item.packageId())) {
+              item.deviceId(), new DeviceSyncs(true, new TreeMap<>(), new TreeMap<>(), Map.of()));
+      if ((!syncs.isComplete() || !syncs.floorsByRepeatedTime().isEmpty())
+          && !knownIds.contains(item.packageId())) {
         fromLostReplies.add(item.packageId());
       }
       checkSyncTime(
@@ -208,11 +209,7 @@ record TraceCheck(
           syncs.findConfirmationTime(change.time(), read.getTime(), item.packageId()));
     }
     Set<String> required =
-        packages.stream()
-            .filter(ShownState::isPackage)
-            .filter(isAffected)
-            .map(ShownState::packageId)
-            .collect(Collectors.toSet());
+        packages.stream().filter(isAffected).map(ShownState::packageId).collect(Collectors.toSet());
     compareItems("package", listed, required, fromLostReplies::contains);
     return required;
   }
@@ -220,7 +217,7 @@ record TraceCheck(
   private void checkSyncTime(
       Trace.TracedPackage item, @Nullable String timestamp, DeviceSyncs syncs, long expected) {
     long actual = timestamp == null ? Micros.NEVER : Micros.parse(timestamp);
-    if (syncs.isComplete() ? actual != expected : actual > expected || actual <= change.time()) {
+    if (!syncs.isPossibleTime(actual, expected, change.time())) {
       findings.reportViolation(
           Violation.Kind.RECALL,
           "%s shows %s; the device's first such sync was %s"

@@ -31,7 +31,7 @@ record PreparedSync(Request request, Body recordedBody) {
             .toList();
     return new PreparedSync(
         request,
-        new com.cireda.ledger.simulator.checker.wire.SyncRequest(actions, held, null)
+        new com.cireda.ledger.simulator.checker.wire.SyncRequest(actions, held, null, List.of())
             .toCondensedBody());
   }
 }

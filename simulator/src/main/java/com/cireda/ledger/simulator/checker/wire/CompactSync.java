@@ -35,10 +35,15 @@ final class CompactSync {
     }
     return new SyncRequest(
         actions,
-        request.getHeldList().stream()
-            .map(held -> new SyncRequest.HeldPackage(held.getMemberId(), held.getPackageId()))
-            .toList(),
-        request.getOmitPackages() ? "none" : null);
+        convertPackages(request.getHeldList()),
+        request.getOmitPackages() ? "none" : null,
+        convertPackages(request.getCitedList()));
+  }
+
+  private static List<SyncRequest.HeldPackage> convertPackages(List<Wire.HeldPackage> packages) {
+    return packages.stream()
+        .map(held -> new SyncRequest.HeldPackage(held.getMemberId(), held.getPackageId()))
+        .toList();
   }
 
   static SyncReply parseReply(
@@ -48,7 +53,10 @@ final class CompactSync {
       return createReply(
           wire.getHead().getReply(),
           IncrementalReplies.listPackages(wire).stream().map(packageMapper).toList(),
-          wire.getHead().getPackageCount() - wire.getPackagesCount());
+          new SyncReply.Download(
+              wire.getHead().getPackageCount(),
+              wire.getHead().getPackageCount() - wire.getPackagesCount(),
+              wire.getHead().hasAccess()));
     }
     Wire.SyncReply reply = CompactCodec.parseReply(content);
     Wire.PackageBundle bundle = reply.getBundle();
@@ -63,7 +71,7 @@ final class CompactSync {
   }
 
   private static SyncReply createReply(
-      Wire.SyncReply reply, List<ReceivedPackage> packages, @Nullable Integer missingCount) {
+      Wire.SyncReply reply, List<ReceivedPackage> packages, SyncReply.@Nullable Download download) {
     return new SyncReply(
         reply.getSystemTime(),
         reply.getAcknowledgedThrough(),
@@ -73,7 +81,7 @@ final class CompactSync {
         reply.getRecallsList().stream()
             .map(recall -> new SyncRequest.HeldPackage(recall.getMemberId(), recall.getPackageId()))
             .toList(),
-        missingCount);
+        download);
   }
 
   private static List<Verdict> listVerdicts(Wire.SyncReply reply) {

@@ -96,9 +96,13 @@ public final class KnownContent {
     return reply.build().toByteArray();
   }
 
-  /** Returns the received packages that have {@code packageIds}, for an incremental request. */
+  /**
+   * Returns the received packages that have {@code packageIds}, for an incremental request. A
+   * package that came as JSON cannot be offered.
+   */
   public synchronized HeldPackages createOffer(List<String> packageIds) {
-    return new HeldPackages(packageIds.stream().map(entriesByPackageId::get).toList());
+    return new HeldPackages(
+        packageIds.stream().map(entriesByPackageId::get).filter(Objects::nonNull).toList());
   }
 
   private static Wire.Package parsePayload(Wire.PackageBundle.EntryOrBuilder entry) {

@@ -15,10 +15,17 @@ public record SyncReply(
     List<Verdict> results,
     @JsonDeserialize(contentAs = Envelope.class) List<ReceivedPackage> packages,
     List<SyncRequest.HeldPackage> recalls,
-    @Nullable Integer missingCount) {
-  /** Only such a reply has a {@code missingCount}: the packages that its truncation lost. */
+    @Nullable Download download) {
+  /**
+   * What only an incremental reply has.
+   *
+   * @param issuedCount the packages that it sends instead of renewing them
+   * @param missingCount those of them that its truncation lost
+   */
+  public record Download(int issuedCount, int missingCount, boolean hasAccess) {}
+
   public boolean isIncremental() {
-    return missingCount != null;
+    return download != null;
   }
 
   /** A flattened JWS. */

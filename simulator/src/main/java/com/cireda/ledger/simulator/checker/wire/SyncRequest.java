@@ -5,7 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The body of {@code POST /v1/devices/{id}/sync}. */
-public record SyncRequest(List<Action> actions, List<HeldPackage> held, @Nullable String packages) {
+public record SyncRequest(
+    List<Action> actions,
+    List<HeldPackage> held,
+    @Nullable String packages,
+    List<HeldPackage> cited) {
   /** An item of a request's {@code held} or of a reply's {@code recalls}. */
   public record HeldPackage(String memberId, String packageId) {
     void writeTo(BinaryWriter output) {
@@ -26,12 +30,16 @@ public record SyncRequest(List<Action> actions, List<HeldPackage> held, @Nullabl
         yield new SyncRequest(
             input.readList(Action::readFrom),
             input.readList(HeldPackage::readFrom),
-            input.readNullableString());
+            input.readNullableString(),
+            List.of());
       }
     };
   }
 
   public Body toCondensedBody() {
+    if (!cited.isEmpty()) {
+      throw new IllegalStateException("the condensed format has no cited packages");
+    }
     return Body.of(
             Body.Format.CONDENSED,
             new BinaryWriter()

@@ -1,0 +1,34 @@
+package com.cireda.ledger.simulator.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeviceSyncsTest {
+  /**
+   * The identity changes at 10. The sync that replied at 50 began after 40, and may have repeated.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "50, true, true",
+    "45, true, true",
+    "30, false, true",
+    "51, false, false",
+    "10, false, false"
+  })
+  void aRecallTimeIsEarlyOnlyWithinARepeatedSyncOrAfterALostReply(
+      long actual, boolean isPossible, boolean isPossibleWithLostReply) {
+    var floors = new TreeMap<>(Map.of(50L, 40L));
+
+    assertThat(
+            new DeviceSyncs(true, floors, new TreeMap<>(), Map.of()).isPossibleTime(actual, 50, 10))
+        .isEqualTo(isPossible);
+    assertThat(
+            new DeviceSyncs(false, floors, new TreeMap<>(), Map.of())
+                .isPossibleTime(actual, 50, 10))
+        .isEqualTo(isPossibleWithLostReply);
+  }
+}
