@@ -15,4 +15,4 @@ entry, which reuses digests and omission of held content.
 
 **Known cost.** A derivation decodes all of a member's facts. In year 6 of the decade scenario, a profile had 71% of its
 samples in `ChartSummarizer`. Skipping old results and claims before decoding them is the next step.
-Capacity with charts (`syncs.requestsCharts`) is not measured.
+Capacity with charts (`syncs.chart`) is not measured.

@@ -37,7 +37,7 @@ devices:
 
 syncs:
   client: java                # java, incremental, java_json or plain
-  chart: false                # Whether packages have the member's chart.
+  chart: false                # Whether packages have the member's chart, as a tablet's do.
   online: false               # Devices keep a long poll open, and also sync when it reports news.
   perSecond: 300
   capacityShare: 0            # If perSecond is 0, the rate is this multiple of search.capacity.
@@ -53,7 +53,9 @@ syncs:
   # Shares a pool of open connections among the devices, which saves the handshake (journal/sync-cpu.md).
   # Off, because a tablet that reconnects has none. Turn it on to measure a sync without its connection.
   keepsConnections: false
-  requestsCharts: false       # As the tablets do. Off, so that results compare with those of earlier releases.
+  # The tablets try HTTP/3, and the nodes serve it. Off, as it is in both (journal/http3.md). Turn it on
+  # to compare the transports on emulated links.
+  http3: false
   noteShare: 0                # Actions with a note of about 100 characters.
   unscheduledShare: 0         # Devices that open three unscheduled visits before their first sync.
   warmupCount: 4000           # Untimed full syncs before the devices download their packages.

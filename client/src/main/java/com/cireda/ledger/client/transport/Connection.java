@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -39,16 +41,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.1 connection over TLS, with one exchange at a time. Confined to its event loop. */
-final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+/**
+ * An HTTP/1.1 connection over TLS, or an HTTP/3 connection, with one exchange at a time. Confined
+ * to its event loop.
+ *
+ * <p>A TCP handshake runs beside that of QUIC. It measures the link, reports a gateway that is
+ * down, and continues with TLS if QUIC gets no answer.
+ */
+final class Connection {
   /** Otherwise the kernel takes a whole upload at once, and a slow one shows no progress. */
   private static final long MAX_UNSENT_BYTES = 16 << 10;
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
+  /** With half a round trip, how much later than TCP's the first QUIC packet may arrive. */
+  private static final long QUIC_ANSWER_DELAY_MILLIS = 250;
+
+  /** With three round trips, how long an answered QUIC handshake may then take. */
+  private static final long QUIC_HANDSHAKE_DELAY_MILLIS = 3000;
+
   /** Observes one exchange. */
   interface Listener {
-    /** Called when TCP has connected, before the TLS handshake. */
+    /** Called once, when the gateway's machine first answers. */
     default void onConnected(long roundTripMillis) {}
 
     /** Called for each part of the body of a reply of status 200. */
@@ -57,6 +71,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   private final EventLoop eventLoop;
   private final SslContext tls;
+  private final @Nullable Http3Policy http3;
   private final URI gateway;
   private final @Nullable InetSocketAddress proxy;
   private final ProgressMonitor progress = new ProgressMonitor();
@@ -64,18 +79,21 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private CompletableFuture<Reply> reply = new CompletableFuture<>();
   private Listener listener = new Listener() {};
   private @Nullable Channel channel;
+  private @Nullable QuicSession quic;
+  private boolean hasReportedRoundTrip;
 
   /** Present while a reply is expected. */
-  private @Nullable ChannelFuture upload;
+  private @Nullable Future<?> upload;
 
   private boolean isClosed;
 
-  Connection(EventLoop eventLoop, SslContext tls, URI gateway) {
+  Connection(EventLoop eventLoop, SslContext tls, @Nullable Http3Policy http3, URI gateway) {
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.gateway = gateway;
     Proxy selected = ProxySelector.getDefault().select(gateway).getFirst();
     proxy = selected.type() == Proxy.Type.HTTP ? (InetSocketAddress) selected.address() : null;
+    this.http3 = proxy == null && http3 != null && http3.isAllowed(gateway) ? http3 : null;
   }
 
   /**
@@ -94,9 +112,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   }
 
   CompletableFuture<Reply> sendRequest(FullHttpRequest request) {
-    Channel openChannel = Objects.requireNonNull(channel);
     reply = new CompletableFuture<>();
-    upload = openChannel.writeAndFlush(request).addListener(this::abortIfFailed);
+    upload =
+        (quic == null
+                ? Objects.requireNonNull(channel).writeAndFlush(request)
+                : quic.sendRequest(request, createReplyHandlers()))
+            .addListener(this::abortIfFailed);
     return reply;
   }
 
@@ -113,6 +134,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   }
 
   void close() {
+    if (!isClosed && quic != null) {
+      quic.close();
+    }
     if (!isClosed && channel != null && channel.isOpen()) {
       if (channel instanceof EpollSocketChannel socket) {
         // One packet then carries both close_notify and FIN.
@@ -129,41 +153,17 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   void abort(Throwable failure) {
     if (!isClosed) {
       isClosed = true;
-      progress.closeSocket();
+      closeSockets();
       established.completeExceptionally(failure);
       reply.completeExceptionally(failure);
     }
   }
 
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-    if (upload == null || response.decoderResult().isFailure()) {
-      abort(
-          new IOException(
-              "the reply is malformed or unsolicited", response.decoderResult().cause()));
-    } else if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
-      // The upload is arriving, and the reply has not begun.
-      progress.reset();
-    } else {
-      if (!upload.isSuccess() || !HttpUtil.isKeepAlive(response) || !context.channel().isActive()) {
-        isClosed = true;
-        progress.closeSocket();
-      }
-      upload = null;
-      reply.complete(HttpMessages.toReply(response));
+  private void closeSockets() {
+    progress.closeSocket();
+    if (quic != null) {
+      quic.close();
     }
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    if (!isClosed) {
-      abort(new IOException("the connection was closed"));
-    }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    abort(failure);
   }
 
   /** Blocks, so it runs on a thread of its own. */
@@ -182,7 +182,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     if (isClosed) {
       return;
     }
-    int port = gateway.getPort() < 0 ? 443 : gateway.getPort();
+    int port = getPort();
+    if (http3 != null) {
+      startQuic(http3, new InetSocketAddress(address, port));
+    }
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
@@ -199,7 +202,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
                               new HttpProxyHandler(
                                   new InetSocketAddress(address, proxy.getPort())));
                     }
-                    addHandlers(created, tls.newHandler(created.alloc(), gateway.getHost(), port));
+                    created.pipeline().addLast(progress);
+                    if (quic == null) {
+                      startTls(created);
+                    }
                   }
                 });
     if (Epoll.isAvailable()) {
@@ -218,13 +224,96 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
                 : InetSocketAddress.createUnresolved(gateway.getHost(), port));
     long startNanos = System.nanoTime();
     channel = connecting.channel();
-    connecting
-        .addListener(this::abortIfFailed)
-        .addListener(_ -> {
-          if (!isClosed) {
-            listener.onConnected(measureRoundTripMillis(connecting.channel(), startNanos));
-          }
-        });
+    connecting.addListener(_ -> {
+      if (established.isDone()) {
+        return;
+      }
+      abortIfFailed(connecting);
+      if (!isClosed) {
+        long roundTripMillis = measureRoundTripMillis(connecting.channel(), startNanos);
+        scheduleFallback(roundTripMillis);
+        reportRoundTrip(roundTripMillis);
+      }
+    });
+  }
+
+  private int getPort() {
+    return gateway.getPort() < 0 ? 443 : gateway.getPort();
+  }
+
+  private void reportRoundTrip(long roundTripMillis) {
+    if (!hasReportedRoundTrip && !isClosed) {
+      hasReportedRoundTrip = true;
+      listener.onConnected(roundTripMillis);
+    }
+  }
+
+  private void startQuic(Http3Policy policy, InetSocketAddress address) {
+    long startNanos = System.nanoTime();
+    quic =
+        new QuicSession(
+            eventLoop,
+            policy.getTls(),
+            gateway.getHost(),
+            address,
+            () -> {
+              progress.recordProgress();
+              reportRoundTrip(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            });
+    Future<QuicChannel> handshake = quic.getHandshake();
+    // A task of its own, because the handshake can fail before the TCP channel exists.
+    handshake.addListener(_ -> eventLoop.execute(() -> finishQuicHandshake(policy, handshake)));
+  }
+
+  private void finishQuicHandshake(Http3Policy policy, Future<QuicChannel> handshake) {
+    if (!handshake.isSuccess()) {
+      fallBackToTcp();
+    } else if (!isClosed && quic != null) {
+      policy.recordSuccess(gateway);
+      handshake.getNow().closeFuture().addListener(_ -> abort(createClosedException()));
+      established.complete(this);
+      Channel unused = Objects.requireNonNull(channel);
+      if (unused.isActive()) {
+        // A reset, so that the gateway never accepts the connection.
+        unused.config().setOption(ChannelOption.SO_LINGER, 0);
+      }
+      progress.closeSocket();
+    }
+  }
+
+  private void scheduleFallback(long roundTripMillis) {
+    QuicSession session = quic;
+    if (session == null) {
+      return;
+    }
+    Runnable checkAnswer =
+        () -> {
+          long delayMillis =
+              session.hasReceived() ? QUIC_HANDSHAKE_DELAY_MILLIS + 3 * roundTripMillis : 0;
+          var _ = eventLoop.schedule(this::fallBackToTcp, delayMillis, TimeUnit.MILLISECONDS);
+        };
+    var _ =
+        eventLoop.schedule(
+            checkAnswer, QUIC_ANSWER_DELAY_MILLIS + roundTripMillis / 2, TimeUnit.MILLISECONDS);
+  }
+
+  private void fallBackToTcp() {
+    if (quic == null || established.isDone() || isClosed) {
+      return;
+    }
+    quic.close();
+    quic = null;
+    Objects.requireNonNull(http3).recordFailure(gateway);
+    Channel socket = Objects.requireNonNull(channel);
+    if (socket.isOpen()) {
+      startTls(socket);
+    } else {
+      abort(createClosedException());
+    }
+  }
+
+  private static IOException createClosedException() {
+    return new IOException("the connection was closed");
   }
 
   /** The kernel's measurement excludes a lost SYN and the delays of a busy client. */
@@ -234,7 +323,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
-  private void addHandlers(Channel created, SslHandler tlsHandler) {
+  private void startTls(Channel socket) {
+    SslHandler tlsHandler = tls.newHandler(socket.alloc(), gateway.getHost(), getPort());
     // The attempt's timeout covers connecting and the handshake.
     tlsHandler.setHandshakeTimeoutMillis(0);
     tlsHandler
@@ -245,21 +335,71 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
             established.complete(this);
           }
         });
-    created
+    socket
         .pipeline()
         .addLast(
-            progress,
             tlsHandler,
             new HttpClientCodec(
-                new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
-            new BodyObserver(),
-            new HttpObjectAggregator(Integer.MAX_VALUE),
-            this);
+                new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false))
+        .addLast(createReplyHandlers());
+  }
+
+  private ChannelHandler[] createReplyHandlers() {
+    return new ChannelHandler[] {
+      new BodyObserver(), new HttpObjectAggregator(Integer.MAX_VALUE), new ReplyHandler()
+    };
   }
 
   private void abortIfFailed(Future<?> operation) {
     if (!operation.isSuccess()) {
       abort(operation.cause());
+    }
+  }
+
+  /** Ends the pipeline of the TCP connection, or of one HTTP/3 request stream. */
+  private final class ReplyHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private boolean isFinishedStream;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      if (upload == null || response.decoderResult().isFailure()) {
+        abort(
+            new IOException(
+                "the reply is malformed or unsolicited", response.decoderResult().cause()));
+      } else if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+        // The upload is arriving, and the reply has not begun.
+        progress.reset();
+      } else if (HttpUtil.getContentLength(response, 0L) != response.content().readableBytes()) {
+        abort(
+            new IOException(
+                "the reply ended after "
+                    + response.content().readableBytes()
+                    + " bytes, before its Content-Length"));
+      } else {
+        isFinishedStream = quic != null;
+        if (!upload.isSuccess()
+            || !(isFinishedStream
+                || (HttpUtil.isKeepAlive(response) && context.channel().isActive()))) {
+          isClosed = true;
+          closeSockets();
+        }
+        upload = null;
+        reply.complete(HttpMessages.toReply(response));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (!isFinishedStream && !isClosed) {
+        abort(createClosedException());
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      if (!isFinishedStream) {
+        abort(failure);
+      }
     }
   }
 
@@ -273,6 +413,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         isSuccess =
             upload != null && head.decoderResult().isSuccess() && head.status().code() == 200;
         isCompressed = HttpMessages.isCompressed(head.headers());
+        if (quic != null) {
+          progress.markReplyBegun();
+        }
       }
       if (isSuccess && message instanceof HttpContent chunk) {
         listener.onBodyChunk(isCompressed, chunk.content());

@@ -33,8 +33,12 @@ final class Connector {
 
   private final EventLoop eventLoop;
   private final SslContext tls;
+  private final @Nullable Http3Policy http3;
   private final TransportOptions options;
   private final Map<URI, ConnectionPool> pools = new HashMap<>();
+
+  /** Long polls stay on TCP, because a NAT forgets a silent UDP flow before their reply. */
+  private final Map<URI, ConnectionPool> tcpPollPools = new HashMap<>();
 
   /**
    * Advances when an attempt does not connect, so that the next tries another address of the name.
@@ -43,7 +47,9 @@ final class Connector {
 
   private final Set<Exchange> inFlight = ConcurrentHashMap.newKeySet();
 
-  Connector(EventLoop eventLoop, SslContext tls, TransportOptions options) {
+  Connector(
+      EventLoop eventLoop, SslContext tls, @Nullable Http3Policy http3, TransportOptions options) {
+    this.http3 = http3;
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.options = options;
@@ -56,6 +62,15 @@ final class Connector {
   Exchange createExchange(
       Request request, int number, URI gateway, Map<String, String> headers, SendGate gate) {
     return new Exchange(request, number, gateway, headers, gate);
+  }
+
+  /** A gateway would not learn that a QUIC connection has ended with its event loop. */
+  void closeIdleConnections() {
+    for (ConnectionPool pool : pools.values()) {
+      for (Connection idle; (idle = pool.pollConnection()) != null; ) {
+        idle.close();
+      }
+    }
   }
 
   /** Blocks, so it must not run on an event loop. */
@@ -111,7 +126,9 @@ final class Connector {
       inFlight.add(this);
       scheduleCheck(options.timeouts().attempt());
       if (options.connections().reuse() && !needsNewConnection) {
-        pool = pools.computeIfAbsent(gateway, _ -> new ConnectionPool(eventLoop));
+        pool =
+            (isLongPoll && http3 != null ? tcpPollPools : pools)
+                .computeIfAbsent(gateway, _ -> new ConnectionPool(eventLoop));
       }
       if (pool != null && !isLongPoll) {
         pool.acquireSlot(slotUser);
@@ -131,7 +148,8 @@ final class Connector {
         return;
       }
       Connection idle = pool == null ? null : pool.pollConnection();
-      connection = idle != null ? idle : new Connection(eventLoop, tls, gateway);
+      connection =
+          idle != null ? idle : new Connection(eventLoop, tls, isLongPoll ? null : http3, gateway);
       connection.setListener(gate);
       var _ =
           (idle != null

@@ -57,7 +57,12 @@ final class ProgressMonitor extends ChannelDuplexHandler {
     var _ = context.write(message, promise.unvoid()).addListener(_ -> recordProgress());
   }
 
-  private void recordProgress() {
+  /** For bytes of a reply that do not pass through this handler. */
+  void markReplyBegun() {
+    receivedBytes = REPLY_BYTES_MIN + 1;
+  }
+
+  void recordProgress() {
     lastProgressNanos = System.nanoTime();
   }
 }

@@ -54,7 +54,9 @@ public final class Transport implements AutoCloseable {
             options.connections().eventLoopCount(),
             new DefaultThreadFactory("cireda-client", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    eventLoops.forEach(loop -> connectors.add(new Connector((EventLoop) loop, tls, options)));
+    Http3Policy http3 = options.connections().http3() ? new Http3Policy(options) : null;
+    eventLoops.forEach(
+        loop -> connectors.add(new Connector((EventLoop) loop, tls, http3, options)));
     gateways = new Gateways(options);
   }
 
@@ -155,6 +157,9 @@ public final class Transport implements AutoCloseable {
   public void close() {
     if (!closed.getAndSet(true)) {
       failPending();
+      for (Connector connector : connectors) {
+        connector.getEventLoop().submit(connector::closeIdleConnections).awaitUninterruptibly();
+      }
       eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
       ReferenceCountUtil.release(tls);
     }

@@ -16,7 +16,11 @@ public record TransportOptions(
     Timeouts timeouts,
     Consumer<Attempt> listener) {
   /** Without {@code reuse}, each attempt opens a TLS connection, as separate tablets do. */
-  public record Connections(boolean reuse, int eventLoopCount) {}
+  public record Connections(boolean reuse, int eventLoopCount, boolean http3) {
+    public Connections(boolean reuse, int eventLoopCount) {
+      this(reuse, eventLoopCount, false);
+    }
+  }
 
   /**
    * When a request goes to another gateway.
@@ -57,8 +61,18 @@ public record TransportOptions(
   }
 
   public TransportOptions withConnections(boolean connectionReuse, int eventLoopCount) {
-    var connections = new Connections(connectionReuse, eventLoopCount);
-    return new TransportOptions(gateways, caFile, connections, failover, timeouts, listener);
+    var changed = new Connections(connectionReuse, eventLoopCount, connections.http3());
+    return new TransportOptions(gateways, caFile, changed, failover, timeouts, listener);
+  }
+
+  /**
+   * Tries HTTP/3 before TCP, which saves a new connection one round trip and survives a change of
+   * address. Off by default, because gateways do not serve it by default (journal/http3.md). Turn
+   * it on for a tablet whose gateways do.
+   */
+  public TransportOptions withHttp3(boolean http3) {
+    var changed = new Connections(connections.reuse(), connections.eventLoopCount(), http3);
+    return new TransportOptions(gateways, caFile, changed, failover, timeouts, listener);
   }
 
   public TransportOptions withFailover(Duration hedgeDelay, Duration suspectDuration) {

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * @param voterRecordFile a copy of the voters, which reveals a rolled-back {@code dataDir}; beside
  *     that directory if absent
  * @param bindHost interface to listen on and to connect to other nodes from
+ * @param http3 whether the client port also serves HTTP/3 over UDP. It saves a cold sync one round
+ *     trip and survives a change of address. Off, because it costs more CPU time per sync and needs
+ *     a load balancer for UDP (journal/http3.md). Turn it on for tablets on slow links.
  * @param initialNodes the members at cluster creation, identical on all of them; later membership
  *     changes are recorded in the log
  * @param initialVoters ids of the initial nodes that replicate the log
@@ -58,6 +61,7 @@ public record NodeConfig(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path logDir,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path voterRecordFile,
     String bindHost,
+    boolean http3,
     List<NodeAddress> initialNodes,
     List<String> initialVoters,
     TlsFiles tls,

@@ -81,7 +81,8 @@ public final class Gateway implements AutoCloseable {
                 config.bindHost(),
                 config.node().httpPort(),
                 config.tls().selectHttpsFiles().certFile(),
-                config.tls().selectHttpsFiles().keyFile()),
+                config.tls().selectHttpsFiles().keyFile(),
+                config.http3()),
             RoutingTable.createRoutes(
                 config,
                 runtime,

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -23,8 +23,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delays, queues and drops the packets between tablets and the gateways on 127.0.0.1, so that the
- * kernel's own TCP meets the link. A tablet connects to its class's address, which is routed to a
- * TUN device. Each connection has a link of its own.
+ * kernel's own TCP, or QUIC, meets the link. A tablet connects to its class's address, which is
+ * routed to a TUN device. Each connection has a link of its own.
+ *
+ * <p>A drop takes the tablet's address away, with the packets that are queued for it. That resets a
+ * TCP connection, and a QUIC connection continues from a new address.
  */
 public final class LinkEmulator {
   private static final Logger LOG = LoggerFactory.getLogger(LinkEmulator.class);
@@ -32,19 +35,32 @@ public final class LinkEmulator {
   private static final String SUBNET_PREFIX = "198.18.0.";
   private static final int QUEUE_BYTES = 64 << 10;
 
+  /** After this silence, a UDP port that starts a handshake belongs to another tablet. */
+  private static final long PORT_REUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record FlowKey(int classIndex, boolean isTcp, int tabletPort, int gatewayPort) {}
+
   private static final class Flow {
     final long openedNanos = System.nanoTime();
+
+    /** The third byte of the address that the gateway sees, which each drop changes. */
+    final byte subnet;
+
     long uplinkIdleNanos = openedNanos;
     long downlinkIdleNanos = openedNanos;
+    volatile boolean isDropped;
+
+    Flow(int subnet) {
+      this.subnet = (byte) subnet;
+    }
   }
 
   private final List<Scenario.LinkClass> classes;
   private final Set<Integer> gatewayPorts;
   private final RandomGenerator random;
   private final TunDevice device;
-  private final AtomicLongArray byteCounts;
-  private final AtomicLongArray connectionCounts;
-  private final Map<List<Integer>, Flow> flows = new HashMap<>();
+  private final List<Map<String, Long>> countsByClass;
+  private final Map<FlowKey, Flow> flows = new HashMap<>();
   private final ScheduledExecutorService deliveries =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("link-writer").daemon().factory());
@@ -58,8 +74,8 @@ public final class LinkEmulator {
     }
     this.classes = classes;
     this.random = random;
-    byteCounts = new AtomicLongArray(classes.size());
-    connectionCounts = new AtomicLongArray(classes.size());
+    countsByClass =
+        classes.stream().<Map<String, Long>>map(_ -> new ConcurrentHashMap<>()).toList();
     gatewayPorts = gateways.stream().map(URI::getPort).collect(Collectors.toSet());
     device = new TunDevice(DEVICE_NAME);
     Files.writeString(Path.of("/proc/sys/net/ipv4/conf", DEVICE_NAME, "route_localnet"), "1");
@@ -72,7 +88,7 @@ public final class LinkEmulator {
             "ip",
             "route",
             "add",
-            SUBNET_PREFIX + "0/24",
+            SUBNET_PREFIX + "0/16",
             "dev",
             DEVICE_NAME,
             "src",
@@ -88,22 +104,25 @@ public final class LinkEmulator {
   }
 
   /**
-   * Returns the bytes of the class's packets in both directions since the last call, lost ones
-   * included.
+   * Returns the class's TCP {@code connections} and {@code packetBytes} since the last call, lost
+   * packets included. {@code uplinkBytes} and {@code udpBytes} are parts of the latter.
    */
-  public long takeByteCount(int classIndex) {
-    return byteCounts.getAndSet(classIndex, 0);
+  public Map<String, Long> takeCounts(int classIndex) {
+    Map<String, Long> counts = countsByClass.get(classIndex);
+    var taken = new HashMap<String, Long>();
+    counts.keySet().forEach(name -> taken.put(name, Objects.requireNonNull(counts.put(name, 0L))));
+    return taken;
   }
 
-  public long takeConnectionCount(int classIndex) {
-    return connectionCounts.getAndSet(classIndex, 0);
+  private void addCount(int classIndex, String name, long count) {
+    countsByClass.get(classIndex).merge(name, count, Long::sum);
   }
 
   private void forwardPackets() {
     try {
       while (true) {
         var packet = new Packet(ByteBuffer.wrap(device.readPacket()));
-        if (packet.isTcp()) {
+        if (packet.isTcp() || packet.isUdp()) {
           forwardPacket(packet, packet.getDestinationHost() - 1);
         }
       }
@@ -114,27 +133,48 @@ public final class LinkEmulator {
 
   private void forwardPacket(Packet packet, int classIndex) {
     Scenario.LinkClass link = classes.get(classIndex);
-    byteCounts.addAndGet(classIndex, packet.bytes().capacity());
+    addCount(classIndex, "packetBytes", packet.bytes().capacity());
     boolean isUplink = gatewayPorts.contains(packet.getDestinationPort());
-    List<Integer> flowKey =
-        List.of(
-            classIndex,
-            Math.min(packet.getSourcePort(), packet.getDestinationPort()),
-            Math.max(packet.getSourcePort(), packet.getDestinationPort()));
-    if (!flows.containsKey(flowKey)) {
-      connectionCounts.incrementAndGet(classIndex);
+    if (isUplink) {
+      addCount(classIndex, "uplinkBytes", packet.bytes().capacity());
     }
-    Flow flow =
-        Objects.requireNonNull(
-            flows.compute(
-                flowKey,
-                (_, known) -> known == null || packet.opensConnection() ? new Flow() : known));
+    if (packet.isUdp()) {
+      addCount(classIndex, "udpBytes", packet.bytes().capacity());
+    }
+    var key =
+        new FlowKey(
+            classIndex,
+            packet.isTcp(),
+            isUplink ? packet.getSourcePort() : packet.getDestinationPort(),
+            isUplink ? packet.getDestinationPort() : packet.getSourcePort());
     long nowNanos = System.nanoTime();
+    Flow flow = flows.get(key);
+    if (flow == null
+        || (isUplink
+            && packet.opensConnection()
+            && (packet.isTcp() || nowNanos - flow.uplinkIdleNanos > PORT_REUSE_NANOS))) {
+      if (flow == null && packet.isTcp()) {
+        addCount(classIndex, "connections", 1);
+      }
+      flow = new Flow(0);
+      flows.put(key, flow);
+    }
     if (isUplink
         && link.dropSeconds() > 0
         && nowNanos - flow.openedNanos > link.dropSeconds() * 1e9) {
-      deliverPacket(packet.createReset(), 0);
-      return;
+      if (packet.isTcp()) {
+        deliverPacket(packet.createReset(), flow, 0);
+        return;
+      }
+      flow.isDropped = true;
+      flow = new Flow(flow.subnet + 1);
+      flows.put(key, flow);
+    }
+    if (packet.isUdp()) {
+      if (!isUplink && packet.getDestinationSubnet() != flow.subnet) {
+        return;
+      }
+      packet.setDestinationSubnet(isUplink ? flow.subnet : 0);
     }
     double nanosPerByte =
         8e6 / (isUplink ? link.upKilobitsPerSecond() : link.downKilobitsPerSecond());
@@ -151,15 +191,17 @@ public final class LinkEmulator {
     }
     if (random.nextDouble() >= link.lossShare()) {
       packet.swapAddresses();
-      deliverPacket(packet, sendNanos + (long) (link.roundTripMillis() * 1e6 / 2));
+      deliverPacket(packet, flow, sendNanos + (long) (link.roundTripMillis() * 1e6 / 2));
     }
   }
 
-  private void deliverPacket(Packet packet, long delayNanos) {
+  private void deliverPacket(Packet packet, Flow flow, long delayNanos) {
     var _ =
         deliveries.schedule(
             () -> {
-              device.writePacket(packet.bytes().array());
+              if (!flow.isDropped) {
+                device.writePacket(packet.bytes().array());
+              }
               return packet;
             },
             delayNanos,

@@ -6,12 +6,17 @@ import java.nio.ByteBuffer;
 record Packet(ByteBuffer bytes) {
   private static final int VERSION_AND_LENGTH = 0x45;
   private static final int TCP = 6;
+  private static final int UDP = 17;
   private static final int PROTOCOL_OFFSET = 9;
   private static final int SOURCE_OFFSET = 12;
   private static final int DESTINATION_OFFSET = 16;
   private static final int TCP_OFFSET = 20;
   private static final int FLAGS_OFFSET = TCP_OFFSET + 13;
   private static final int HEADER_BYTES = 40;
+  private static final int UDP_CHECKSUM_OFFSET = 26;
+  private static final int UDP_PAYLOAD_OFFSET = 28;
+  private static final int QUIC_TYPE_MASK = 0xb0;
+  private static final int QUIC_INITIAL = 0x80;
   private static final byte SYN = 2;
   private static final byte RST = 4;
 
@@ -19,8 +24,27 @@ record Packet(ByteBuffer bytes) {
     return bytes.get(0) == VERSION_AND_LENGTH && bytes.get(PROTOCOL_OFFSET) == TCP;
   }
 
+  boolean isUdp() {
+    return bytes.get(0) == VERSION_AND_LENGTH && bytes.get(PROTOCOL_OFFSET) == UDP;
+  }
+
+  /** Whether it is a TCP SYN or a QUIC Initial. */
   boolean opensConnection() {
-    return bytes.get(FLAGS_OFFSET) == SYN;
+    return isTcp()
+        ? bytes.get(FLAGS_OFFSET) == SYN
+        : bytes.capacity() > UDP_PAYLOAD_OFFSET
+            && (bytes.get(UDP_PAYLOAD_OFFSET) & QUIC_TYPE_MASK) == QUIC_INITIAL;
+  }
+
+  /** Returns the third byte of the destination address. */
+  byte getDestinationSubnet() {
+    return bytes.get(DESTINATION_OFFSET + 2);
+  }
+
+  /** Sets the third byte of a UDP packet's destination address. */
+  void setDestinationSubnet(byte subnet) {
+    bytes.put(DESTINATION_OFFSET + 2, subnet).putChar(UDP_CHECKSUM_OFFSET, '\0');
+    putChecksum(10, 0, TCP_OFFSET, 0);
   }
 
   int getSourcePort() {

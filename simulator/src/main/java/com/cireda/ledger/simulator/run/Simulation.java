@@ -168,6 +168,9 @@ public final class Simulation {
     arguments.add("--nodes=" + scenario.cluster().nodeCount());
     arguments.add("--base-port=" + basePort);
     scenario.cluster().zones().names().forEach(zone -> arguments.add("--zones=" + zone));
+    if (scenario.syncs().http3()) {
+      arguments.add("--set=http3=true");
+    }
     if (scenario.aging().dayCount() > 0) {
       arguments.add("--clock=simulated");
     }

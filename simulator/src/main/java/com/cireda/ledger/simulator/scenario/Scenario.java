@@ -81,7 +81,7 @@ public record Scenario(
       Client client,
       boolean resumesTls,
       boolean keepsConnections,
-      boolean requestsCharts,
+      boolean http3,
       boolean chart,
       boolean online,
       double perSecond,

@@ -59,9 +59,8 @@ final class EmulatedLinks implements AutoCloseable {
   void addCounts(Meter meter) {
     List<String> names = List.copyOf(classes.keySet());
     for (int index = 0; index < names.size(); index++) {
-      meter.addCount("link." + names.get(index) + ".packetBytes", emulator.takeByteCount(index));
-      meter.addCount(
-          "link." + names.get(index) + ".connections", emulator.takeConnectionCount(index));
+      String prefix = "link." + names.get(index) + ".";
+      emulator.takeCounts(index).forEach((name, count) -> meter.addCount(prefix + name, count));
     }
   }
 

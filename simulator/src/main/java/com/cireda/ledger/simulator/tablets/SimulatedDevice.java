@@ -244,7 +244,7 @@ public final class SimulatedDevice {
         packagesByMemberId.values().stream()
             .map(summary -> new SyncRequest.Held(summary.memberId(), summary.packageId()))
             .toList();
-    var withoutChart =
+    var sync =
         new SyncRequest(
             actions,
             held,
@@ -254,7 +254,6 @@ public final class SimulatedDevice {
             List.of(),
             /* clinicianNotices= */ false,
             settings.chart());
-    SyncRequest sync = settings.requestsCharts() ? withoutChart.withChart() : withoutChart;
     if (isIncremental() && CompactCodec.canEncode(sync)) {
       HeldPackages offer =
           heldContent.createOffer(

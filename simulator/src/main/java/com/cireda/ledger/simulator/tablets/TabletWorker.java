@@ -69,6 +69,7 @@ public final class TabletWorker implements Worker {
             options
                 .withGateways(link.getGateways())
                 .withConnections(syncs.online() || syncs.keepsConnections(), eventLoopCount)
+                .withHttp3(syncs.http3())
                 .withFailover(Duration.ofMillis(syncs.hedgeDelayMillis()), Duration.ZERO)
                 .withTimeouts(
                     isPlain ? PlainClient.ATTEMPT_TIMEOUT : options.timeouts().attempt(),

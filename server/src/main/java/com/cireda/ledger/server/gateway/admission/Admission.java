@@ -105,6 +105,11 @@ public final class Admission {
     slowStart = new SlowStart(2 * limits.apply(Priority.SYNC).slotCount(), nanoClock.getAsLong());
   }
 
+  /** Whether {@link #tryHoldHandshake} may return true. */
+  public boolean isHoldingHandshakes() {
+    return slowStart.isActive();
+  }
+
   /** Returns false if the caller may proceed with {@code handshake}, which is then not called. */
   public boolean tryHoldHandshake(Handshake handshake) {
     if (!slowStart.isActive()) {

@@ -11,6 +11,11 @@ record BoundedHeadersFactory(DefaultHttpHeadersFactory validators, Runnable onCr
     implements HttpHeadersFactory {
   static final int MAX_FIELD_COUNT = 100;
 
+  static TooLongHttpHeaderException createOverflow() {
+    return new TooLongHttpHeaderException(
+        "there are more than " + MAX_FIELD_COUNT + " header fields");
+  }
+
   @Override
   public HttpHeaders newHeaders() {
     onCreated.run();
@@ -18,8 +23,7 @@ record BoundedHeadersFactory(DefaultHttpHeadersFactory validators, Runnable onCr
     return validators
         .withNameValidator(name -> {
           if (fieldCount.incrementAndGet() > MAX_FIELD_COUNT) {
-            throw new TooLongHttpHeaderException(
-                "there are more than " + MAX_FIELD_COUNT + " header fields");
+            throw createOverflow();
           }
           validators.getNameValidator().validateName(name);
         })

@@ -18,24 +18,34 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http3.Http3Exception;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicException;
+import io.netty.handler.codec.quic.QuicStreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** The HTTP/1.1 state of one connection, which has one exchange at a time. For its event loop. */
+/**
+ * The state of an HTTP/1.1 connection, which has one exchange at a time, or of an HTTP/3 request
+ * stream, which has one in all. For its event loop.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int TLS_RECORD_BYTES = 16 << 10;
@@ -57,7 +67,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** What all connections share. */
   record Services(
-      ExchangeContext node, Router router, ReplyEncoder encoder, ConnectionLimiter limiter) {}
+      ExchangeContext node,
+      Router router,
+      ReplyEncoder encoder,
+      ConnectionLimiter limiter,
+      boolean servesHttp3) {}
 
   private enum ReplyState {
     NONE,
@@ -66,6 +80,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private final Channel channel;
+
+  /** The connection that {@code channel} is a stream of, if any. */
+  private final @Nullable QuicChannel quicConnection;
+
   private final Services services;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
@@ -74,6 +92,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean expectsContinue;
   private boolean keepsAlive;
   private boolean isProcessing;
+  private boolean isBusy;
+  private boolean omitsBody;
+  private @Nullable String alternativeService;
   private int pendingHeadCount;
   private boolean reportsProgress;
   private long progressNanos;
@@ -81,6 +102,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(Channel channel, Services services) {
     this.channel = channel;
     this.services = services;
+    quicConnection = channel instanceof QuicStreamChannel stream ? stream.parent() : null;
   }
 
   EventLoop getEventLoop() {
@@ -88,7 +110,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   Object getRemoteHost() {
-    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    SocketAddress address =
+        quicConnection == null ? channel.remoteAddress() : quicConnection.remoteSocketAddress();
+    return ((InetSocketAddress) Objects.requireNonNull(address)).getAddress();
   }
 
   /** Called when the decoder starts a head, which admission counts only once it is handled. */
@@ -98,11 +122,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    services.limiter().addConnection(channel);
+    if (quicConnection == null) {
+      services.limiter().addConnection(channel);
+    } else {
+      beginHead();
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    markIdle();
     services.limiter().removeConnection(channel);
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
@@ -111,7 +140,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    boolean isRoutine = failure instanceof IOException || failure instanceof DecoderException;
+    boolean isRoutine =
+        failure instanceof IOException
+            || failure instanceof DecoderException
+            || failure instanceof QuicException
+            || failure instanceof Http3Exception;
     LOG.atLevel(isRoutine ? Level.DEBUG : Level.ERROR).log("A connection failed", failure);
     abortConnection();
   }
@@ -168,11 +201,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
       services.limiter().setPendingHeadCount(channel, --pendingHeadCount);
       replyState = ReplyState.NONE;
       expectsContinue = HttpUtil.is100ContinueExpected(head);
+      // QUIC's acknowledgements come from this process, so they already show progress.
       reportsProgress =
-          head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+          quicConnection == null
+              && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
               && head.headers().containsValue("Prefer", "upload-progress", true);
       progressNanos = System.nanoTime();
-      keepsAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
+      keepsAlive =
+          quicConnection == null
+              && head.protocolVersion().isKeepAliveDefault()
+              && HttpUtil.isKeepAlive(head);
+      // HTTP/1.1's codec does this itself.
+      omitsBody = quicConnection != null && head.method().equals(HttpMethod.HEAD);
+      alternativeService =
+          quicConnection == null && services.servesHttp3()
+              ? Http3Listener.formatAlternativeService(head)
+              : null;
     }
     isRequestComplete = message instanceof LastHttpContent || message.decoderResult().isFailure();
     try {
@@ -207,7 +251,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       match.metrics().recordResponse(problem.getStatus(), 0);
       throw problem;
     }
-    services.limiter().markBusy(channel);
+    isBusy = true;
+    services.limiter().markBusy(Objects.requireNonNullElse(quicConnection, channel));
     if (expectsContinue) {
       sendContinue();
     }
@@ -241,12 +286,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     replyState = ReplyState.SENDING;
     keepsAlive &= !services.limiter().isDraining();
     var _ = channel.write(createHead(encoded));
-    ByteBuf body = Unpooled.wrappedBuffer(encoded.body());
+    ByteBuf body = omitsBody ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(encoded.body());
     boolean isIncremental = encoded.reply().body() instanceof Reply.IncrementalBody;
     if (isIncremental && body.readableBytes() > 4 * INCREMENTAL_SEND_BUFFER_BYTES) {
       channel.config().setOption(ChannelOption.SO_SNDBUF, INCREMENTAL_SEND_BUFFER_BYTES);
     }
-    int recordBytes = isIncremental ? INCREMENTAL_RECORD_BYTES : TLS_RECORD_BYTES;
+    // QUIC decrypts each packet by itself.
+    int recordBytes =
+        isIncremental && quicConnection == null ? INCREMENTAL_RECORD_BYTES : TLS_RECORD_BYTES;
     while (body.readableBytes() > recordBytes) {
       channel
           .write(new DefaultHttpContent(body.readRetainedSlice(recordBytes)))
@@ -255,7 +302,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.flush();
       }
     }
-    channel.writeAndFlush(new DefaultLastHttpContent(body)).addListener(_ -> finishReply());
+    // HTTP/3's codec ignores a buffer's reader index, so this is a slice too.
+    channel.writeAndFlush(new DefaultLastHttpContent(body.slice())).addListener(_ -> finishReply());
   }
 
   private DefaultHttpResponse createHead(ReplyEncoder.Encoded encoded) {
@@ -270,6 +318,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       headers.add(HttpHeaderNames.CONTENT_ENCODING, encoded.coding().getToken());
       headers.add(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
     }
+    if (alternativeService != null) {
+      headers.add("Alt-Svc", alternativeService);
+    }
     if (!keepsAlive) {
       headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     }
@@ -277,7 +328,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void markIdle() {
-    services.limiter().markIdle(channel);
+    if (isBusy) {
+      isBusy = false;
+      services.limiter().markIdle(Objects.requireNonNullElse(quicConnection, channel));
+    }
   }
 
   private void finishReply() {

@@ -1,12 +1,14 @@
 package com.cireda.ledger.server.gateway.http;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http3.Http3ErrorCode;
+import io.netty.handler.codec.quic.QuicStreamChannel;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -23,7 +25,7 @@ final class ConnectionLimiter {
   private final int maxConnectionCount;
   private final SequencedMap<Channel, Integer> pendingHeadCounts = new LinkedHashMap<>();
   private final SequencedMap<Channel, Long> idleSinceNanos = new LinkedHashMap<>();
-  private final Set<Channel> busy = new HashSet<>();
+  private final Multiset<Channel> busy = HashMultiset.create();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private int pendingHeadCount;
   private volatile boolean isDraining;
@@ -40,6 +42,10 @@ final class ConnectionLimiter {
   /** As {@link #abortConnection}, at once. For the channel's event loop. */
   static void closeSocket(Channel channel) {
     if (channel.isOpen()) {
+      if (channel instanceof QuicStreamChannel stream) {
+        // Closing alone would end the stream as if its reply were complete.
+        var _ = stream.shutdown(Http3ErrorCode.H3_REQUEST_CANCELLED.code());
+      }
       var _ = channel.pipeline().firstContext().close();
     }
   }
@@ -66,18 +72,20 @@ final class ConnectionLimiter {
 
   synchronized void removeConnection(Channel channel) {
     setPendingHeadCount(channel, 0);
+    busy.setCount(channel, 0);
     markIdle(channel);
     idleSinceNanos.remove(channel);
   }
 
+  /** A connection is busy until each call has had its {@link #markIdle}. */
   synchronized void markBusy(Channel channel) {
-    if (idleSinceNanos.remove(channel) != null) {
+    if (idleSinceNanos.remove(channel) != null || busy.contains(channel)) {
       busy.add(channel);
     }
   }
 
   synchronized void markIdle(Channel channel) {
-    if (busy.remove(channel)) {
+    if (busy.remove(channel, 1) == 1) {
       idleSinceNanos.put(channel, System.nanoTime());
     }
     if (isDraining && busy.isEmpty()) {
@@ -106,7 +114,7 @@ final class ConnectionLimiter {
   /** An event loop that is told to stop while it runs tasks does not close its channels. */
   synchronized void abortAllConnections() {
     idleSinceNanos.keySet().forEach(ConnectionLimiter::abortConnection);
-    busy.forEach(ConnectionLimiter::abortConnection);
+    busy.elementSet().forEach(ConnectionLimiter::abortConnection);
   }
 
   /** Whether the server is stopping, and so admits no further request. */
@@ -115,6 +123,6 @@ final class ConnectionLimiter {
   }
 
   synchronized int getCount() {
-    return idleSinceNanos.size() + busy.size();
+    return idleSinceNanos.size() + busy.elementSet().size();
   }
 }

@@ -94,6 +94,7 @@ final class Exchange implements Ticket.Task {
   void receiveContent(ByteBuf chunk, boolean isLast) {
     body.appendChunk(chunk, this::reserveBytes);
     if (isLast) {
+      body.checkComplete();
       admission.enqueueTicket(ticket);
     }
   }

@@ -31,8 +31,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Serves a routing table over HTTP/1.1 and TLS. journal/gateway.md has the measurements. */
+/**
+ * Serves a routing table over HTTP/1.1 and TLS, and optionally HTTP/3. journal/gateway.md has the
+ * measurements.
+ */
 public final class HttpsServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 16_384;
   private static final int MAX_EVENT_LOOP_COUNT = 16;
@@ -59,9 +63,10 @@ public final class HttpsServer implements AutoCloseable {
   private final List<Channel> listeners = new ArrayList<>();
   private final ConnectionLimiter connections = new ConnectionLimiter(MAX_CONNECTION_COUNT);
   private final Connection.Services services;
+  private @Nullable Http3Listener http3;
 
   /** Where to listen, and the PEM files of the server's identity. */
-  public record Binding(String host, int port, Path certFile, Path keyFile) {}
+  public record Binding(String host, int port, Path certFile, Path keyFile, boolean servesHttp3) {}
 
   /** Returns once the port accepts connections. */
   public HttpsServer(Binding binding, List<Route> routes, ExchangeContext node) throws IOException {
@@ -74,7 +79,11 @@ public final class HttpsServer implements AutoCloseable {
     tls = new ReloadedValue<>(List.of(binding.certFile(), binding.keyFile()), loader, loader);
     services =
         new Connection.Services(
-            node, new Router(routes, node.meters()), new ReplyEncoder(), connections);
+            node,
+            new Router(routes, node.meters()),
+            new ReplyEncoder(),
+            connections,
+            binding.servesHttp3());
     // One per core: the kernel shares busy cores by thread, and with fewer loops connections queue
     // for their handshake, where admission cannot see them (journal/admission.md).
     eventLoops =
@@ -82,7 +91,12 @@ public final class HttpsServer implements AutoCloseable {
             Math.min(Runtime.getRuntime().availableProcessors(), MAX_EVENT_LOOP_COUNT),
             "gateway-loop");
     try {
-      openListeners(new InetSocketAddress(binding.host(), binding.port()));
+      var address = new InetSocketAddress(binding.host(), binding.port());
+      openListeners(address);
+      if (binding.servesHttp3()) {
+        http3 = new Http3Listener(binding, services);
+        http3.openSockets(eventLoops, address);
+      }
     } catch (IOException e) {
       close();
       throw e;
@@ -103,6 +117,9 @@ public final class HttpsServer implements AutoCloseable {
     listeners.forEach(listener -> listener.close().awaitUninterruptibly());
     connections.drainConnections(SHUTDOWN_TIMEOUT);
     connections.abortAllConnections();
+    if (http3 != null) {
+      http3.close();
+    }
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     tls.close();
     tlsContexts.forEach(ReferenceCountUtil::release);

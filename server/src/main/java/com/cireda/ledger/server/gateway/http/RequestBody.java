@@ -60,6 +60,14 @@ final class RequestBody {
     length = newLength;
   }
 
+  /** HTTP/3 can end a request before its declared length. */
+  void checkComplete() {
+    if (!isChunked && length != declaredBytes) {
+      throw Problem.INVALID_REQUEST.toException(
+          "The body has " + length + " bytes, but Content-Length is " + declaredBytes);
+    }
+  }
+
   /** Decompresses the complete body, unless the result would exceed {@code limitBytes}. */
   boolean tryDecode(int limitBytes) {
     byte[] decoded =

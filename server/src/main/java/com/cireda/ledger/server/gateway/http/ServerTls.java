@@ -1,5 +1,8 @@
 package com.cireda.ledger.server.gateway.http;
 
+import io.netty.handler.codec.quic.BoringSSLContextOption;
+import io.netty.handler.codec.quic.QuicSslContext;
+import io.netty.handler.codec.quic.QuicSslContextBuilder;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslCredential;
@@ -40,6 +43,20 @@ final class ServerTls {
     } finally {
       credential.release();
     }
+  }
+
+  /** It accepts no early data, which an eavesdropper could replay. */
+  static QuicSslContext createQuicContext(Path certFile, Path keyFile) throws IOException {
+    // Unlike QUIC's builder, this checks that the key belongs to the certificate.
+    readCredential(certFile, keyFile).release();
+    return QuicSslContextBuilder.forServer(keyFile.toFile(), null, certFile.toFile())
+        .applicationProtocols("h3")
+        .earlyData(false)
+        // The key exchanges that TLS over TCP accepts.
+        .option(
+            BoringSSLContextOption.GROUPS,
+            new String[] {"X25519MLKEM768", "X25519", "P-256", "P-384"})
+        .build();
   }
 
   private static OpenSslCredential readCredential(Path certFile, Path keyFile) throws IOException {

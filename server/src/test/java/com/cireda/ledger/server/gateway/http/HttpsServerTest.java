@@ -145,7 +145,11 @@ class HttpsServerTest {
     server =
         new HttpsServer(
             new HttpsServer.Binding(
-                "127.0.0.1", port.getNumber(), certificate.certFile(), certificate.keyFile()),
+                "127.0.0.1",
+                port.getNumber(),
+                certificate.certFile(),
+                certificate.keyFile(),
+                false),
             routes,
             new ExchangeContext(
                 new Tokens(new ClusterSecret("secret"), "admin-token"),
@@ -289,7 +293,7 @@ class HttpsServerTest {
   void secondServerCannotShareThePort() {
     var binding =
         new HttpsServer.Binding(
-            "127.0.0.1", port.getNumber(), certificate.certFile(), certificate.keyFile());
+            "127.0.0.1", port.getNumber(), certificate.certFile(), certificate.keyFile(), false);
 
     assertThatThrownBy(() ->
             new HttpsServer(
