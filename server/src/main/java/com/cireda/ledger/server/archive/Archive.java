@@ -22,6 +22,10 @@ public final class Archive implements AutoCloseable {
   private static final String HEAD_NAME = "head";
   private static final String LOG_DIRECTORY = "log";
   private static final String FILE_DIRECTORY = "files";
+
+  /** Separates the directories that expire from another program's files in a shared bucket. */
+  private static final String GENERATION_PREFIX = "cireda-generation-";
+
   private static final int COMPRESSION_LEVEL = 1;
 
   private final Aead key;
@@ -47,15 +51,20 @@ public final class Archive implements AutoCloseable {
   }
 
   private static String formatGeneration(int generation) {
-    return Strings.padStart(Integer.toString(generation), 6, '0');
+    return GENERATION_PREFIX + Strings.padStart(Integer.toString(generation), 6, '0');
   }
 
   /** Deletes the generations before those of {@code head}, with the remains of failed writes. */
   void deleteExpired(ArchiveHead head) throws IOException {
     if (head.getCheckpointsCount() > 0) {
       objects.deleteBefore(
-          FILE_DIRECTORY, formatGeneration(head.getCheckpoints(0).getGeneration()));
-      objects.deleteBefore(LOG_DIRECTORY, formatGeneration(head.getLogGenerations(0).getNumber()));
+          FILE_DIRECTORY,
+          GENERATION_PREFIX,
+          formatGeneration(head.getCheckpoints(0).getGeneration()));
+      objects.deleteBefore(
+          LOG_DIRECTORY,
+          GENERATION_PREFIX,
+          formatGeneration(head.getLogGenerations(0).getNumber()));
     }
   }
 

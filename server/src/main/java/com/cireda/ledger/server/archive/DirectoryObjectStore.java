@@ -44,8 +44,10 @@ record DirectoryObjectStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public void deleteBefore(String directory, String firstKept) throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(resolveFile(directory))) {
+  public void deleteBefore(String directory, String namePrefix, String firstKept)
+      throws IOException {
+    try (DirectoryStream<Path> children =
+        Files.newDirectoryStream(resolveFile(directory), namePrefix + '*')) {
       for (Path child : children) {
         if (String.valueOf(child.getFileName()).compareTo(firstKept) < 0) {
           MoreFiles.deleteRecursively(child, RecursiveDeleteOption.ALLOW_INSECURE);

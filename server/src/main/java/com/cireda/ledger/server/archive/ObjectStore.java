@@ -22,8 +22,11 @@ interface ObjectStore extends AutoCloseable {
 
   boolean hasObject(String name) throws IOException;
 
-  /** Deletes the subdirectories of {@code directory} whose names sort before {@code firstKept}. */
-  void deleteBefore(String directory, String firstKept) throws IOException;
+  /**
+   * Deletes the subdirectories of {@code directory} whose names start with {@code namePrefix} and
+   * sort before {@code firstKept}.
+   */
+  void deleteBefore(String directory, String namePrefix, String firstKept) throws IOException;
 
   @Override
   default void close() {}

@@ -86,14 +86,16 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public void deleteBefore(String directory, String firstKept) throws IOException {
+  public void deleteBefore(String directory, String namePrefix, String firstKept)
+      throws IOException {
     String prefix = keyPrefix + directory + '/';
     var _ =
         sendRequest(
             directory,
             () -> {
               for (ListObjectsV2Response page :
-                  client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))) {
+                  client.listObjectsV2Paginator(
+                      request -> request.bucket(bucket).prefix(prefix + namePrefix))) {
                 List<ObjectIdentifier> expired =
                     page.contents().stream()
                         .filter(object -> object.key().compareTo(prefix + firstKept) < 0)

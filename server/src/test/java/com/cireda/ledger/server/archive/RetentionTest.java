@@ -68,6 +68,18 @@ class RetentionTest {
         .hasMessageContaining("its earliest time is");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"files/0001.jpg", "files/.snapshot/a", "log/000017/a.log"})
+  void anotherProgramsFileIsNotDeleted(String name) throws IOException {
+    Path file = directory.resolve("archive").resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.createFile(file);
+
+    appendEntry(DAY, createCheckpoint(0), false);
+
+    assertThat(file).exists();
+  }
+
   @Test
   void aJumpOfTheClockLeavesTheTimeBeforeItRestorable() throws IOException {
     for (int day = 0; day < 30; day++) {
