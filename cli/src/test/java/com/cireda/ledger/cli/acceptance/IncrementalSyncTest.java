@@ -334,6 +334,18 @@ class IncrementalSyncTest {
   }
 
   @Test
+  void aReassignmentIsNewsOnce() throws InterruptedException {
+    ledger.skipChecker(); // It does not model reassignments.
+    downloadCaseload(1);
+    ledger.getAdmin().registerDevice(deviceId, ledger.toId("successor"));
+
+    assertThat(tablet.awaitNews(Duration.ofSeconds(10))).isTrue();
+
+    assertThat(tablet.sync().recalls()).hasSize(1);
+    assertThat(tablet.awaitNews(Duration.ofSeconds(2))).isFalse();
+  }
+
+  @Test
   void syncCarriesAnUnscheduledAccessUpToTheCliniciansLimit() {
     ledger.skipChecker(); // Its schedule does not know an access inside a sync.
     downloadCaseload(1);

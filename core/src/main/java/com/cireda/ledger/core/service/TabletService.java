@@ -174,6 +174,11 @@ public final class TabletService {
             .withLastVerdictTime(lastVerdictTime));
   }
 
+  /** Also refuses a token that a reassignment has replaced. Only a refusal takes a barrier. */
+  public void requireCurrentToken(Principal device) {
+    var _ = transactions.runConfirmedCheck(snapshot -> snapshot.authenticatePrincipal(device));
+  }
+
   /**
    * Opens a review for the saved {@code placeholder} of an action that was sealed with other keys,
    * once per device, author and restore.

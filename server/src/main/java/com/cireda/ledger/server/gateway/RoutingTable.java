@@ -69,7 +69,7 @@ final class RoutingTable {
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache, runtime).getRoutes(),
-            new NewsRoutes(news).getRoutes(),
+            new NewsRoutes(ledger.getTablets(), news).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
             new TabletRoutes(ledger).getRoutes(),
             new SealedActionRoutes(ledger.getTablets(), tokens, config.adminToken()).getRoutes(),

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -14,9 +15,11 @@ public final class NewsRoutes {
   /** Below the idle timeout of usual load balancers. */
   private static final long MAX_WAIT_SECONDS = 50;
 
+  private final TabletService tablets;
   private final NewsDispatcher dispatcher;
 
-  public NewsRoutes(NewsDispatcher dispatcher) {
+  public NewsRoutes(TabletService tablets, NewsDispatcher dispatcher) {
+    this.tablets = tablets;
     this.dispatcher = dispatcher;
   }
 
@@ -32,6 +35,8 @@ public final class NewsRoutes {
             new Body(
                 fields.get("after", Queries::parseSystemTime),
                 fields.findLong("waitSeconds", 1, MAX_WAIT_SECONDS).orElse(MAX_WAIT_SECONDS)));
+    // A replaced token would have news at every poll, so its device would sync without a pause.
+    tablets.requireCurrentToken(request.getCaller());
     return Reply.ofDeferred(
         dispatcher
             .startPoll(
