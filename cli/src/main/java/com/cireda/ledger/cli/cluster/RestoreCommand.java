@@ -108,6 +108,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
     try (Archive archive = options.openArchive(oldDefinitionFile)) {
       RestorePlan plan = options.readPlan(archive);
+      if (keepsTokens && oldDefinitionFile != null) {
+        plan.requireCurrentSecret(
+            PrivateFiles.readJson(oldDefinitionFile, ClusterDefinition.class).clusterSecret());
+      }
       Path target = path.toAbsolutePath().normalize();
       Path backup =
           Files.createTempDirectory(

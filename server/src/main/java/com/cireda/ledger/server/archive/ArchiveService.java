@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.Objects;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -34,7 +35,7 @@ public final class ArchiveService implements AutoCloseable {
   private static final String CHECKPOINT_TASK = "write the checkpoint to";
   private static final String PRUNING_TASK = "delete expired objects from";
   private static final String RESTART_KEY = "restart";
-  private static final int RETENTION_WEEKS = 2;
+  private static final int DEFAULT_RETENTION_WEEKS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveService.class);
 
   private final Archive archive;
@@ -73,7 +74,7 @@ public final class ArchiveService implements AutoCloseable {
       if (current == null) {
         current =
             new LogArchiver(
-                new SegmentWriter(archive, RETENTION_WEEKS),
+                new SegmentWriter(archive, Objects.requireNonNullElse(config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS)),
                 log,
                 config.resolveHistoryId().getOriginal().value(),
                 config.partitionCount());

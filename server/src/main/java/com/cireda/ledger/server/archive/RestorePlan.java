@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -17,13 +18,15 @@ import java.util.OptionalLong;
  * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
  * @param laterAccessChanges the archived changes of credentials and signing keys after {@code
  *     systemTime}, oldest first
+ * @param replacedFingerprints those of the cluster secrets that were replaced, also after that time
  */
 public record RestorePlan(
     String historyId,
     ArchiveCheckpoint checkpoint,
     List<String> segmentNames,
     long systemTime,
-    List<CatalogChange> laterAccessChanges) {
+    List<CatalogChange> laterAccessChanges,
+List<Long> replacedFingerprints) {
   /**
    * Reads and so verifies the segments between the checkpoints around {@code until}, which defaults
    * to the latest restorable time.
@@ -67,7 +70,8 @@ public record RestorePlan(
             checkpoint,
             List.copyOf(names),
             systemTime,
-            AccessChanges.readChangesAfter(archive, head, systemTime));
+            AccessChanges.readChangesAfter(archive, head, systemTime),
+head.getReplacedFingerprintsList());
       }
       name = segment.getPreviousName();
     }
@@ -90,6 +94,14 @@ public record RestorePlan(
         .map(ArchiveHead.Checkpoint::getSegmentName)
         .findFirst()
         .orElse(head.getSegmentName());
+  }
+
+  /** Refuses to keep the tokens of a {@code clusterSecret} that the cluster has replaced. */
+  public void requireCurrentSecret(String clusterSecret) throws IOException {
+    if (replacedFingerprints.contains(new ClusterSecret(clusterSecret).computeFingerprint())) {
+      throw new IOException(
+          "the definition's clusterSecret was replaced, and would make ended tokens valid again; use the current definition, or omit --keep-tokens");
+    }
   }
 
   /** Reads and so verifies the checkpoint's files, and returns their size. */

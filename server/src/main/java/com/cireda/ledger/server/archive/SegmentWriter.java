@@ -1,5 +1,8 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.transport.wire.EntryControl;
+import com.cireda.ledger.server.topology.Topology;
+import com.google.protobuf.ByteString;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
@@ -34,6 +37,13 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
     for (long systemTime :
         AccessChanges.extractChanges(entries).tailMap(head.getLastSystemTime() + 1).keySet()) {
       next.getLastAccessChangeBuilder().setSegmentName(name).setSystemTime(systemTime);
+    }
+    for (ArchiveEntry entry : entries) {
+      ByteString topology = EntryControl.parseFrom(entry.getControl()).getTopology();
+      if (!topology.isEmpty()) {
+        next.clearReplacedFingerprints()
+            .addAllReplacedFingerprints(Topology.decode(topology.toByteArray()).replacedFingerprints());
+      }
     }
     if (checkpoint.getSystemTime() > head.getCheckpointSystemTime()
         && checkpoint.getMinIndex() >= head.getFirstIndex()

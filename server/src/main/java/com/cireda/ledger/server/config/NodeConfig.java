@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * @param oidcFile the settings of single sign-on, which is off without them
  * @param archiveUrl the continuous archive, identical on all nodes; off if absent or empty
  * @param archiveKeyFile the key that encrypts it
+ * @param archiveRetentionWeeks for how long a time stays restorable from it; 2 if absent
  * @param backupDir where this node writes the backups requested from it
  * @param preferredLeaderZone the zone whose voters lead when they can, identical on all nodes
  */
@@ -80,11 +81,16 @@ public record NodeConfig(
     Path backupDir,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String archiveUrl,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Path archiveKeyFile,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer archiveRetentionWeeks,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String preferredLeaderZone) {
 
   private static final int MIN_SECRET_LENGTH = 32;
   private static final int MAX_PARTITION_COUNT = 1024;
   private static final int MIN_MEMORY_BUDGET_MIB = 64;
+
+  /** The archive's head, which is written every 5 s, lists 28 checkpoints a week. */
+  private static final int MAX_RETENTION_WEEKS = 53;
+
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .registerModule(
@@ -118,6 +124,9 @@ public record NodeConfig(
     requirePositive("flushIntervalMiB", flushIntervalMiB);
     requirePositive("logRetentionMiB", logRetentionMiB);
     requirePositive("copyMiBPerSecond", copyMiBPerSecond);
+    checkSetting(
+        archiveRetentionWeeks == null || (archiveRetentionWeeks >= 1 && archiveRetentionWeeks <= MAX_RETENTION_WEEKS),
+        "archiveRetentionWeeks must be between 1 and " + MAX_RETENTION_WEEKS + ": " + archiveRetentionWeeks);
     if (archiveUrl != null && !archiveUrl.isEmpty()) {
       checkSetting(
           archiveUrl.matches("(s3://|file:/|/).+"),

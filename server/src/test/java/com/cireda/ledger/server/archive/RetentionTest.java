@@ -1,5 +1,9 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.replica.EntryControls;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.topology.Topology;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,6 +144,29 @@ class RetentionTest {
         .hasMessageContaining("replaced by another writer");
     assertThat(archive.findHead().orElseThrow().getSegmentName())
         .isEqualTo(newest.getSegmentName());
+  }
+
+  @Test
+  void aSecretThatWasReplacedAfterTheRestoredTimeIsRefused() throws IOException {
+    appendEntry(1, createCheckpoint(0), false);
+    ArchiveEntry restored = entries.getLast();
+    Topology topology =
+        new Topology(1, List.of(), List.of(), null, List.of(), List.of())
+            .withSecretFingerprint(new ClusterSecret("old").computeFingerprint())
+            .withSecretFingerprint(new ClusterSecret("new").computeFingerprint());
+    ArchiveEntry replacement =
+        restored.toBuilder()
+            .setIndex(restored.getIndex() + 1)
+            .setSystemTime(restored.getSystemTime() + 1)
+            .setControl(ByteString.copyFrom(EntryControls.encode(topology)))
+            .build();
+    var _ =
+        new SegmentWriter(archive, 2)
+            .writeSegment(head, List.of(restored, replacement), ArchiveCheckpoint.getDefaultInstance());
+
+    RestorePlan plan = RestorePlan.read(archive, OptionalLong.of(restored.getSystemTime()));
+    plan.requireCurrentSecret("new");
+    assertThatThrownBy(() -> plan.requireCurrentSecret("old")).hasMessageContaining("was replaced");
   }
 
   private void assertRestorable(ArchiveEntry entry) throws IOException {
