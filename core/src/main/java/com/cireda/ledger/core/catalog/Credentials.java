@@ -40,6 +40,10 @@ public final class Credentials {
     return cache.get(encodeKey(kind, id), asOf);
   }
 
+  public boolean isCached(Credential.Kind kind, String id) {
+    return cache.containsAll(List.of(encodeKey(kind, id)));
+  }
+
   public List<Credential> listDevices(String prefix, String afterId, long asOf, int limit) {
     return listCredentials(
         prefix, credential -> credential.getKind() == Credential.Kind.DEVICE, afterId, asOf, limit);
@@ -118,8 +122,10 @@ public final class Credentials {
 
   void invalidateCache(CatalogChange change) {
     if (change.hasCredential()) {
-      cache.invalidateKey(
-          encodeKey(change.getCredential().getKind(), change.getCredential().getId()));
+      byte[] key = encodeKey(change.getCredential().getKind(), change.getCredential().getId());
+      cache.invalidateKey(key);
+      // A gateway refuses a revoked token before its body only if the credential is cached.
+      var _ = cache.getVersions(key);
     }
     if (change.hasSigningKeys()) {
       signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.Objects;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +74,10 @@ public final class ArchiveService implements AutoCloseable {
       if (current == null) {
         current =
             new LogArchiver(
-                new SegmentWriter(archive, Objects.requireNonNullElse(config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS)),
+                new SegmentWriter(
+                    archive,
+                    Objects.requireNonNullElse(
+                        config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS)),
                 log,
                 config.resolveHistoryId().getOriginal().value(),
                 config.partitionCount());

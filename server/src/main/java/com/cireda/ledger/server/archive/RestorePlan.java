@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -26,7 +26,7 @@ public record RestorePlan(
     List<String> segmentNames,
     long systemTime,
     List<CatalogChange> laterAccessChanges,
-List<Long> replacedFingerprints) {
+    List<Long> replacedFingerprints) {
   /**
    * Reads and so verifies the segments between the checkpoints around {@code until}, which defaults
    * to the latest restorable time.
@@ -71,7 +71,7 @@ List<Long> replacedFingerprints) {
             List.copyOf(names),
             systemTime,
             AccessChanges.readChangesAfter(archive, head, systemTime),
-head.getReplacedFingerprintsList());
+            head.getReplacedFingerprintsList());
       }
       name = segment.getPreviousName();
     }

@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.server.transport.wire.EntryControl;
-import com.cireda.ledger.server.topology.Topology;
-import com.google.protobuf.ByteString;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.server.transport.wire.EntryControl;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 
@@ -42,7 +42,8 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
       ByteString topology = EntryControl.parseFrom(entry.getControl()).getTopology();
       if (!topology.isEmpty()) {
         next.clearReplacedFingerprints()
-            .addAllReplacedFingerprints(Topology.decode(topology.toByteArray()).replacedFingerprints());
+            .addAllReplacedFingerprints(
+                Topology.decode(topology.toByteArray()).replacedFingerprints());
       }
     }
     if (checkpoint.getSystemTime() > head.getCheckpointSystemTime()

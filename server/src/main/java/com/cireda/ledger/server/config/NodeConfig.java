@@ -125,8 +125,12 @@ public record NodeConfig(
     requirePositive("logRetentionMiB", logRetentionMiB);
     requirePositive("copyMiBPerSecond", copyMiBPerSecond);
     checkSetting(
-        archiveRetentionWeeks == null || (archiveRetentionWeeks >= 1 && archiveRetentionWeeks <= MAX_RETENTION_WEEKS),
-        "archiveRetentionWeeks must be between 1 and " + MAX_RETENTION_WEEKS + ": " + archiveRetentionWeeks);
+        archiveRetentionWeeks == null
+            || (archiveRetentionWeeks >= 1 && archiveRetentionWeeks <= MAX_RETENTION_WEEKS),
+        "archiveRetentionWeeks must be between 1 and "
+            + MAX_RETENTION_WEEKS
+            + ": "
+            + archiveRetentionWeeks);
     if (archiveUrl != null && !archiveUrl.isEmpty()) {
       checkSetting(
           archiveUrl.matches("(s3://|file:/|/).+"),

@@ -97,6 +97,7 @@ public final class Gateway implements AutoCloseable {
             new ExchangeContext(
                 tokens,
                 new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
+                ledger.getAccess()::isCredentialCached,
                 ledger.getAccess()::isKnownRevoked,
                 route ->
                     runtime.isReady()

@@ -1,9 +1,5 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.server.replica.EntryControls;
-import com.cireda.ledger.server.gateway.auth.ClusterSecret;
-import com.cireda.ledger.server.topology.Topology;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +8,10 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.replica.EntryControls;
+import com.cireda.ledger.server.topology.Topology;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,7 +162,8 @@ class RetentionTest {
             .build();
     var _ =
         new SegmentWriter(archive, 2)
-            .writeSegment(head, List.of(restored, replacement), ArchiveCheckpoint.getDefaultInstance());
+            .writeSegment(
+                head, List.of(restored, replacement), ArchiveCheckpoint.getDefaultInstance());
 
     RestorePlan plan = RestorePlan.read(archive, OptionalLong.of(restored.getSystemTime()));
     plan.requireCurrentSecret("new");

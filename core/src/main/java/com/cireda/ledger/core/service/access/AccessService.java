@@ -57,6 +57,16 @@ public final class AccessService {
     }
   }
 
+  /** Whether this node can check {@code principal} without reading its store. */
+  public boolean isCredentialCached(Principal principal) {
+    return principal.equals(Principal.ROOT)
+        || transactions
+            .getLocalSnapshot()
+            .catalog()
+            .getCredentials()
+            .isCached(principal.kind(), principal.id());
+  }
+
   /** Whether this node's catalog shows the token as ended, which no later entry can undo. */
   public boolean isKnownRevoked(Principal principal) {
     if (principal.equals(Principal.ROOT)) {

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ final class Exchange implements Ticket.Task {
     } else {
       caller = node.tokens().verifyToken(headers.get(HttpHeaderNames.AUTHORIZATION));
       route.access().checkPrincipal(caller, match.pathParameters());
-      if (isKnownRevoked(caller)) {
+      if (testCaller(node.isCached()) && testCaller(node.isRevoked())) {
         throw Problem.UNAUTHENTICATED.toException("the token is revoked or unknown");
       }
     }
@@ -81,9 +82,9 @@ final class Exchange implements Ticket.Task {
     ticket = admission.openTicket(priority, client, body.getDeclaredBytes(), this);
   }
 
-  private boolean isKnownRevoked(Principal principal) {
+  private boolean testCaller(Predicate<Principal> check) {
     try {
-      return node.isRevoked().test(principal);
+      return caller != null && check.test(caller);
     } catch (LedgerException | StoreException _) {
       // The catalog is unavailable, which the request's authentication reports.
       return false;
@@ -104,9 +105,23 @@ final class Exchange implements Ticket.Task {
     // A user's role is in the catalog, and looking it up may block.
     if (route.handler() instanceof Route.AsyncHandler handler
         && (caller == null || caller.kind() != Credential.Kind.USER)) {
-      runOnEventLoop(() -> ticket.getReservation().runTask(() -> startHandler(handler)));
+      Runnable task = () -> ticket.getReservation().runTask(() -> startHandler(handler));
+      if (caller == null || testCaller(node.isCached())) {
+        runOnEventLoop(task);
+      } else {
+        getWorkers().execute(() -> cacheCredential(task));
+      }
     } else {
       startWorker();
+    }
+  }
+
+  /** Reads what {@code task} would otherwise read on the event loop. */
+  private void cacheCredential(Runnable task) {
+    try {
+      var _ = testCaller(node.isRevoked());
+    } finally {
+      runOnEventLoop(task);
     }
   }
 

@@ -16,11 +16,14 @@ import java.util.function.Supplier;
  * What every exchange needs from the node.
  *
  * @param authenticator maps a principal to its current credential, or throws; it may block
- * @param isRevoked whether this node already knows that a principal is revoked; it does not wait
+ * @param isCached whether a principal's credential can be read without the store
+ * @param isRevoked whether this node already knows that a principal is revoked; it caches the
+ *     credential, and does not wait for the log
  */
 public record ExchangeContext(
     Tokens tokens,
     Function<Principal, Credential> authenticator,
+    Predicate<Principal> isCached,
     Predicate<Principal> isRevoked,
     Predicate<Route> readiness,
     Supplier<String> refusalDetail,

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -17,6 +18,7 @@ import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.admission.Ticket;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.RawConnection.Response;
 import com.cireda.ledger.server.node.NodeCluster;
@@ -62,6 +64,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpsServerTest {
   private static final int MAX_BODY_BYTES = 100_000;
   private static final String AUTHORIZATION = "Authorization: Bearer admin-token";
+  private static final Tokens TOKENS = new Tokens(new ClusterSecret("secret"), "admin-token");
+  private static final AtomicInteger REVOCATION_READ_COUNT = new AtomicInteger();
   private static final Polling POLLING = new Polling(Duration.ofMillis(5), Duration.ofMinutes(1));
   private static final AtomicLong CLOCK_NANOS = new AtomicLong();
   private static final AtomicInteger ECHO_COUNT = new AtomicInteger();
@@ -70,6 +74,8 @@ class HttpsServerTest {
   private static volatile boolean isAccepting = true;
   private static volatile boolean isReady = true;
   private static volatile boolean isRevoked;
+  private static volatile boolean isCached = true;
+  private static volatile boolean isRevocationReadOnEventLoop;
   private static final Admission ADMISSION =
       new Admission(
           priority -> new Priority.Limits(1, priority == Priority.STATUS ? 1 << 20 : 150_000),
@@ -97,6 +103,10 @@ class HttpsServerTest {
     }
     List<Route> routes =
         List.of(
+            Route.postAsync(
+                "/async/{deviceId}",
+                Access.of(Role.DEVICE),
+                (_, _) -> CompletableFuture.completedFuture(Reply.ofJson(_ -> {}))),
             Route.postAsync(
                 "/store", Access.PUBLIC, (_, _) -> CompletableFuture.failedFuture(storeFailure)),
             Route.postAsync(
@@ -152,9 +162,14 @@ class HttpsServerTest {
                 false),
             routes,
             new ExchangeContext(
-                new Tokens(new ClusterSecret("secret"), "admin-token"),
+                TOKENS,
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
-                _ -> isRevoked,
+                _ -> isCached,
+                _ -> {
+                  REVOCATION_READ_COUNT.incrementAndGet();
+                  isRevocationReadOnEventLoop |= !Thread.currentThread().isVirtual();
+                  return isRevoked;
+                },
                 _ -> isReady,
                 () -> "This node is not ready",
                 () -> false,
@@ -181,6 +196,9 @@ class HttpsServerTest {
     isAccepting = true;
     isReady = true;
     isRevoked = false;
+    isCached = true;
+    REVOCATION_READ_COUNT.set(0);
+    isRevocationReadOnEventLoop = false;
   }
 
   @ParameterizedTest
@@ -299,7 +317,7 @@ class HttpsServerTest {
             new HttpsServer(
                 binding,
                 List.of(),
-                new ExchangeContext(null, null, null, null, null, null, null, null, null)))
+                new ExchangeContext(null, null, null, null, null, null, null, null, null, null)))
         .hasMessageContaining("Cannot serve HTTPS on 127.0.0.1:" + port.getNumber());
   }
 
@@ -449,6 +467,24 @@ class HttpsServerTest {
             .sendHead("POST /reserve", "Content-Length: " + byteCount)
             .sendBytes(createBody(byteCount));
     assertThat(connection.readResponse().parseJson().required("isReserved").asBoolean()).isTrue();
+  }
+
+  @Test
+  void anUncachedCredentialIsNotReadOnTheEventLoop() throws IOException {
+    isCached = false;
+
+    assertThat(
+            openConnection()
+                .sendHead(
+                    "POST /async/d",
+                    "Authorization: Bearer "
+                        + TOKENS.issueToken(new Principal(Credential.Kind.DEVICE, "d", 1)),
+                    "Content-Length: 0")
+                .readResponse()
+                .status())
+        .isEqualTo(200);
+    assertThat(REVOCATION_READ_COUNT.get()).isOne();
+    assertThat(isRevocationReadOnEventLoop).isFalse();
   }
 
   @Test
