@@ -91,6 +91,10 @@ public record FlatEvent(
     return visits.getLength() + (state == null ? 0 : state.otherFields().getLength());
   }
 
+  public boolean hasVerdicts() {
+    return tail.getLength() > 0;
+  }
+
   public boolean hasPackage() {
     return packageNumber != NO_PACKAGE;
   }
@@ -166,7 +170,7 @@ public record FlatEvent(
     if (hasPackage()) {
       event.setIssuedPackage(parsePackage());
     }
-    if (tail.getLength() > 0) {
+    if (hasVerdicts()) {
       var input = new WireReader(tail);
       var _ = input.readBytes();
       event

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * partition. The tags are part of the storage format.
  */
 public enum ListIndex {
-  /** The events that have actions. */
+  /** The events that have actions, unless the preceding event applied one. */
   ACTIONS_BY_MEMBER("a", IndexBuild.Index.ACTIONS),
   REVIEWS_BY_MEMBER("r", IndexBuild.Index.REVIEWS),
   /** Under the empty id, the records that may concern any member of a source. */

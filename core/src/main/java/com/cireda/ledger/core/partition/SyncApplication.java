@@ -38,6 +38,11 @@ final class SyncApplication {
           sync, head, head.bytes().toByteString().toByteArray(), 0, false, List.of(), 0);
     }
 
+    /** Whether the member's preceding event applied an action. */
+    boolean followsDecision() {
+      return previousDecisionTime != 0 && previousDecisionTime == previous.latest().systemTime();
+    }
+
     boolean isRenewal() {
       return headLength == 0;
     }
@@ -240,7 +245,7 @@ final class SyncApplication {
             Table.EVENTS,
             Keys.append(sync.memberKey(), context.systemTime()),
             sync.toStoredRow(outcome.event()));
-    if (!outcome.verdicts().isEmpty()) {
+    if (!outcome.verdicts().isEmpty() && !outcome.followsDecision()) {
       ListIndex.putKey(
           ListIndex.ACTIONS_BY_MEMBER.encodeKey(sync.memberKey(), context.systemTime()),
           context.environment(),

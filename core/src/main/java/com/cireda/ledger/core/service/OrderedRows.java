@@ -36,7 +36,7 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
                 Pager.ofEvents(snapshot, id).iterateRows(range), row -> toEventRow(id, row)));
   }
 
-  /** Returns at least the events that have actions. */
+  /** Returns at least the events that have actions, oldest first only. */
   public static OrderedRows ofActions(Snapshot snapshot, List<String> memberIds) {
     if (!isBuilt(snapshot, ListIndex.ACTIONS_BY_MEMBER.getBuild())) {
       return ofEvents(snapshot, memberIds);
@@ -46,11 +46,7 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
         memberIds,
         (id, range) ->
             Iterators.transform(
-                readIndexed(
-                    openIndex(snapshot, ListIndex.ACTIONS_BY_MEMBER, id).restrictTo(id),
-                    range,
-                    time -> snapshot.planEventRead(id, time)),
-                row -> toEventRow(id, row)));
+                new ActionRuns(snapshot, id).iterateEvents(range), row -> toEventRow(id, row)));
   }
 
   /** Returns at least the audit records that {@code index} has for {@code ids}. */

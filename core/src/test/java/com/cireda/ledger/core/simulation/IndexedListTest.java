@@ -27,6 +27,7 @@ import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,36 @@ class IndexedListTest {
     assertThat(readIndexedPage(() -> ledger.getReads().listActions(ROOT, "a", SMALL_PAGE)).items())
         .map(view -> view.action().getRecommendationId())
         .contains("a:metformin-renal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  void pagesListEveryActionOfConsecutiveAndSeparateUploads(int engineVersion) {
+    startCluster(engineVersion);
+    var random = new Random(engineVersion);
+    List<Action> conflicting = scenario.createAcceptances("second");
+    int actionCount = 0;
+    for (int runIndex = 0; runIndex < 80; runIndex++) {
+      if (runIndex == 40) {
+        BundleUpgradeTest.upgradeCluster(scenario);
+        buildIndexes();
+      }
+      List<Action> acceptances = scenario.createAcceptances("first");
+      for (int count = runIndex % 20 == 0 ? 40 : random.nextInt(4); count > 0; count--) {
+        boolean isConflict = random.nextInt(6) == 0;
+        List<Action> actions = isConflict ? conflicting : acceptances;
+        scenario.syncDevice(isConflict ? "second" : "first", actions, scenario.getTime());
+        actionCount += actions.size();
+      }
+    }
+
+    for (int limit : List.of(1, 7, 1000)) {
+      assertThat(readAllPages(limit, page -> ledger.getReads().listActions(ROOT, "a", page)))
+          .hasSize(actionCount)
+          .doesNotHaveDuplicates()
+          .map(ActionView::systemTime)
+          .isSorted();
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,92 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.ListIndex;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a member's events that have actions. {@link ListIndex#ACTIONS_BY_MEMBER} has at least the
+ * first event of each run of consecutive ones.
+ */
+record ActionRuns(Snapshot snapshot, String memberId) {
+  private static final int RUNS_PER_BATCH = 64;
+
+  /** Most runs have one event, and the next one shows their end. */
+  private static final int FIRST_SCAN_ROW_COUNT = 2;
+
+  /** Iterates oldest first over the stored rows in {@code range}. */
+  Iterator<Row> iterateEvents(TimeRange range) {
+    long untilTime = Math.min(range.until(), snapshot.asOf());
+    if (range.since() > untilTime) {
+      return Collections.emptyIterator();
+    }
+    Iterator<Row> indexRows =
+        Pager.ofAllPartitions(
+                snapshot, Table.LIST_INDEXES, ListIndex.ACTIONS_BY_MEMBER.encodePrefix(memberId))
+            .restrictTo(memberId)
+            .iterateRows(new TimeRange(range.since() + 1, untilTime, false));
+    // The range can start within a run.
+    PeekingIterator<Long> startTimes =
+        Iterators.peekingIterator(
+            Iterators.concat(
+                Iterators.singletonIterator(range.since()),
+                Iterators.transform(indexRows, row -> ReviewIndex.decodeTime(row.key()))));
+    Iterator<TimeRange> runs =
+        Iterators.transform(
+            startTimes,
+            startTime ->
+                new TimeRange(
+                    startTime, startTimes.hasNext() ? startTimes.peek() - 1 : untilTime, false));
+    return Iterators.concat(
+        Iterators.transform(Iterators.partition(runs, RUNS_PER_BATCH), this::readRuns));
+  }
+
+  private Iterator<Row> readRuns(List<TimeRange> runs) {
+    Iterator<List<Row>> answers = snapshot.streamRows(Lists.transform(runs, this::planFirstScan));
+    return Iterators.concat(
+        Iterators.transform(runs.iterator(), run -> continueRun(run, answers.next())));
+  }
+
+  private Read planFirstScan(TimeRange run) {
+    return new Read.Scan(
+        snapshot.catalog().getPartition(memberId),
+        Table.EVENTS,
+        Keys.encode(memberId, run.since()),
+        Keys.encode(memberId, run.until() + 1),
+        FIRST_SCAN_ROW_COUNT,
+        false);
+  }
+
+  private Iterator<Row> continueRun(TimeRange run, List<Row> firstRows) {
+    Iterator<Row> rows =
+        firstRows.size() < FIRST_SCAN_ROW_COUNT
+            ? firstRows.iterator()
+            : Iterators.concat(
+                firstRows.iterator(),
+                Pager.ofEvents(snapshot, memberId)
+                    .iterateRows(
+                        new TimeRange(
+                            ReviewIndex.decodeTime(firstRows.getLast().key()) + 1,
+                            run.until(),
+                            false)));
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable Row computeNext() {
+        Row row = Iterators.getNext(rows, null);
+        return row != null && FlatEvent.of(row.value()).hasVerdicts() ? row : endOfData();
+      }
+    };
+  }
+}
