@@ -120,9 +120,7 @@ public final class ActionReviews {
             Integer.MAX_VALUE,
             false)) {
       byte[] key = Keys.append(Keys.encode(ReviewIndex.decodeTime(cause.key())), memberId);
-      ReviewItems row =
-          Messages.parse(
-              ReviewItems.parser(), Objects.requireNonNull(reader.get(Table.REVIEWS, key)));
+      ReviewItems row = ReviewRows.parseRow(Objects.requireNonNull(reader.get(Table.REVIEWS, key)));
       for (ReviewItem item : Iterables.concat(row.getItemsList(), row.getUpdatesList())) {
         if (isUndermined(item) && Arrays.equals(encodePrefix(memberId, item), prefix)) {
           unseen.add(
@@ -180,8 +178,7 @@ public final class ActionReviews {
         break;
       }
       ReviewItems earlier =
-          Messages.parse(
-              ReviewItems.parser(),
+          ReviewRows.parseRow(
               reader
                   .apply(
                       new Read.Get(

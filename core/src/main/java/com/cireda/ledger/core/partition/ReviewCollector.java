@@ -7,7 +7,7 @@ import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.MemberEventOrBuilder;
+import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -43,6 +43,7 @@ final class ReviewCollector {
   private final KeyValueReader reader;
   private final Environment environment;
   private final Map<String, List<ReviewItem>> itemsByMember = new LinkedHashMap<>();
+  private final Map<String, byte[]> flatConflictsByMember = new LinkedHashMap<>();
   private final Map<String, List<Identifier>> importedByMember = new HashMap<>();
 
   ReviewCollector(KeyValueReader reader, Environment environment) {
@@ -50,27 +51,17 @@ final class ReviewCollector {
     this.environment = environment;
   }
 
-  void addConflicts(String memberId, MemberEventOrBuilder event) {
-    if (event.getVerdictsList().stream().anyMatch(Revalidation::isConflict)) {
-      for (DecidedAction action :
-          ActionBatches.unpackActions(memberId, event, Revalidation::isConflict)) {
-        addReview(
-            memberId,
-            ReviewItem.Cause.CONFLICT,
-            event.getDeviceId(),
-            event.getSystemTime(),
-            action,
-            0);
-      }
-    }
+  void addConflicts(String memberId, MemberEvent event) {
+    addItems(memberId, ReviewRows.listConflicts(memberId, event));
+  }
+
+  /** {@code row} is a result of {@link ReviewRows#encodeConflicts}. */
+  void addFlatConflicts(String memberId, byte[] row) {
+    flatConflictsByMember.put(memberId, row);
   }
 
   /** Raises the actions on packages that a restore lost: the clinician did act on a patient. */
-  void addLostPackageActions(
-      String memberId, MemberEventOrBuilder event, LostIntervals lostIntervals) {
-    if (event.getVerdictsList().stream().noneMatch(ReviewCollector::isUnknownPackage)) {
-      return;
-    }
+  void addLostPackageActions(String memberId, MemberEvent event, LostIntervals lostIntervals) {
     long systemTime = event.getSystemTime();
     for (DecidedAction action : ActionBatches.unpackActions(memberId, event)) {
       long issuedAt = PackageIds.parseSystemTime(action.getAction().getPackageId());
@@ -81,7 +72,7 @@ final class ReviewCollector {
     }
   }
 
-  private static boolean isUnknownPackage(Verdict verdict) {
+  static boolean isUnknownPackage(Verdict verdict) {
     return verdict.getReason() == Verdict.Reason.UNKNOWN_PACKAGE;
   }
 
@@ -213,9 +204,11 @@ final class ReviewCollector {
 
   /** Adds items that a gateway raised. */
   void addItems(ReviewItems raised) {
-    itemsByMember
-        .computeIfAbsent(raised.getMemberId(), _ -> new ArrayList<>())
-        .addAll(raised.getItemsList());
+    addItems(raised.getMemberId(), raised.getItemsList());
+  }
+
+  private void addItems(String memberId, List<ReviewItem> items) {
+    itemsByMember.computeIfAbsent(memberId, _ -> new ArrayList<>()).addAll(items);
   }
 
   boolean hasUndermined(String memberId) {
@@ -224,10 +217,20 @@ final class ReviewCollector {
   }
 
   boolean isEmpty() {
-    return itemsByMember.isEmpty();
+    return itemsByMember.isEmpty() && flatConflictsByMember.isEmpty();
   }
 
   void writeReviews(long systemTime, Catalog catalog, KeyValueWriter writer) {
+    if (isEmpty()) {
+      return;
+    }
+    flatConflictsByMember.forEach((memberId, row) -> {
+      if (itemsByMember.containsKey(memberId)) {
+        addItems(ReviewRows.parseRow(row));
+      } else {
+        writeRow(memberId, systemTime, row, writer);
+      }
+    });
     itemsByMember.forEach((memberId, items) -> {
       var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
       if (environment.engineVersion() >= 3) {
@@ -235,11 +238,14 @@ final class ReviewCollector {
       } else {
         row.addAllItems(removeDuplicates(items));
       }
-      writer.put(
-          Table.REVIEWS, Keys.append(Keys.encode(systemTime), memberId), row.build().toByteArray());
-      ListIndex.putKey(
-          ListIndex.REVIEWS_BY_MEMBER.encodeKey(memberId, systemTime), environment, writer);
+      writeRow(memberId, systemTime, row.build().toByteArray(), writer);
     });
+  }
+
+  private void writeRow(String memberId, long systemTime, byte[] row, KeyValueWriter writer) {
+    writer.put(Table.REVIEWS, Keys.append(Keys.encode(systemTime), memberId), row);
+    ListIndex.putKey(
+        ListIndex.REVIEWS_BY_MEMBER.encodeKey(memberId, systemTime), environment, writer);
   }
 
   /** A conflict is raised once, and hashing its message costs more than deciding it. */

@@ -252,31 +252,57 @@ final class SyncApplication {
           context.writer());
     }
     AbridgedEvents.putCopy(sync, outcome.event(), outcome.previousDecisionTime(), context);
-    for (Verdict verdict : outcome.verdicts()) {
-      if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE) {
-        raiseReviews(sync, outcome.verdicts());
-        break;
-      }
-    }
+    raiseReviews(sync, outcome.verdicts());
     return outcome.event();
   }
 
   private void raiseReviews(FlatMemberSync sync, List<Verdict> verdicts) {
+    boolean hasConflict = false;
+    boolean hasUnknownPackage = false;
+    for (Verdict verdict : verdicts) {
+      if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE) {
+        hasConflict |= Revalidation.isConflict(verdict);
+        hasUnknownPackage |= ReviewCollector.isUnknownPackage(verdict);
+      }
+    }
+    if (hasConflict) {
+      raiseConflicts(sync, verdicts);
+    }
+    if (hasUnknownPackage) {
+      context
+          .reviews()
+          .addLostPackageActions(
+              Keys.decodeId(sync.memberKey()),
+              createMessage(sync, verdicts),
+              catalog.getLostIntervals());
+    }
+  }
+
+  private void raiseConflicts(FlatMemberSync sync, List<Verdict> verdicts) {
     String memberId = Keys.decodeId(sync.memberKey());
-    MemberEvent event =
-        MemberEvent.newBuilder()
-            .setSystemTime(context.systemTime())
-            .setDeviceId(deviceId.decodeText())
-            .setActions(
-                sync.released() != null
-                    ? sync.released().getActions()
-                    : ActionBatch.newBuilder()
-                        .setPacked(sync.packedActions().toByteString())
-                        .build())
-            .addAllVerdicts(verdicts)
-            .build();
-    context.reviews().addConflicts(memberId, event);
-    context.reviews().addLostPackageActions(memberId, event, catalog.getLostIntervals());
+    if (context.environment().engineVersion() >= 4
+        && sync.released() == null
+        && sync.packedActions().getLength() <= ReviewRows.MAX_FLAT_ACTION_BYTES) {
+      byte[] row =
+          ReviewRows.encodeConflicts(
+              memberId, context.systemTime(), deviceId, verdicts, sync.packedActions());
+      context.reviews().addFlatConflicts(memberId, row);
+    } else {
+      context.reviews().addConflicts(memberId, createMessage(sync, verdicts));
+    }
+  }
+
+  /** Returns the member's event without its state and package. */
+  private MemberEvent createMessage(FlatMemberSync sync, List<Verdict> verdicts) {
+    return MemberEvent.newBuilder()
+        .setSystemTime(context.systemTime())
+        .setDeviceId(deviceId.decodeText())
+        .setActions(
+            sync.released() != null
+                ? sync.released().getActions()
+                : ActionBatch.newBuilder().setPacked(sync.packedActions().toByteString()).build())
+        .addAllVerdicts(verdicts)
+        .build();
   }
 
   private List<byte[]> recordDeviceSync(List<byte[]> rows) {

@@ -7,8 +7,8 @@ import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.partition.FlatState;
+import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ReviewView;
 import java.util.ArrayList;
@@ -133,7 +133,7 @@ final class NoticeReader {
     record Subject(
         String deviceId, VersionId versionId, boolean isUndermined, long findingSequence) {}
     var lastBySubject = new LinkedHashMap<Subject, ReviewView>();
-    for (ReviewItems row : Messages.parseAll(ReviewItems.parser(), answer)) {
+    for (ReviewItems row : ReviewRows.parseRows(answer)) {
       streamActionReviews(snapshot, row)
           .filter(this::isOwnNotice)
           .sorted(Comparator.comparingLong(view -> view.action().action().getSequence()))

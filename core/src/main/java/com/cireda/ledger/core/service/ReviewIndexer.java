@@ -7,8 +7,8 @@ import com.cireda.ledger.core.model.NoticeBatch;
 import com.cireda.ledger.core.model.OpenReviewRow;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
+import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
@@ -70,7 +70,7 @@ public final class ReviewIndexer {
     if (rows.isEmpty()) {
       return null;
     }
-    List<ReviewItems> items = Messages.parseAll(ReviewItems.parser(), rows);
+    List<ReviewItems> items = ReviewRows.parseRows(rows);
     List<OpenReviewRow> openRows = StoredReview.listOpenRows(snapshot, items);
     var progress =
         ReviewProgress.newBuilder()
@@ -95,8 +95,7 @@ public final class ReviewIndexer {
             .toList();
     proposal
         .editCatalog()
-        .addAllOpenReviewRows(
-            StoredReview.listOpenRows(snapshot, Messages.parseAll(ReviewItems.parser(), indexed)));
+        .addAllOpenReviewRows(StoredReview.listOpenRows(snapshot, ReviewRows.parseRows(indexed)));
   }
 
   private static NoticeBatch.Builder groupByRecipient(Snapshot snapshot, List<ReviewItems> rows) {

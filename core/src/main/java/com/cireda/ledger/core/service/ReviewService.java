@@ -9,7 +9,7 @@ import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.partition.ActionReviews;
-import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
@@ -78,7 +78,7 @@ public final class ReviewService {
                 && (memberId.isEmpty() || memberIds.contains(review.row().getMemberId()));
     Function<List<Row>, List<List<StoredReview>>> expand =
         rows ->
-            StoredReview.readAll(snapshot, Messages.parseAll(ReviewItems.parser(), rows)).stream()
+            StoredReview.readAll(snapshot, ReviewRows.parseRows(rows)).stream()
                 .map(reviews -> reviews.stream().filter(filter).toList())
                 .toList();
     if (snapshot.getEnvironment().engineVersion() < 4 || (memberId.isEmpty() && !openOnly)) {

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.OpenReviewRow;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -11,6 +12,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -56,7 +58,7 @@ public record StoredReview(ReviewItems row, int index, @Nullable ReviewResolutio
     if (id.matches()) {
       String memberId = parseMemberId(reviewId);
       Read read = planRowRead(snapshot, memberId, Long.parseLong(id.group(1), 16));
-      ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.readRows(read));
+      ReviewItems row = Iterables.getFirst(ReviewRows.parseRows(snapshot.readRows(read)), null);
       int index = Integer.parseInt(id.group(2));
       if (row != null
           && index < row.getItemsCount()

@@ -14,6 +14,7 @@ import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.service.ActionAuthors;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.StoredReview;
@@ -143,7 +144,7 @@ record FeedRows(Snapshot snapshot) {
                       decided.action().getMemberId(),
                       decided));
       case REVIEWS -> {
-        ReviewItems row = Messages.parse(ReviewItems.parser(), stored.get());
+        ReviewItems row = ReviewRows.parseRow(stored.get());
         Stream.concat(
                 IntStream.range(0, row.getItemsCount())
                     .mapToObj(index -> ReviewView.of(row, index, null)),
