@@ -24,9 +24,20 @@ record FlatMemberSync(
     String offeredPackageId,
     @Nullable MemberSync released) {
   static FlatMemberSync of(ByteSpan serialized) {
-    byte[] memberKey =
-        Keys.encode(WireReader.findBytes(serialized, MemberSync.MEMBER_ID_FIELD_NUMBER));
-    var input = new WireReader(WireReader.findBytes(serialized, MemberSync.PACKED_FIELD_NUMBER));
+    ByteSpan memberId = ByteSpan.EMPTY;
+    ByteSpan packed = ByteSpan.EMPTY;
+    String offeredPackageId = "";
+    for (var fields = new WireReader(serialized); fields.nextField(); ) {
+      switch (fields.getFieldNumber()) {
+        case MemberSync.MEMBER_ID_FIELD_NUMBER -> memberId = fields.getBytes();
+        case MemberSync.PACKED_FIELD_NUMBER -> packed = fields.getBytes();
+        case MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER ->
+            offeredPackageId = fields.getBytes().decodeText();
+        default -> {}
+      }
+    }
+    byte[] memberKey = Keys.encode(memberId);
+    var input = new WireReader(packed);
     if (input.isAtEnd()) {
       return convertMessage(memberKey, serialized.parseMessage(MemberSync.parser()));
     }
@@ -39,7 +50,7 @@ record FlatMemberSync(
         visits,
         ActionBatches.unpackCitations(actions),
         actions,
-        WireReader.findBytes(serialized, MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER).decodeText(),
+        offeredPackageId,
         null);
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Continuation;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.storage.ByteSpan;
@@ -8,6 +9,7 @@ import com.cireda.ledger.core.storage.WireWriter;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link MemberState}, written as its number of recommendations, each of them, and its other
@@ -65,6 +67,13 @@ public record FlatState(List<FlatRecommendation> recommendations, ByteSpan other
   public Evaluation parseEvaluation() {
     return WireReader.findBytes(otherFields, MemberState.EVALUATION_FIELD_NUMBER)
         .parseMessage(Evaluation.parser());
+  }
+
+  @Nullable Continuation findContinuation(FlatRecommendation standing) {
+    return new WireReader(otherFields).seekField(MemberState.CONTINUATIONS_FIELD_NUMBER)
+        ? Recommendations.findContinuation(
+            otherFields.parseMessage(MemberState.parser()), standing.ruleId(), standing.version())
+        : null;
   }
 
   /** Returns the index of the rule's recommendation, or -1. */

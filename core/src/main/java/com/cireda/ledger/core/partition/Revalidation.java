@@ -25,6 +25,9 @@ final class Revalidation {
   /** The event of the last package cited; at first the latest event, which most often is that. */
   private FlatEvent cited;
 
+  /** Whether {@link #cited} shows another identity than the state; null until it is compared. */
+  private @Nullable Boolean isIdentityChanged;
+
   /**
    * @param state receives the decisions; null for a member that is not enrolled
    * @param eventFinder returns the member's event of a system time, or null
@@ -91,7 +94,10 @@ final class Revalidation {
         && (shown == null || shown.withdrawal() != null || shown.version() != citation.version())) {
       return createRefusal(Verdict.Reason.UNKNOWN_RECOMMENDATION).build();
     }
-    if (citedState.getIdentityVersion() != state.getIdentityVersion()) {
+    if (isIdentityChanged == null) {
+      isIdentityChanged = citedState.getIdentityVersion() != state.getIdentityVersion();
+    }
+    if (isIdentityChanged) {
       return createRefusal(Verdict.Reason.IDENTITY_CHANGED)
           .setIdentityVersion(state.getIdentityVersion())
           .build();
@@ -129,9 +135,7 @@ final class Revalidation {
 
   private boolean continuesCitation(
       FlatState current, FlatRecommendation standing, FlatCitation citation) {
-    Continuation continuation =
-        Recommendations.findContinuation(
-            current.toMessage(), standing.ruleId(), standing.version());
+    Continuation continuation = current.findContinuation(standing);
     return continuation != null
         && continuation.getFirstVersion() <= citation.version()
         && continuation.getDeviceId().equals(deviceId.decodeText());
@@ -141,17 +145,20 @@ final class Revalidation {
     if (citation.packageNumber() == FlatEvent.NO_PACKAGE) {
       return false;
     }
-    FlatEvent event =
-        cited.systemTime() == citation.packageTime()
-            ? cited
-            : eventFinder.apply(citation.packageTime());
-    if (event == null
-        || event.packageNumber() != citation.packageNumber()
-        || !event.deviceId().equals(deviceId)) {
+    if (cited.systemTime() == citation.packageTime()) {
+      return isCitedPackage(cited, citation);
+    }
+    FlatEvent event = eventFinder.apply(citation.packageTime());
+    if (event == null || !isCitedPackage(event, citation)) {
       return false;
     }
     cited = event;
+    isIdentityChanged = null;
     return true;
+  }
+
+  private boolean isCitedPackage(FlatEvent event, FlatCitation citation) {
+    return event.packageNumber() == citation.packageNumber() && event.deviceId().equals(deviceId);
   }
 
   private FlatDecision createDecision(FlatCitation citation) {

@@ -28,10 +28,12 @@ final class RuleIds {
   private static final Map<String, Integer> NUMBERS =
       Maps.toMap(TABLE, id -> TABLE.indexOf(id) + 1);
 
+  private static final String[] IDS = TABLE.toArray(String[]::new);
+
   private RuleIds() {}
 
   static void writeId(String ruleId, WireWriter output) {
-    int number = NUMBERS.getOrDefault(ruleId, 0);
+    int number = findNumber(ruleId);
     output.appendVarint(number);
     if (number == 0) {
       output.appendDelimited(ByteSpan.ofText(ruleId));
@@ -40,6 +42,16 @@ final class RuleIds {
 
   static String readId(WireReader input) {
     int number = (int) input.readVarint();
-    return number == 0 ? input.readBytes().decodeText() : TABLE.get(number - 1);
+    return number == 0 ? input.readBytes().decodeText() : IDS[number - 1];
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Most ids come from readId, and need no hashing.
+  private static int findNumber(String ruleId) {
+    for (int index = 0; index < IDS.length; index++) {
+      if (IDS[index] == ruleId) {
+        return index + 1;
+      }
+    }
+    return NUMBERS.getOrDefault(ruleId, 0);
   }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * whose package is renewed gets no event, and its row is its latest one.
  */
 final class SyncApplication {
-  private static final int EXPECTED_HEAD_BYTES = 256;
+  /** For the verdicts, and the decisions and visits that the head lacks. */
+  private static final int EXPECTED_GROWTH_BYTES = 96;
 
   /** A member's next event, whose first {@code headLength} bytes are its head. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -206,7 +207,9 @@ final class SyncApplication {
     var next =
         new FlatEvent(
             context.systemTime(), deviceId, packageNumber, sync.visits(), state, ByteSpan.EMPTY);
-    var event = new WireWriter(EXPECTED_HEAD_BYTES + sync.packedActions().getLength());
+    var event =
+        new WireWriter(
+            head.bytes().getLength() + sync.packedActions().getLength() + EXPECTED_GROWTH_BYTES);
     next.writeHead(event);
     int headLength = event.getLength();
     FlatEvent.writeTail(verdicts, sync.packedActions(), event);
