@@ -34,12 +34,12 @@ public record Assignments(List<Assignment> history) {
     if (generation == RELAY_GENERATION) {
       return OptionalLong.of(Long.MAX_VALUE);
     }
-    return isUnrevoked(generation)
-        ? history.stream()
-            .filter(item -> item.credential().getGeneration() > generation)
-            .mapToLong(Assignment::systemTime)
-            .findFirst()
-        : OptionalLong.empty();
+    for (Assignment item : history) {
+      if (item.credential().getGeneration() > generation) {
+        return isUnrevoked(generation) ? OptionalLong.of(item.systemTime()) : OptionalLong.empty();
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Whether the token of {@code generation} was issued, and no revocation has followed. */

@@ -1,15 +1,11 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.MemberEvent;
-import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Ints;
 import java.util.HexFormat;
 
 /** A package id is its system time in hex and its number within the sync, so it locates itself. */
 public final class PackageIds {
   private static final int TIME_LENGTH = 14;
-  private static final CharMatcher LOWER_HEX =
-      CharMatcher.inRange('0', '9').or(CharMatcher.inRange('a', 'f'));
 
   private PackageIds() {}
 
@@ -33,13 +29,30 @@ public final class PackageIds {
    * Returns the number in {@code packageId}, or -1 unless {@link #format} could have written it.
    */
   static int parseNumber(String packageId) {
-    if (!packageId.startsWith("-", TIME_LENGTH)
-        || !LOWER_HEX.matchesAllOf(packageId.substring(0, TIME_LENGTH))) {
+    int digitCount = packageId.length() - TIME_LENGTH - 1;
+    if (digitCount < 1
+        || packageId.charAt(TIME_LENGTH) != '-'
+        || (digitCount > 1 && packageId.charAt(TIME_LENGTH + 1) == '0')) {
       return -1;
     }
-    String digits = packageId.substring(TIME_LENGTH + 1);
-    Integer number = Ints.tryParse(digits);
-    return number != null && number >= 0 && number.toString().equals(digits) ? number : -1;
+    for (int index = 0; index < TIME_LENGTH; index++) {
+      char digit = packageId.charAt(index);
+      if (!isDigit(digit) && (digit < 'a' || digit > 'f')) {
+        return -1;
+      }
+    }
+    long number = 0;
+    for (int index = TIME_LENGTH + 1; index < packageId.length(); index++) {
+      number = 10 * number + packageId.charAt(index) - '0';
+      if (!isDigit(packageId.charAt(index)) || number > Integer.MAX_VALUE) {
+        return -1;
+      }
+    }
+    return (int) number;
+  }
+
+  private static boolean isDigit(char character) {
+    return character >= '0' && character <= '9';
   }
 
   /** Returns whether {@code event} records the issue of {@code packageId} to {@code deviceId}. */

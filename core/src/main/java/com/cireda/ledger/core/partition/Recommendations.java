@@ -70,8 +70,13 @@ public final class Recommendations {
             .anyMatch(fact -> Timeline.isFrom(fact, identifiers));
   }
 
-  /** Returns {@code version} without its evidence, which can take megabytes. */
+  /** Returns {@code version} without its watermarks and its evidence, which can take megabytes. */
   public static RecommendationVersion removeEvidence(RecommendationVersion version) {
-    return version.toBuilder().clearSupporting().clearContradicting().clearCodeNames().build();
+    return version.toBuilder()
+        .clearSupporting()
+        .clearContradicting()
+        .clearCodeNames()
+        .clearWatermarks()
+        .build();
   }
 }

@@ -245,7 +245,7 @@ final class Explainer {
         versionIds.add(id);
       }
     }
-    Iterator<RecommendationVersion> versions = versionReader.streamVersions(versionIds);
+    Iterator<RecommendationVersion> versions = versionReader.streamComparedVersions(versionIds);
     var bySubject = new HashMap<Subject, Explanation>();
     var explanations = new ArrayList<Explanation>();
     for (Subject subject : subjects) {

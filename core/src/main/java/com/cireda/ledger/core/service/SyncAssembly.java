@@ -195,14 +195,12 @@ final class SyncAssembly {
   }
 
   SyncReply buildReply() {
-    Iterator<RecommendationVersion> versions =
-        versionReader.streamVersions(
-            Stream.concat(replacementIds.stream(), unreadVersionIds.stream()).toList());
+    Iterator<RecommendationVersion> successors =
+        versionReader.streamComparedVersions(List.copyOf(replacementIds));
     var replacements = new HashMap<VersionId, RecommendationVersion>();
     replacementIds.forEach(
-        id -> replacements.put(id, Recommendations.removeEvidence(versions.next())));
-    List<PackageView> packages = assemblePackages(versions);
-
+        id -> replacements.put(id, Recommendations.removeEvidence(successors.next())));
+    List<PackageView> packages = assemblePackages(versionReader.streamVersions(unreadVersionIds));
     List<ReviewView> notices =
         noticeReader.needsReads() && !isUploadOnly && unavailableCount.isEmpty()
             ? noticeReader.readNotices()

@@ -8,13 +8,16 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.storage.WireWriter;
 import com.google.common.collect.Iterators;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 
 /** Reads the versions of one request, preferring {@link RecentRows}. For one thread at a time. */
 final class VersionReader {
@@ -25,9 +28,10 @@ final class VersionReader {
   private final RecentRows.Source source;
 
   /** Each key is looked up once, so an eviction cannot cause a read that was not planned. */
-  private final Map<ByteSpan, Optional<byte[]>> rowsByKey = new HashMap<>();
+  private final Map<VersionId, Optional<byte[]>> versionRows = new HashMap<>();
 
-  private final Map<VersionId, RecommendationVersion> parsedVersions = new HashMap<>();
+  private final Map<ByteSpan, Optional<byte[]>> comparedFactRows = new HashMap<>();
+  private final Map<VersionId, RecommendationVersion> comparedVersions = new HashMap<>();
   private int heldBytes;
 
   VersionReader(Snapshot snapshot, RecentRows.Source source) {
@@ -36,46 +40,67 @@ final class VersionReader {
   }
 
   boolean needsRead(VersionId id) {
-    return findRow(id, id.encodeKey()) == null;
+    return findVersionRow(id).isEmpty();
   }
 
   /** As {@link Snapshot#streamVersions}. */
   Iterator<RecommendationVersion> streamVersions(List<VersionId> ids) {
+    return streamVersions(ids, (_, row) -> Messages.parse(RecommendationVersion.parser(), row));
+  }
+
+  /** The same, but a version may lack its watermarks, which are most of the cost of parsing. */
+  Iterator<RecommendationVersion> streamComparedVersions(List<VersionId> ids) {
+    return streamVersions(
+        ids, (id, row) -> comparedVersions.computeIfAbsent(id, _ -> parseWithoutWatermarks(row)));
+  }
+
+  boolean hasComparedFacts(VersionId cited, long withdrawnAt) {
+    return findComparedFactRow(cited, withdrawnAt).isPresent();
+  }
+
+  Optional<List<Fact>> findComparedFacts(VersionId cited, long withdrawnAt) {
+    return findComparedFactRow(cited, withdrawnAt)
+        .map(row -> Messages.parse(ChartBlock.parser(), row).getFactsList());
+  }
+
+  private Iterator<RecommendationVersion> streamVersions(
+      List<VersionId> ids, BiFunction<VersionId, byte[], RecommendationVersion> parser) {
+    if (ids.isEmpty()) {
+      return Collections.emptyIterator();
+    }
     Iterator<RecommendationVersion> stored =
         snapshot.streamVersions(ids.stream().filter(this::needsRead).toList());
     return Iterators.transform(
         ids.iterator(),
-        id -> {
-          byte[] row = findRow(id, id.encodeKey());
-          return row == null
-              ? stored.next()
-              : parsedVersions.computeIfAbsent(
-                  id, _ -> Messages.parse(RecommendationVersion.parser(), row));
-        });
+        id -> findVersionRow(id).map(row -> parser.apply(id, row)).orElseGet(stored::next));
   }
 
-  boolean hasComparedFacts(VersionId cited, long withdrawnAt) {
-    return findRow(cited, RecentRows.encodeWithdrawalKey(cited, withdrawnAt)) != null;
+  private static RecommendationVersion parseWithoutWatermarks(byte[] row) {
+    var kept = new WireWriter(row.length);
+    for (var fields = new WireReader(ByteSpan.of(row)); fields.nextField(); ) {
+      if (fields.getFieldNumber() != RecommendationVersion.WATERMARKS_FIELD_NUMBER) {
+        kept.appendBytes(new ByteSpan(row, fields.getFieldStart(), fields.getOffset()));
+      }
+    }
+    return kept.toSpan().parseMessage(RecommendationVersion.parser());
   }
 
-  Optional<List<Fact>> findComparedFacts(VersionId cited, long withdrawnAt) {
-    return Optional.ofNullable(findRow(cited, RecentRows.encodeWithdrawalKey(cited, withdrawnAt)))
-        .map(row -> Messages.parse(ChartBlock.parser(), row).getFactsList());
+  private Optional<byte[]> findVersionRow(VersionId id) {
+    return versionRows.computeIfAbsent(id, _ -> findRow(id, id.encodeKey()));
   }
 
-  private byte @Nullable [] findRow(VersionId id, byte[] key) {
-    return rowsByKey
-        .computeIfAbsent(
-            ByteSpan.of(key),
-            _ -> {
-              byte[] row =
-                  heldBytes < MAX_HELD_BYTES
-                      ? source.findRow(snapshot.catalog().getPartition(id.memberId()), key)
-                      : null;
-              CacheCounter.RECENT_ROWS.recordLookup(row != null);
-              heldBytes += row == null ? 0 : row.length;
-              return Optional.ofNullable(row);
-            })
-        .orElse(null);
+  private Optional<byte[]> findComparedFactRow(VersionId cited, long withdrawnAt) {
+    byte[] key = RecentRows.encodeWithdrawalKey(cited, withdrawnAt);
+    return comparedFactRows.computeIfAbsent(ByteSpan.of(key), _ -> findRow(cited, key));
+  }
+
+  private Optional<byte[]> findRow(VersionId id, byte[] key) {
+    byte[] row =
+        heldBytes < MAX_HELD_BYTES
+            ? source.findRow(snapshot.catalog().getPartition(id.memberId()), key)
+            : null;
+    CacheCounter.RECENT_ROWS.recordLookup(row != null);
+    heldBytes += row == null ? 0 : row.length;
+    return Optional.ofNullable(row);
   }
 }

@@ -59,13 +59,7 @@ public final class Texts {
   }
 
   private static String checkText(String value, int maxBytes, boolean allowsControlCharacters) {
-    int asciiCount = 0;
-    while (asciiCount < value.length()
-        && value.charAt(asciiCount) >= ' '
-        && value.charAt(asciiCount) <= '~') {
-      asciiCount++;
-    }
-    int byteCount = Math.min(asciiCount, maxBytes);
+    int byteCount = Math.min(countPrintableAscii(value), maxBytes);
     for (int index = byteCount; index < value.length(); ) {
       int codePoint = value.codePointAt(index);
       if (!allowsControlCharacters && Character.isISOControl(codePoint)) {
@@ -82,6 +76,17 @@ public final class Texts {
       index += Character.charCount(codePoint);
     }
     return value;
+  }
+
+  /** Returns the length of the longest prefix of printable ASCII characters. */
+  private static int countPrintableAscii(String value) {
+    int length = value.length();
+    for (int index = 0; index < length; index++) {
+      if ((char) (value.charAt(index) - ' ') > '~' - ' ') {
+        return index;
+      }
+    }
+    return length;
   }
 
   /** Returns one line of Markdown that shows {@code text} literally. */

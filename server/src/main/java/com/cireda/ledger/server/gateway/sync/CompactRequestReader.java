@@ -190,11 +190,15 @@ final class CompactRequestReader {
   private HeldPackage readHeld() throws IOException {
     lastContentTag = 0;
     // A held package has the first two fields of a citation.
-    Action.Builder citation = readCitation().toBuilder();
-    if (citation.getMemberId().isEmpty() || citation.getPackageId().isEmpty()) {
+    SentAction.Citation citation = readCitation();
+    if (citation.hasValidValues() && citation.memberId() != null && citation.packageId() != null) {
+      return new HeldPackage(citation.memberId(), citation.packageId());
+    }
+    Action.Builder checked = citation.toBuilder();
+    if (checked.getMemberId().isEmpty() || checked.getPackageId().isEmpty()) {
       throw new IOException("held[" + held.size() + "] needs a valid member_id and package_id");
     }
-    return new HeldPackage(citation.getMemberId(), citation.getPackageId());
+    return new HeldPackage(checked.getMemberId(), checked.getPackageId());
   }
 
   private List<Action> joinActions(long firstSequence) throws IOException {
