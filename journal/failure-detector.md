@@ -99,3 +99,12 @@ Not solved:
 - In B, recomputation after the backfill lasted over four minutes, and each fault followed the previous node's return by under a minute. Lack of CPU time is the probable cause; no profile was taken.
 - The detector is no shorter. Only the tails' rebalancing timer was removed, and the other heuristics were not measured one by one.
 - A trial on one machine was abandoned at a load average of 185, so this round has no local figures.
+
+## A silent third of the gateways
+
+In scenario `sites` the p99 stayed at 745 to 810 ms for the whole outage of a zone, and the worst wait at its loss was 3.9 s. The first guess was the 500 ms by which a slow node
+delays handshakes. The cause was the client: its delays doubled with each silent gateway. One sync in 84 meets all three of nine, and waited 100, 200 and 400 ms.
+A sync in flight at the loss was hedged after 0.9 s, one time in four to another silent gateway, and then waited 1.8 s for that handshake.
+
+The delays now double only beyond a third of the gateways, and a hedge gets the reply's delay only once it has connected. The first handshake has 60 ms instead of 90, and
+those after a silent gateway 20 ms, each plus two usual handshakes and four round trips. A sync through the farther zone takes 150 ms, which leaves 100 ms of the goal for this.

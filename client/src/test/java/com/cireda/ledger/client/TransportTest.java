@@ -26,6 +26,8 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -157,6 +159,25 @@ class TransportTest {
       try (Socket socket = paused.accept()) {
         socket.setSoTimeout(30_000);
         assertThatCode(socket.getInputStream()::readAllBytes).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  /** With doubling delays, a request that meets all three silent gateways would time out. */
+  @Test
+  void silentThirdOfTheGatewaysIsBypassedWithoutDoublingDelays() throws Exception {
+    try (var paused = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+      var gateways = new ArrayList<>(Collections.nCopies(6, startHealthyGateway()));
+      gateways.addAll(
+          Collections.nCopies(3, URI.create("https://127.0.0.1:" + paused.getLocalPort())));
+      var options =
+          createOptions(gateways.toArray(URI[]::new))
+              .withFailover(Duration.ofSeconds(90), Duration.ZERO)
+              .withTimeouts(Duration.ofHours(1), Duration.ofSeconds(50));
+      try (var transport = new Transport(options)) {
+        var replies = Stream.generate(() -> transport.send(WRITE)).limit(300).toList();
+
+        assertThat(replies).allMatch(reply -> reply.join().status() == 200);
       }
     }
   }

@@ -55,6 +55,13 @@ final class Call {
   /** One for an exchange, and up to three for the retransmission of a lost packet. */
   private static final int HEDGE_ROUND_TRIP_COUNT = 4;
 
+  /**
+   * The shares of the hedge delay for the first handshake, and for those after a silent gateway.
+   */
+  private static final int FIRST_CONNECT_DIVISOR = 15;
+
+  private static final int FURTHER_CONNECT_DIVISOR = 45;
+
   /** This request's state at one gateway. */
   private static final class Target {
     final int index;
@@ -177,11 +184,7 @@ final class Call {
       long dueMillis =
           Math.max(Math.max(next.get().notBeforeMillis, hedgeAtMillis), getLinkIdleMillis());
       if (dueMillis <= nowMillis) {
-        long delayMillis =
-            hasConnection()
-                ? hedgeDelayMillis
-                : Math.min(hedgeDelayMillis, getConnectDelayMillis());
-        hedgeAtMillis = nowMillis + (delayMillis << inFlightCount) + getLinkDelayMillis();
+        hedgeAtMillis = nowMillis + computeHedgeDelayMillis(inFlightCount) + getLinkDelayMillis();
         startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
@@ -192,6 +195,23 @@ final class Call {
         connector
             .getEventLoop()
             .schedule(this::scheduleAttempts, wakeMillis - nowMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Returns how long the attempt that starts now has for its handshake or reply. The delay doubles
+   * only beyond a third of the gateways, because that many are silent while one of three zones is
+   * lost.
+   */
+  private long computeHedgeDelayMillis(long inFlightCount) {
+    long doublingCount = inFlightCount + 1 - Math.ceilDiv(targets.size(), 3);
+    if (inFlightCount > 0 && doublingCount <= 0) {
+      return Math.min(hedgeDelayMillis, getConnectDelayMillis(FURTHER_CONNECT_DIVISOR));
+    }
+    long delayMillis =
+        hasConnection()
+            ? hedgeDelayMillis
+            : Math.min(hedgeDelayMillis, getConnectDelayMillis(FIRST_CONNECT_DIVISOR));
+    return delayMillis << Math.max(0, doublingCount);
   }
 
   /** Returns until when the link alone explains the silence of the attempts that have sent. */
@@ -214,11 +234,11 @@ final class Call {
   }
 
   /** Returns how long a handshake may take on this link before a second gateway is tried. */
-  private long getConnectDelayMillis() {
+  private long getConnectDelayMillis(int divisor) {
     Optional<Long> usualMillis = gateways.findUsualHandshakeMillis();
     return usualMillis.isEmpty() && !hasMeasuredLink
         ? hedgeDelayMillis
-        : hedgeDelayMillis / 10 + 2 * usualMillis.orElse(0L);
+        : hedgeDelayMillis / divisor + 2 * usualMillis.orElse(0L);
   }
 
   /** Returns when the attempts that have sent can no longer be filling the link. */
@@ -324,7 +344,7 @@ final class Call {
 
     hedgeAtMillis =
         getElapsedMillis()
-            + Math.min(getConnectDelayMillis(), hedgeDelayMillis)
+            + Math.min(getConnectDelayMillis(FIRST_CONNECT_DIVISOR), hedgeDelayMillis)
             + getLinkDelayMillis();
     scheduleAttempts();
   }
@@ -360,6 +380,12 @@ final class Call {
     if (!hasConnection()) {
       gateways.recordHandshake(handshakeMillis);
       hedgeAtMillis = getElapsedMillis() - handshakeMillis + hedgeDelayMillis;
+    } else {
+      long sentCount = targets.stream().filter(Target::hasSent).count();
+      hedgeAtMillis =
+          Math.max(
+              hedgeAtMillis,
+              getElapsedMillis() - handshakeMillis + (hedgeDelayMillis << sentCount));
     }
     CompletableFuture<Boolean> permit = new CompletableFuture<>();
     target.progress = progress;
