@@ -45,10 +45,12 @@ A, B, C are three voters; AB, CD, E are the zones of five. The lost voters do no
 | AB cut off; C lost; AB returns | serves | serves |
 | AB cut off; CD, or D and E, lost; AB returns | serves | **operator** |
 | 2+2 voters: A lost; B restarts | vouch | serves |
-| A non-voter is dead, or a zone whose votes have moved; all others restart together | serves | serves after 10 s ([why](two-rolled-back-disks.md#the-rule)) |
+| A non-voter or a zone has been dead for 5 minutes; all others restart together | serves | serves after 10 s |
+| All nodes lose power; a non-voter does not return | serves | **vouch** ([why](two-rolled-back-disks.md#the-rule)) |
 | A lost; B's polls of C fail for a moment while B stops gracefully | serves | serves |
 
-Both new operator steps follow the simultaneous loss of voters in two zones: two of three, or four of five. Neither is needed if a witness returns, even restarted.
+That vouch is the one exception to the goal of no new operator: the alternative loses acknowledged writes.
+The other two new operator steps follow the simultaneous loss of voters in two zones: two of three, or four of five. Neither is needed if a witness returns, even restarted.
 
 ## What the first sketch missed
 

@@ -55,7 +55,9 @@ every current voter had caught up. Only a reading in which a removed voter must 
 | Wait only if the logs' ends show a rollback | Rejected. They can show one rollback, which is harmless and needed no operator, but never two |
 | Trust a restart that is shorter than `deadNodeTimeoutSeconds` | Rejected. It makes safety depend on wall clocks, and a longer power cut would still wait |
 | Load a second copy of the known voters from outside `dataDir` | Rejected. After a deliberate restore of all disks, its position would outrank every later change |
-| Wait for the nodes that such a copy names, and 10 s for any other | Chosen |
+| Wait for the nodes that such a copy names, and 10 s for any other | Built in f0bc4b85. It needs no more operators than 0.3.0, but a model reviewer showed that it reopens the loss for any snapshot of a volume, since the copy is on the same one by default |
+| Promote a node that was dead only once every voter has stored its return | Rejected. A repaired spare could not replace a dead voter, and a second failure would then stop the cluster for good |
+| That copy, and a wait for every configured node that was not already dead or removed | Chosen |
 
 ### Why a rule needs something that does not roll back
 
@@ -72,25 +74,32 @@ The same argument keeps the wait for a dead *voter*, which 0.3.0 has too: it may
 
 Each node copies its known voters to `voterRecordFile`, after writing the original. Without a rollback the copy is never the newer one, so it never causes a wait.
 A newer copy proves a rollback, and its voters are awaited without a timeout. One voter's copy suffices, because its reply carries the nodes that it awaits.
-The other configured nodes get 10 s, which covers a rollback of whole machines when any informed node starts with them.
+
+Each node also stores which configured nodes were removed, or silent for `deadNodeTimeoutSeconds`, while it followed the log. One reply clears the mark. Restarted voters wait for
+any node that one of them has not marked, and 10 s for the others. The marks need no agreement, because the loss depends only on what the old disks held.
+A disk of an earlier release counts as having marked all, so the upgrade needs no new step.
 
 | Sequence, ending in a restart of all running nodes | 0.3.0 | 46f7b74e | Now |
 |---|---|---|---|
-| A non-voter is dead, or was removed and is still in `node.json` | serves | vouch | serves after 10 s |
+| A non-voter has been dead for 5 minutes, or was removed and is still in `node.json` | serves | vouch | serves after 10 s |
 | A node or zone is dead, and its votes have moved | serves | vouch | serves after 10 s |
+| A non-voter dies in the power cut, or in the 5 minutes before it | serves | vouch | **vouch** |
 | A current voter is dead | vouch | vouch | vouch |
-| Case 2; `dataDir` rolled back | **loss** | waits for D | waits for D |
-| Case 2; `dataDir` rolled back; D is in no `node.json` of theirs | **loss** | **loss** | waits for D |
-| Case 2; whole machines rolled back; another informed node starts within 10 s | **loss** | waits for D | waits for D |
-| Case 2; whole machines rolled back; no informed node starts | **loss** | waits for D if `node.json` listed it; otherwise **loss** | **loss** (K2) |
+| Case 2; only `dataDir` is rolled back | loss | waits for D; loss if no `node.json` lists it | waits for D |
+| Case 2; whole volumes are rolled back to a time when D ran | loss | waits for D | waits for D |
+| The same, to a time when D was dead | loss | waits for D | **loss** (K2), unless an informed node replies within 10 s |
+| The same, to a time before D was configured | loss | loss | loss (K2), with the same exception |
 
-The last row is the price of the first two. By default the record lies beside `dataDir`, so a snapshot of the volume with both is a whole machine in this sense.
+The third row is case 1, and the sixth is case 2: one of them had to give, and safety comes first. The first and the seventh row are the same pair while D is dead.
+There the wait would be the rule, since a long outage of one node or zone would make every power cut need an operator, and the loss needs a node that was dead to return and replace another.
 
 ### The model
 
 The model now has the record, and a third assumption: any disks may roll back while one current voter keeps every committed entry. Its new schedules alternate changes of voters
 with power cuts, at which most nodes return to one earlier moment. On six layouts of four to seven nodes, 30,000 such schedules and 30,000 of single random actions lost nothing.
 Without the record, 48 to 96 of each layout's first 1,000 power-cut schedules lost an entry, with no script. Without rollbacks the record never named a node.
+With the record lost too, and random marks, 12,000 power-cut schedules lost nothing, given that no disk returns to a time when it had marked a later voter.
+Without the wait for unmarked nodes, 34 to 106 of each layout's first 1,000 did.
 The 10 s wait is not modelled; `TwoRolledBackDisksTest` has it.
 
 The first schedules diverged once in 2,000, for another reason. A whole election quorum was rolled back and its terms were used again; a later restore then moved one disk *forward*, to an abandoned copy

@@ -3,6 +3,7 @@ package com.cireda.ledger.log;
 import com.cireda.ledger.io.rpc.Peer;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,12 @@ public interface NodeMonitor {
 
   /** Sets the nodes that are polled besides the voters. */
   void setMembers(List<Peer> members);
+
+  /**
+   * States that all other nodes are dead or removed, so that a restart of most voters need not wait
+   * for them. Call it only while this node follows the log.
+   */
+  void setLiveNodes(Set<String> nodeIds);
 
   /** Replaces what this node's replies carry. The array must not be modified. */
   void publishAttachment(byte[] attachment);

@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,7 @@ public final class ClusterView implements NodeMonitor {
   private final List<Peer> initialVoters;
   private final ClusterLayout layout;
   private final KnownVoters knownVoters;
+  private final DeadNodes deadNodes;
   private final ClusterClock clock;
   private final ConnectionPool connections;
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
@@ -103,6 +105,7 @@ public final class ClusterView implements NodeMonitor {
     this.initialVoters = config.initialVoters();
     this.layout = config.layout();
     this.knownVoters = knownVoters;
+    this.deadNodes = new DeadNodes(config);
     this.clock = new ClusterClock(config.clock());
     this.connections = new ConnectionPool(transport, REPORT_LIFETIME);
   }
@@ -154,6 +157,17 @@ public final class ClusterView implements NodeMonitor {
   @Override
   public void setMembers(List<Peer> members) {
     this.members = List.copyOf(members);
+  }
+
+  @Override
+  public void setLiveNodes(Set<String> nodeIds) {
+    var liveIds = new HashSet<>(nodeIds);
+    liveIds.addAll(findNodeIds(_ -> true));
+    deadNodes.markAllExcept(liveIds);
+  }
+
+  public DeadNodes getDeadNodes() {
+    return deadNodes;
   }
 
   @Override
@@ -380,6 +394,7 @@ public final class ClusterView implements NodeMonitor {
     witness.updateVoters(Protos.listMembers(knownVoters.getVoterSet()));
     witness.recordReply(status, requestedNanos);
     raiseCommittedIndex(status.getAppliedIndex());
+    deadNodes.recordReply(status.getNodeId());
     Contact contact = getContact(status.getNodeId());
     contact.report =
         StatusReport.create(peer, status, requestedNanos, receivedNanos, contact.report);

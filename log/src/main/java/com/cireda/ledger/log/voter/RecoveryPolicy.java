@@ -213,7 +213,8 @@ final class RecoveryPolicy {
       return new Decision.Wait(
           "replies from the nodes "
               + awaitedIds
-              + ", for a few seconds, because most log voters have restarted");
+              + ", because most log voters have restarted and cannot determine whether these have replaced them"
+              + (isEmpty(own) ? "" : VOUCH_HINT));
     }
     return new Decision.Proceed(terms);
   }

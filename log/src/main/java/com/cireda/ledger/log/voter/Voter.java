@@ -45,8 +45,8 @@ public final class Voter implements AutoCloseable {
   /** How long after a leader's last request a node outside the voter set keeps its copy. */
   private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How long after its start a run waits for non-voters, which may know of later voters. */
-  private static final long NON_VOTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** How long after its start a run waits even for dead nodes, which may have returned. */
+  private static final long DEAD_NODE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Long enough to notice that a voter has just become silent, and to exclude it. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
@@ -145,9 +145,10 @@ public final class Voter implements AutoCloseable {
       status.addAllForgottenVoterIds(
           RecoveryPolicy.listSilentNonVoters(
               view.getKnownVoters().listForgottenVoters(), voters, repliedIds));
-      if (nanoClock.getAsLong() - run.getStartNanos() < NON_VOTER_TIMEOUT_NANOS) {
+      if (run.getGate().getTerms() == null) {
         status.addAllAwaitedNodeIds(
-            RecoveryPolicy.listSilentNonVoters(config.layout().nodes(), voters, repliedIds));
+            RecoveryPolicy.listSilentNonVoters(
+                listAwaitedNodes(run, status.getLastEntry()), voters, repliedIds));
       }
     }
     return status
@@ -164,6 +165,14 @@ public final class Voter implements AutoCloseable {
                     || status.getLastEntry().getIndex() < commitMark))
         .setDamaged(!status.getRecovered() && directory.hasDamagedCopy())
         .build();
+  }
+
+  /** An empty disk does not know which nodes are dead, and leaves that to the other voters. */
+  private List<Peer> listAwaitedNodes(VoterRun run, LogPosition lastEntry) {
+    if (nanoClock.getAsLong() - run.getStartNanos() < DEAD_NODE_WAIT_NANOS) {
+      return config.layout().nodes();
+    }
+    return lastEntry.getIndex() < 0 ? List.of() : view.getDeadNodes().listLiveNodes();
   }
 
   /** Returns the status for the reply to a poll, with this voter's exclusion. */
@@ -287,6 +296,7 @@ public final class Voter implements AutoCloseable {
     RaftSession current = getSession();
     retainedBytes = directory.countRaftBytes();
     try {
+      view.getDeadNodes().saveNodeIds();
       view.getKnownVoters().saveVoterSet();
       if (state instanceof VoterState.Voting) {
         view.getKnownVoters().resetRecord(); // Retries a failed write.

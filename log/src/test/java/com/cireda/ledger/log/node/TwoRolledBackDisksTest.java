@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.leader.LogAppender;
@@ -46,6 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two disks roll back, while a third voter of the same quorum keeps its disk and is down. */
+@Tag("slow")
 class TwoRolledBackDisksTest {
   private static final String APPEND_HOOK = "RaftServerImpl.appendEntries";
   private static final String TEXT = "acknowledged entry";
@@ -128,7 +131,6 @@ class TwoRolledBackDisksTest {
   }
 
   @Test
-  @Tag("slow")
   void coldStartNeedsNoReplyFromANodeWhoseAdditionFailed() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
       cluster.startNodes(0, 1, 2);
@@ -142,6 +144,7 @@ class TwoRolledBackDisksTest {
             () -> view.getKnownVoters().getSavedAnnouncement().getAddedCount() == 0);
       }
 
+      markDead(cluster, List.of(0, 1, 2), 3); // It is no member.
       cluster.crashNodes(0, 1, 2);
       cluster.startNodes(0, 1, 2);
 
@@ -193,9 +196,10 @@ class TwoRolledBackDisksTest {
 
   /** n3 is the only member of the later quorums that has kept its disk. */
   @Test
-  @Tag("slow")
   void replacedVoterAndTwoOldDisksDoNotCommitWithoutItsOnlyReplacement() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      cluster.crashNodes(3);
+      markDead(cluster, List.of(0, 1, 2), 3); // So only the records name it.
       Map<String, Receipt> expected = replaceVoterAndRollBack(cluster, 0, 1, 3);
       cluster.startNodes(0, 1, 2);
 
@@ -213,7 +217,10 @@ class TwoRolledBackDisksTest {
       cluster.getLog(0).submitBarrier().join();
       cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3));
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
-      cluster.crashNodes(0, 1, 3, 4);
+      cluster.crashNodes(4);
+      markDead(cluster, List.of(0, 1, 3), 2, 4);
+      cluster.crashNodes(0, 1, 3);
+      cluster.wipeDisk(1);
 
       cluster.startNodes(0, 1, 3);
 
@@ -231,6 +238,7 @@ class TwoRolledBackDisksTest {
         cluster.getLog(node).vouchForDisk();
       }
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "later entry", 10);
+      markDead(cluster, List.of(0, 1, 2), 3);
 
       cluster.crashNodes(0, 1, 2);
       cluster.startNodes(0, 1, 2);
@@ -240,24 +248,61 @@ class TwoRolledBackDisksTest {
   }
 
   @Test
-  void oldDisksWithoutRecordsWaitForANodeThatStartsLater() throws Exception {
+  void oldDisksWithoutRecordsWaitForTheLaterVoterWithoutATimeout() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
       Map<String, Receipt> expected = replaceVoterAndRollBack(cluster, 0, 1, 3);
       deleteVoterRecords(cluster);
       cluster.startNodes(0, 1, 2);
 
-      cluster.waitUntilWaitingFor(0, "[n3], for a few seconds");
+      assertThat(cluster.getLog(0).submitBarrier()).failsWithin(Duration.ofSeconds(15));
+      cluster.waitUntilWaitingFor(0, "[n3], because most log voters have restarted");
       cluster.startNodes(3);
 
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
   }
 
-  /** Nothing that the three nodes can read differs from a power cut that n3 did not survive. */
+  @Test
+  void restartedVotersCommitWithoutANodeThatDiedWithThemAfterAVouchOnAMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+      cluster.crashNodes(0, 1, 2, 3);
+      cluster.startNodes(0, 1, 2);
+      for (int node = 0; node < 3; node++) {
+        cluster.waitUntilWaitingFor(node, "replies from the nodes [n3]");
+      }
+
+      cluster.getLog(0).vouchForDisk();
+      assertNoCommit(cluster.getLog(0));
+      cluster.getLog(1).vouchForDisk();
+
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void disksOfAnEarlierReleaseCommitWithoutADeadNonVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+      markDead(cluster, List.of(0, 1, 2));
+      cluster.crashNodes(0, 1, 2, 3);
+      for (int node = 0; node < 3; node++) {
+        Files.delete(cluster.getDirectory(node).resolve("dead-nodes"));
+      }
+
+      cluster.startNodes(0, 1, 2);
+
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
+    }
+  }
+
+  /** Nothing that the three nodes can read differs from a power cut while n3 was still dead. */
   @Test
   @KnownIssue("K2")
-  void oldDisksWithoutRecordsDoNotCommitWithoutTheLaterVoter() throws Exception {
+  void oldDisksWithoutRecordsDoNotCommitWithoutAVoterThatTheyHadSeenDead() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      cluster.crashNodes(3);
+      markDead(cluster, List.of(0, 1, 2), 3);
       var _ = replaceVoterAndRollBack(cluster, 0, 1, 3);
       deleteVoterRecords(cluster);
       cluster.startNodes(0, 1, 2);
@@ -351,6 +396,9 @@ class TwoRolledBackDisksTest {
     cluster.startNodes(0, 1, 2);
     cluster.waitUntilHealthy();
     cluster.crashNodes(2);
+    if (cluster.getLog(3) == null) {
+      cluster.startNodes(3);
+    }
     cluster.getLog(0).submitBarrier().join();
     cluster.getLog(0).setVoters(cluster.getPeers(voters));
     Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
@@ -426,6 +474,28 @@ class TwoRolledBackDisksTest {
         followerId + " acknowledges the entry",
         () -> appender.getFollower().getMatchIndex() >= textIndex.get());
     ((Executor) readField(appender, "stream", "eventLoop")).execute(resumption::join);
+  }
+
+  /** Does for the {@code observers} what their servers do after the dead-node timeout. */
+  private static void markDead(TestCluster cluster, List<Integer> observers, int... deadNodes)
+      throws IOException {
+    List<Peer> deadPeers = cluster.getPeers(deadNodes);
+    Set<String> liveIds =
+        cluster.createConfig(0).layout().nodes().stream()
+            .filter(peer -> !deadPeers.contains(peer))
+            .map(Peer::nodeId)
+            .collect(Collectors.toSet());
+    for (int node : observers) {
+      var view = (ClusterView) cluster.getLog(node).getMonitor();
+      TestCluster.waitUntil(
+          "the last replies of the dead nodes have expired",
+          () -> {
+            view.setLiveNodes(liveIds);
+            return view.getDeadNodes().listLiveNodes().size() == liveIds.size();
+          });
+      view.getDeadNodes().saveNodeIds();
+      view.getKnownVoters().saveVoterSet();
+    }
   }
 
   private static void deleteVoterRecords(TestCluster cluster) throws IOException {

@@ -36,7 +36,16 @@ final class ModelNode {
     }
   }
 
-  record Disk(ModelEntry log, long term, @Nullable Peer votedFor, Knowledge knowledge) {}
+  record Disk(
+      ModelEntry log,
+      long term,
+      @Nullable Peer votedFor,
+      Knowledge knowledge,
+      Set<Peer> deadPeers) {
+    Disk(ModelEntry log, long term, @Nullable Peer votedFor, Knowledge knowledge) {
+      this(log, term, votedFor, knowledge, Set.of());
+    }
+  }
 
   /** The reply to a poll; see {@link #earlyReporters}. */
   record Reply(NodeStatus status, long requestedNanos, boolean isEarly) {}
@@ -72,6 +81,11 @@ final class ModelNode {
   /** The nodes whose reports were requested while a candidate still counted this node's vote. */
   final Set<Peer> earlyReporters = new HashSet<>();
 
+  final Set<Peer> deadPeers = new HashSet<>();
+
+  /** Empty unless the model covers the wait for the nodes that are not dead. */
+  List<Peer> configuredPeers = List.of();
+
   /** Not empty on a candidate. */
   final Set<Peer> votes = new HashSet<>();
 
@@ -92,12 +106,13 @@ final class ModelNode {
     log = disk.log();
     term = disk.term();
     votedFor = disk.votedFor();
+    deadPeers.addAll(disk.deadPeers());
     savedKnowledge = disk.knowledge();
     knowledge = savedKnowledge.mergeWith(new Knowledge(log, savedKnowledge.announcement()));
   }
 
   Disk getDisk() {
-    return new Disk(log, term, votedFor, savedKnowledge);
+    return new Disk(log, term, votedFor, savedKnowledge, Set.copyOf(deadPeers));
   }
 
   void setLog(ModelEntry newLog) {
@@ -117,10 +132,23 @@ final class ModelNode {
     VoterSet known = knowledge.toVoterSet();
     return gate.isRecovered()
         ? List.of()
-        : RecoveryPolicy.listSilentNonVoters(
-            VoterRecord.listForgottenVoters(recordedVoters, known),
-            known,
-            reports.keySet().stream().map(Peer::nodeId).collect(Collectors.toSet()));
+        : listSilentNonVoters(VoterRecord.listForgottenVoters(recordedVoters, known));
+  }
+
+  private List<String> listAwaitedNodeIds() {
+    return gate.getTerms() != null || log.index < 0
+        ? List.of()
+        : listSilentNonVoters(
+            configuredPeers.stream()
+                .filter(other -> !other.equals(peer) && !deadPeers.contains(other))
+                .toList());
+  }
+
+  private List<String> listSilentNonVoters(List<Peer> peers) {
+    return RecoveryPolicy.listSilentNonVoters(
+        peers,
+        knowledge.toVoterSet(),
+        reports.keySet().stream().map(Peer::nodeId).collect(Collectors.toSet()));
   }
 
   void stepDown() {
@@ -154,6 +182,7 @@ final class ModelNode {
         .setLastEntry(log.position)
         .setRecovered(gate.isRecovered())
         .setLeader(isReadyLeader())
+        .addAllAwaitedNodeIds(listAwaitedNodeIds())
         .addAllForgottenVoterIds(listForgottenVoterIds())
         .build();
   }

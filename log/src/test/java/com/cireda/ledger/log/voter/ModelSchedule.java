@@ -158,7 +158,7 @@ final class ModelSchedule {
    * Alternates changes of voters with restarts of all nodes. If {@code rollsBack}, each node then
    * has either its current disk or the one from the start of an earlier episode.
    */
-  void runRandomPowerCuts(int episodeCount, boolean rollsBack) {
+  void runRandomPowerCuts(int episodeCount, boolean rollsBack, boolean marksDeadNodes) {
     List<List<Disk>> snapshots = new ArrayList<>();
     for (int count = 0; count < episodeCount && !model.hasDiverged(); count++) {
       snapshots.add(
@@ -180,6 +180,11 @@ final class ModelSchedule {
       Stream.of(RECOVERY_ROUNDS, COMMIT_ROUNDS, RECOVERY_ROUNDS, CHANGE_ROUNDS)
           .flatMap(List::stream)
           .forEach(action -> runRound(action, 32));
+      if (marksDeadNodes && random.nextBoolean()) {
+        IntStream.range(0, nodeCount)
+            .filter(index -> model.getNode(index).gate.isRecovered() && reachesLeader(index))
+            .forEach(index -> model.getNode(index).deadPeers.addAll(listDisconnectedPeers(index)));
+      }
     }
   }
 

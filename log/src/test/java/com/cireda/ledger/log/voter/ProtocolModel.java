@@ -60,8 +60,10 @@ final class ProtocolModel {
     IGNORED_LEASE,
     /** A voter starts an exclusion while one with other witnesses still binds it. */
     OVERLAPPING_EXCLUSIONS,
-    /** The voter record is lost with the disk, which is the known issue K2. */
-    NO_VOTER_RECORD
+    /** Recovery ignores the voter record. */
+    NO_VOTER_RECORD,
+    /** Recovery needs no reply from a configured node, even if that was not dead. */
+    NO_CONFIGURED_WAIT
   }
 
   /** Which disks may roll back. */
@@ -73,8 +75,13 @@ final class ProtocolModel {
      * while two voters replace the third, which this mode omits.
      */
     CURRENT_MAJORITY,
-    /** Any disks, while one current voter keeps every committed entry. */
-    ONE_COPY
+    /** Any disks, while one current voter keeps every committed entry. All nodes count as dead. */
+    ONE_COPY,
+    /**
+     * As {@link #ONE_COPY}, but the voter records are lost too, and nodes are marked as dead. No
+     * disk returns to a time when it had marked a node that has since become a voter, which is K2.
+     */
+    WHOLE_VOLUME
   }
 
   static final long LEASE_NANOS = 10_000;
@@ -364,8 +371,11 @@ final class ProtocolModel {
   /** Restarts the node from {@code disk}, unless the assumption excludes that rollback. */
   void restartNode(ModelNode node, Disk disk) {
     var restarted = new ModelNode(node.peer, ++logicalTime, disk);
-    if (mutant != Mutant.NO_VOTER_RECORD) {
-      restarted.recordedVoters = node.recordedVoters;
+    if (assumption != Assumption.WHOLE_VOLUME) {
+      restarted.recordedVoters =
+          mutant == Mutant.NO_VOTER_RECORD ? restarted.recordedVoters : node.recordedVoters;
+    } else if (mutant != Mutant.NO_CONFIGURED_WAIT) {
+      restarted.configuredPeers = peers;
     }
     int index = peers.indexOf(node.peer);
     nodes.set(index, restarted);
@@ -374,7 +384,7 @@ final class ProtocolModel {
       var logs = new ArrayList<>(losses.getOrDefault(node.peer, List.of()));
       logs.add(node.log);
       losses.put(node.peer, logs);
-      if (violatesAssumption(losses)) {
+      if (violatesAssumption(losses) || hasMarkedLaterVoter(disk)) {
         nodes.set(index, node);
         return;
       }
@@ -399,6 +409,7 @@ final class ProtocolModel {
           new ModelNode(
               node.peer, ++logicalTime, new Disk(emptyDisk.log(), 0, null, node.knowledge));
       removed.recordedVoters = node.recordedVoters;
+      removed.configuredPeers = node.configuredPeers;
       nodes.set(peers.indexOf(node.peer), removed);
     }
   }
@@ -432,6 +443,7 @@ final class ProtocolModel {
     if (reply == null) {
       return;
     }
+    caller.deadPeers.remove(callee);
     caller.witness.recordReply(reply.status(), reply.requestedNanos());
     runUnchecked(() -> caller.exclusions.releaseEnded(List.of(reply.status()), logicalTime));
     caller.reports.compute(
@@ -523,11 +535,20 @@ final class ProtocolModel {
     node.knowledge = node.knowledge.mergeWith(new Knowledge(node.log, announcement));
   }
 
+  private boolean hasMarkedLaterVoter(Disk disk) {
+    return IntStream.rangeClosed(
+            Math.min(Math.max(0, disk.log().index), committed.index), committed.index)
+        .mapToObj(committed::getPrefix)
+        .anyMatch(entry ->
+            disk.deadPeers().stream()
+                .anyMatch(peer -> entry.hasMember(peer) && !disk.log().hasMember(peer)));
+  }
+
   private boolean violatesAssumption(Map<Peer, List<ModelEntry>> losses) {
     return switch (assumption) {
       case A2 -> losesCurrentMajority(losses.keySet()) || losesStoredEntry(losses);
       case CURRENT_MAJORITY -> losesCurrentMajority(losses.keySet());
-      case ONE_COPY ->
+      case ONE_COPY, WHOLE_VOLUME ->
           nodes.stream()
               .noneMatch(node ->
                   committed.voters.contains(node.peer)

@@ -282,7 +282,23 @@ class ProtocolModelTest {
         .isTrue();
   }
 
-  /** So a restart without a rollback waits for no node that 0.3.0 did not wait for. */
+  @ParameterizedTest
+  @CsvSource({"4, 3", "6, 5"})
+  void oldVolumesLoseACommittedEntryOnlyWithoutTheWaitForConfiguredNodes(
+      int nodeCount, int voterCount) {
+    assertThat(
+            findDivergingSeeds(
+                SEED_COUNT / 4,
+                seed -> runVolumeRollbacks(nodeCount, voterCount, Mutant.NONE, seed)))
+        .isEmpty();
+    assertThat(
+            LongStream.range(0, 2_000)
+                .mapToObj(seed ->
+                    runVolumeRollbacks(nodeCount, voterCount, Mutant.NO_CONFIGURED_WAIT, seed))
+                .anyMatch(ProtocolModel::hasDiverged))
+        .isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"4, 3, false", "4, 3, true", "6, 5, false", "6, 5, true"})
   void voterRecordAwaitsANodeOnlyAfterARollback(int nodeCount, int voterCount, boolean rollsBack) {
@@ -296,7 +312,14 @@ class ProtocolModelTest {
   private static ProtocolModel runPowerCuts(
       int nodeCount, int voterCount, Mutant mutant, boolean rollsBack, long seed) {
     var model = new ProtocolModel(nodeCount, voterCount, Assumption.ONE_COPY, mutant);
-    new ModelSchedule(model, seed).runRandomPowerCuts(EPISODE_COUNT / 2, rollsBack);
+    new ModelSchedule(model, seed).runRandomPowerCuts(EPISODE_COUNT / 2, rollsBack, false);
+    return model;
+  }
+
+  private static ProtocolModel runVolumeRollbacks(
+      int nodeCount, int voterCount, Mutant mutant, long seed) {
+    var model = new ProtocolModel(nodeCount, voterCount, Assumption.WHOLE_VOLUME, mutant);
+    new ModelSchedule(model, seed).runRandomPowerCuts(EPISODE_COUNT / 2, true, true);
     return model;
   }
 

@@ -65,6 +65,10 @@ public final class ReportExchange implements AutoCloseable {
     var knownIds = new HashSet<>(Set.of(nodeId));
     members.stream().map(Member::id).filter(knownIds::add).forEach(this::collectReport);
     reports.retainNodes(knownIds);
+    if (replicas.isCaughtUp() && replicas.isReceivingEntries() && !members.isEmpty()) {
+      knownIds.removeIf(reports::isDead);
+      log.getMonitor().setLiveNodes(knownIds);
+    }
   }
 
   /** Returns whether the log is full. No node is ready then, and ticks would exhaust the heap. */

@@ -2,7 +2,9 @@ package com.cireda.ledger.server.gateway;
 
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -38,6 +40,7 @@ class TwoNodeStatusTest {
   private List<NodeAddress> addresses;
   private TestCertificate certificate;
   private HttpClient client;
+  private int deadNodeTimeoutSeconds = 300;
 
   @BeforeEach
   void startVoter() throws Exception {
@@ -140,6 +143,31 @@ class TwoNodeStatusTest {
     waitForResponse(createRequest("/v1/status", token), 401);
   }
 
+  @Test
+  void voterStoresThatANodeIsDeadUntilItReplies() throws Exception {
+    nodes.removeLast().close();
+    deadNodeTimeoutSeconds = 1;
+    startNode(addresses.getFirst(), SECRET);
+    startNode(addresses.getLast(), SECRET);
+    var _ = waitForStatus(TwoNodeStatusTest::isReady);
+    waitUntilDeadNodesAre("");
+
+    nodes.removeLast().close();
+    waitUntilDeadNodesAre("n2");
+
+    startNode(addresses.getLast(), SECRET);
+    waitUntilDeadNodesAre("");
+  }
+
+  private void waitUntilDeadNodesAre(String expected) {
+    Path file = directory.resolve("n1/log/dead-nodes");
+    var _ =
+        POLLING.waitForValue(
+            "n1 has stored the dead nodes '" + expected + "'",
+            () -> assertDoesNotThrow(() -> ChecksummedFile.readFile(file).getText()),
+            expected::equals);
+  }
+
   private String registerUser() {
     var _ = waitForStatus(TwoNodeStatusTest::isReady);
     var user = HttpRequest.BodyPublishers.ofString("{\"userId\": \"ann\", \"role\": \"admin\"}");
@@ -196,6 +224,7 @@ class TwoNodeStatusTest {
                     secret,
                     ADMIN)
                 .withSetting("partitionCount", 1)
+                .withSetting("deadNodeTimeoutSeconds", deadNodeTimeoutSeconds)
                 .withSetting("historyId", new UUID(1, 1).toString())));
   }
 
