@@ -14,6 +14,11 @@ public record CacheSizes(long heapBytes) {
     return heapBytes / 12;
   }
 
+  /** A link takes about 43 bytes. */
+  long getLinkBytes() {
+    return heapBytes / 10;
+  }
+
   long getCaseloadBytes() {
     return heapBytes / 32;
   }

@@ -23,6 +23,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -53,7 +54,7 @@ public final class Directory {
   Directory(KeyValueReader reader, CacheSizes cacheSizes) {
     members = VersionedTable.of(reader, Table.MEMBERS, Member.parser());
     memberCache = new HistoryCache<>(members, cacheSizes.getMemberBytes());
-    links = new Links(reader);
+    links = new Links(reader, cacheSizes);
     sourcePatients = new SourcePatients(reader);
     strongIds = new StrongIdIndex(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
@@ -163,9 +164,10 @@ public final class Directory {
     return links.listPatientIds(sourceId, afterId, limit);
   }
 
-  /** Speeds up routing on a node that has just started. Any thread may call it. */
-  public void loadLinkIndex() {
-    links.loadIndex();
+  /** Speeds up routing on a node that has just started. Returns whether links remain. */
+  @CanIgnoreReturnValue
+  public boolean loadLinkIndex() {
+    return links.loadIndex();
   }
 
   /** Returns the holder of the identifier's facts: its member, or itself while unlinked. */

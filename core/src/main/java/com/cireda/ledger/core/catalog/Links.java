@@ -15,21 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The history of each identifier's member, with the latest links indexed in memory. */
 final class Links {
-  /** Holds about 6 million links. */
-  private static final long INDEX_BYTES = 256 << 20;
-
   private static final int SCAN_ROW_COUNT = 4096;
   private static final int SCANS_PER_STEP = 8;
 
   private final VersionedTable<String> stored;
-  private final LinkIndex index = new LinkIndex(INDEX_BYTES);
+  private final LinkIndex index;
 
   /** Whether every stored link has been offered to the index. */
   private volatile boolean indexLoaded;
 
   private byte[] unreadKey = Keys.FIRST;
 
-  Links(KeyValueReader reader) {
+  Links(KeyValueReader reader, CacheSizes cacheSizes) {
+    index = new LinkIndex(cacheSizes.getLinkBytes());
     stored = new VersionedTable<>(reader, Table.LINKS, ByteString::toStringUtf8);
   }
 
@@ -69,20 +67,21 @@ final class Links {
 
   /**
    * Indexes the next stored links, if any remain, on one thread. It may run concurrently with
-   * {@link #put}, whose later links take precedence.
+   * {@link #put}, whose later links take precedence. Returns whether more remain.
    */
-  void loadIndex() {
+  boolean loadIndex() {
     for (int scan = 0; scan < SCANS_PER_STEP && !indexLoaded && !index.isBudgetSpent(); scan++) {
       List<Row> rows =
           stored.reader().scan(Table.LINKS, unreadKey, Keys.LAST, SCAN_ROW_COUNT, false);
       for (Row row : rows) {
         String[] ids = Keys.decodeId(row.key()).split("\0", 2);
         VersionedTable.Version<String> latest =
-            stored.decodeVersions(row.value()).versions().getLast();
+            Objects.requireNonNull(stored.decodeVersion(row.key(), row.value(), Long.MAX_VALUE));
         index.put(ids[0], ids[1], Objects.requireNonNull(latest.value()), latest.systemTime());
       }
       indexLoaded = rows.size() < SCAN_ROW_COUNT;
       unreadKey = indexLoaded ? Keys.LAST : Keys.getSuccessor(rows.getLast().key());
     }
+    return !indexLoaded && !index.isBudgetSpent();
   }
 }

@@ -80,7 +80,7 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
         .map(Optional::orElseThrow);
   }
 
-  private @Nullable Version<V> decodeVersion(byte[] key, byte[] stored, long asOf) {
+  @Nullable Version<V> decodeVersion(byte[] key, byte[] stored, long asOf) {
     ByteSpan latest = null;
     boolean hasArchive = false;
     for (var fields = new WireReader(ByteSpan.of(stored)); fields.nextField(); ) {

@@ -23,9 +23,17 @@ final class BackgroundTasks implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
 
   void schedulePeriodicTask(String name, Duration delay, Task task) {
+    startThread(name, delay, PreemptibleThreads::lengthenTimeSlice, task);
+  }
+
+  void scheduleLowPriorityTask(String name, Duration delay, Task task) {
+    startThread(name, delay, PreemptibleThreads::lowerPriority, task);
+  }
+
+  private void startThread(String name, Duration delay, Runnable setPriority, Task task) {
     threads.execute(() -> {
       Thread.currentThread().setName(name);
-      PreemptibleThreads.lengthenTimeSlice();
+      setPriority.run();
       try {
         while (!threads.isShutdown()) {
           runOnce(name, task);

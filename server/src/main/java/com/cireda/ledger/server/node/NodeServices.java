@@ -194,6 +194,8 @@ final class NodeServices implements NodeRuntime {
         "cache-loader",
         Duration.ofMillis(50),
         new CacheLoader(replicas, this::hasSpareCapacity)::loadCaches);
+    tasks.scheduleLowPriorityTask(
+        "link-loader", Duration.ofMillis(50), () -> CacheLoader.loadRoutingIndexes(replicas));
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
     tasks.schedulePeriodicTask(
         "reports", Duration.ofMillis(100), () -> exchangeReports(exchange, syncs));

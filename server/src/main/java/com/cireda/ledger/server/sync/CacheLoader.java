@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads ahead what syncs need: every device's credential, and the heads of the visited members of
  * this node's replicas. Caseloads, profiles and probable matches are loaded for all devices if they
- * fit, and otherwise for those that sync through this node. Also fills the index of links. For one
- * thread.
+ * fit, and otherwise for those that sync through this node. For one thread.
  */
 public final class CacheLoader {
   private static final int DEVICES_PER_STEP = 100;
@@ -40,13 +39,24 @@ public final class CacheLoader {
     this.replicas = replicas;
   }
 
+  /**
+   * Fills the indexes that route facts, on a thread of its own. Waiting for spare capacity would
+   * defer this into the first backfill (journal/age.md).
+   */
+  public static void loadRoutingIndexes(LocalReplicas replicas) {
+    for (boolean hasMore = true;
+        hasMore && replicas.isCaughtUp() && !Thread.currentThread().isInterrupted(); ) {
+      Catalog catalog = replicas.getCatalog().getCatalog();
+      catalog.getMergedIdFilter().loadNextIds();
+      hasMore = catalog.getDirectory().loadLinkIndex();
+    }
+  }
+
   public void loadCaches() {
     if (!replicas.isCaughtUp() || !hasSpareCapacity.getAsBoolean()) {
       return;
     }
     Catalog catalog = replicas.getCatalog().getCatalog();
-    catalog.getMergedIdFilter().loadNextIds();
-    catalog.getDirectory().loadLinkIndex();
     catalog.getSchedule().drainChangedClinicians().forEach(id -> loadCaseload(catalog, id));
     List<PartitionReplica> caughtUp =
         replicas.listPartitions().stream().filter(PartitionReplica::isCaughtUp).toList();
