@@ -134,25 +134,6 @@ public final class ReadRouter {
     return assigned;
   }
 
-  /** Adds a second node for each partition of {@code first} that another node answers for. */
-  public Map<String, BitSet> addSecondResponders(Map<String, BitSet> first) {
-    Topology topology = replicas.getTopology();
-    Set<String> zoneNodeIds = topology.findZoneMembers(nodeId);
-    var both = new HashMap<String, BitSet>();
-    first.forEach((firstId, partitions) -> both.put(firstId, (BitSet) partitions.clone()));
-    first.forEach((firstId, partitions) ->
-        partitions.stream()
-            .filter(_ -> !firstId.equals(nodeId))
-            .forEach(partition -> {
-              String secondId =
-                  chooseNode(topology, partition, Set.of(firstId), zoneNodeIds, both.keySet());
-              if (secondId != null) {
-                both.computeIfAbsent(secondId, _ -> new BitSet()).set(partition);
-              }
-            }));
-    return both;
-  }
-
   /**
    * Prefers a serving node that is healthy and keeps up, then this node, then one in its zone, then
    * the nearest, then one that is asked anyway.

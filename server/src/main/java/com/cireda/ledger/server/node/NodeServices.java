@@ -187,13 +187,9 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask(
         "responders",
         Duration.ofMillis(25),
-        () -> {
-          var first = router.assignPartitions();
-          syncs.updateResponders(
-              first,
-              router.addSecondResponders(first),
-              Duration.ofMillis(budget.getApplyLagMillis()));
-        });
+        () ->
+            syncs.updateResponders(
+                router.assignPartitions(), Duration.ofMillis(budget.getApplyLagMillis())));
     tasks.schedulePeriodicTask(
         "cache-loader",
         Duration.ofMillis(50),

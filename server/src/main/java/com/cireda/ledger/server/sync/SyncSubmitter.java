@@ -93,12 +93,9 @@ public final class SyncSubmitter {
   }
 
   /** Called periodically, with the partitions by the node that is to answer for them. */
-  public void updateResponders(
-      Map<String, BitSet> partitionsByNodeId,
-      Map<String, BitSet> pushedByNodeId,
-      Duration applyLag) {
+  public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) {
     responders =
-        new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, pushedByNodeId));
+        new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
     // Distance is not load: less background work would not shorten it.
     long responderNanos =
         partitionsByNodeId.keySet().stream().mapToLong(monitor::getDistanceNanos).max().orElse(0);
