@@ -285,6 +285,7 @@ class Http3Test {
             new ExchangeContext(
                 new Tokens(new ClusterSecret("secret"), TOKEN),
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
+                _ -> true,
                 _ -> false,
                 _ -> true,
                 () -> "This node is not ready",
