@@ -7,12 +7,45 @@ nor the member's other medications.
 |---|---|---|
 | Store a chart version per change | A write for most facts, also for members that nobody visits | Rejected without a measurement |
 | Derive it on every sync | A read of all the member's facts per package | Rejected without a measurement |
-| Derive it on reading, and cache it | Partitions report an upper bound of each watched member's last change | Chosen |
+| Derive it on reading, and cache it | Partitions report an upper bound of each watched member's last change | Chosen first, and too slow |
 
 The chart is a pure function of the facts, the rules and the time, so the record of a package stores only that it had one.
 A sync that requests no chart does none of this work. In the compact representation the chart is the last content of its
 entry, which reuses digests and omission of held content.
 
-**Known cost.** A derivation decodes all of a member's facts. In year 6 of the decade scenario, a profile had 71% of its
-samples in `ChartSummarizer`. Skipping old results and claims before decoding them is the next step.
-Capacity with charts (`syncs.chart`) is not measured.
+## The first design failed under load
+
+With charts, the standard population served 776 of 1,800 syncs/s, at 15.3 ms of CPU each against 5.5. Four causes, from the counters and profiles:
+
+1. Every new fact invalidated a chart, and its derivation read and decoded the member's whole history. `capacity` changes about 2.2 of a sync's 20 charts.
+2. One such chart moved the whole reply from the event loop to a virtual thread: 91% of the replies in a small run, 99% in the large one.
+3. Every gateway prepared every device's charts, into a cache of a twentieth of the heap, which evicted those that it needed.
+4. In `decade` at a tenth of its scale, a sync's CPU time grew from 10 ms in year 1 to 56 ms in year 10.
+
+| Option | Outcome, by reasoning unless it has a number |
+|---|---|
+| Maintain a stored chart on every replica | 4,000 changes/s would write about 50 MB/s, and apply would parse facts. |
+| Only make the derivation faster | It still reads the store, so the reply still leaves the event loop, and it still grows with the history. |
+| Apply corrections to the cached chart too | Needs each record's revisions and the facts that it hides, which is the history. |
+| **Extend the cached chart with new records; derive again after anything else** | Chosen. The partition pushes the new blocks, and a filter of 4 bytes per record tells new records from revisions. |
+| Keep the cache as the only bound on the history's cost | A restart, an eviction or each correction would read ten years. |
+| A checkpoint at a point in time | With a tenth of the rows being corrections, some record always spans that point. |
+| A checkpoint of the summary | Every change of terminology would invalidate all of them, because it regroups drugs. |
+| **A checkpoint of records: the 128 latest, and the older ones that can still be shown** | Chosen. It is an ordinary chart, so one summarizer serves all paths, and it holds under any rules. |
+
+A gateway writes a checkpoint through the log, like a subscription's cursor, so replicas stay identical and no entry's result depends on it.
+A checkpoint made from a damaged replica's answer (K17) would outlast that replica's repair, until the member's next full derivation.
+
+All paths must give the same bytes, because a stored package derives its chart again. Simultaneous facts were ordered by arrival, which a checkpoint does not keep, so a hash of the record's id now orders them.
+`ChartHistoryTest` compares the paths on random histories, and `ChartModel` checks them and `SimulationTest`'s packages against the manual's definition.
+
+## Results
+
+`profile` at scale 0.03, 100 syncs/s and 1,100 rows/s, every chart sent in full, one run each on four busy cores. Times are CPU µs per sync.
+
+| | No charts | First design | Extension and checkpoints |
+|---|---|---|---|
+| Replies from the event loop | 100% | 9% | 93% |
+| Event loops | 2,058 | 2,844 | 2,458 |
+| Virtual threads | 367 | 3,574 | 387 |
+| Reply, compressed bytes | 10,696 | 31,299 | 31,326 |

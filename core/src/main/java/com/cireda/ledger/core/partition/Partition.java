@@ -35,7 +35,7 @@ public final class Partition {
   private final Evaluator evaluator;
   private final MemberUpdates memberUpdates;
   private final RecentRows recentRows;
-  private final ChartWatches chartWatches = new ChartWatches();
+  private final ChartWatches chartWatches;
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
   public Partition(int number, long cacheBytes, ChartCache chartCache, KeyValueReader reader) {
@@ -43,6 +43,7 @@ public final class Partition {
     pending = new PendingMembers(reader, cacheBytes);
     store = new MemberStore(reader, new Heads(cacheBytes), pending);
     recentRows = new RecentRows(cacheBytes / 4);
+    chartWatches = new ChartWatches(cacheBytes / 4);
     scanner = new DueMemberScanner(reader);
     charts = new ChartStore(number, reader, chartCache, this::recordFacts);
     evaluator = new Evaluator(store, charts, pending, scanner);
@@ -182,7 +183,7 @@ public final class Partition {
   }
 
   private void recordFacts(HolderFacts group, ApplyContext context) {
-    chartWatches.recordChange(group.getHolder(), context.systemTime());
+    chartWatches.recordChange(group, context.systemTime());
     boolean becamePending = pending.recordFacts(group, context);
     store
         .getHeads()

@@ -1,9 +1,19 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.ChartCheckpoint;
+import com.cireda.ledger.core.model.RowWrite;
+import com.cireda.ledger.core.partition.ChartWatches;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.summary.ChartDerivation;
+import com.cireda.ledger.core.summary.ChartState;
 import com.cireda.ledger.core.summary.ChartSummarizer;
+import com.cireda.ledger.core.summary.CheckpointRead;
 import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
@@ -19,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Adds their charts to the packages of one system time. For one thread at a time. */
@@ -26,51 +37,135 @@ public final class PackageCharts {
   private static final int READ_BATCH_SIZE = 32;
 
   private final Snapshot snapshot;
+  private final Environment environment;
+  private final RenderedCharts rendered;
+  private final Map<String, ChartState> heldStates = new HashMap<>();
   private final Set<String> unreadIds = new LinkedHashSet<>();
   private final Map<String, List<Row>> answers = new HashMap<>();
+
+  /** The members whose charts are looked up only when their packages fit the reply. */
+  private final Map<String, ChartWatches.Changes> deferredChanges = new HashMap<>();
+
+  private long heldBytes;
 
   /** The members of a sync share their freshness, and a reply renders each distinct flag once. */
   private final IdentityHashMap<Freshness, Map<ChartSection, Staleness>> stalenesses =
       new IdentityHashMap<>();
 
-  public PackageCharts(Snapshot snapshot) {
+  public PackageCharts(Snapshot snapshot, RenderedCharts rendered) {
     this.snapshot = snapshot;
+    environment = snapshot.getEnvironment();
+    this.rendered = rendered;
   }
 
-  /** Call it in the order of the packages, for each chart that the renderer lacks. */
-  public void planRead(String memberId) {
-    unreadIds.add(memberId);
+  /** Reads nothing. Call it in the order of the packages. */
+  public void planChart(String memberId, ChartWatches.Changes changes) {
+    if (rendered.isHeldByDevice(memberId, validity -> isCurrent(validity, changes))) {
+      return;
+    }
+    if (heldBytes > RenderedVersions.MAX_HELD_BYTES) {
+      deferredChanges.put(memberId, changes);
+      return;
+    }
+    ChartState state = findCurrentState(memberId, changes);
+    if (state == null) {
+      unreadIds.add(memberId);
+    } else {
+      heldStates.put(memberId, state);
+      heldBytes += state.getBytes().length;
+    }
   }
 
   boolean needsReads() {
-    return !unreadIds.isEmpty();
+    return !unreadIds.isEmpty() || !deferredChanges.isEmpty();
   }
 
-  /** Returns null unless the read was planned. Each member is read once. */
+  /** Returns null if the device holds the chart. Call it once for each planned member. */
   public @Nullable ChartSummary readSummary(String memberId) {
+    ChartWatches.Changes changes = deferredChanges.remove(memberId);
+    ChartState state =
+        changes == null ? heldStates.remove(memberId) : findCurrentState(memberId, changes);
+    if (state == null && changes != null) {
+      unreadIds.add(memberId);
+    }
     if (unreadIds.contains(memberId)) {
-      List<String> batch =
-          unreadIds.stream().dropWhile(id -> !id.equals(memberId)).limit(READ_BATCH_SIZE).toList();
-      Iterator<List<Row>> rows =
-          snapshot
-              .readRows(
-                  batch.stream()
-                      .map(id -> snapshot.planChartRead(id, ChartMemory.SMALL_CHART_HEAP_BYTES))
-                      .toList())
-              .iterator();
-      for (String id : batch) {
-        unreadIds.remove(id);
-        answers.put(id, rows.next());
-      }
+      readBatch(memberId);
     }
     List<Row> answer = answers.remove(memberId);
-    return answer == null
-        ? null
-        : snapshot.decodeChart(
-            memberId,
-            answer,
-            chart ->
-                ChartSummarizer.summarizeChart(chart, snapshot.getEnvironment(), snapshot.asOf()));
+    if (answer != null) {
+      state = deriveState(memberId, answer);
+      rendered.putState(memberId, state);
+    }
+    return state == null ? null : state.toSummary(rendered.getEncoder());
+  }
+
+  private boolean isCurrent(ChartSummary.Validity validity, ChartWatches.Changes changes) {
+    return validity.holdsAt(snapshot.asOf(), environment, changes.changedAt());
+  }
+
+  private @Nullable ChartState findCurrentState(String memberId, ChartWatches.Changes changes) {
+    ChartState cached = rendered.findState(memberId);
+    if (cached == null || isCurrent(cached.getValidity(), changes)) {
+      return cached;
+    }
+    ChartState extended =
+        ChartSummarizer.extendChart(
+            cached,
+            new StoredChart(List.of(changes.blocks().toByteString().toByteArray())),
+            changes.completeAfter(),
+            environment,
+            snapshot.asOf(),
+            rendered.getEncoder());
+    if (extended != null) {
+      rendered.putState(memberId, extended);
+    }
+    return extended;
+  }
+
+  private void readBatch(String firstId) {
+    List<String> batch =
+        unreadIds.stream().dropWhile(id -> !id.equals(firstId)).limit(READ_BATCH_SIZE).toList();
+    Iterator<List<Row>> rows =
+        snapshot
+            .readRows(
+                batch.stream()
+                    .map(id ->
+                        new CheckpointRead(
+                            snapshot.planChartRead(id, ChartMemory.SMALL_CHART_HEAP_BYTES)))
+                    .toList())
+            .iterator();
+    for (String id : batch) {
+      unreadIds.remove(id);
+      answers.put(id, rows.next());
+    }
+  }
+
+  private ChartState deriveState(String memberId, List<Row> answer) {
+    BiConsumer<String, ChartCheckpoint> writer = rendered.findCheckpointWriter();
+    var derivation =
+        new ChartDerivation(
+            environment,
+            snapshot.asOf(),
+            rendered.getEncoder(),
+            writer == null || environment.engineVersion() < 4
+                ? null
+                : checkpoint -> writer.accept(memberId, checkpoint));
+    if (!CheckpointRead.hasCheckpoint(answer)) {
+      return snapshot.decodeChart(memberId, answer, derivation::deriveFromChart);
+    }
+    ChartState state = derivation.deriveFromCheckpoint(answer);
+    return state != null ? state : snapshot.readChart(memberId, derivation::deriveFromChart);
+  }
+
+  /** Plans the write of a checkpoint that a derivation made. */
+  public static void planCheckpoint(
+      Proposal proposal, Catalog catalog, String memberId, ChartCheckpoint checkpoint) {
+    RowWrites.addWrite(
+            proposal,
+            catalog.getPartition(memberId),
+            RowWrite.Target.CHART_CHECKPOINTS,
+            Keys.encode(memberId))
+        .setValue(checkpoint.toByteString());
   }
 
   /** {@code summary} is the result of {@link #readSummary}. */

@@ -2,16 +2,14 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.ChartWatches;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.summary.ChartSummarizer;
-import com.cireda.ledger.core.view.ChartSummary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +18,7 @@ public final class StandingVersions {
   private final Transactions transactions;
   private final boolean includesAllDevices;
   private String lastDeviceId = "";
-  private List<String> memberIds = List.of();
+  private List<String> chartMemberIds = List.of();
 
   /** Unless it {@code includesAllDevices}, one that syncs through other nodes has no versions. */
   public StandingVersions(Cluster cluster, boolean includesAllDevices) {
@@ -41,20 +39,23 @@ public final class StandingVersions {
       return null;
     }
     lastDeviceId = devices.getFirst().getId();
-    if (!includesAllDevices
-        && !snapshot
+    boolean isOwnDevice =
+        snapshot
             .catalog()
             .getSchedule()
-            .hasRecentSync(devices.getFirst().getClinicianId(), snapshot.asOf())) {
+            .hasRecentSync(devices.getFirst().getClinicianId(), snapshot.asOf());
+    chartMemberIds = List.of();
+    if (!includesAllDevices && !isOwnDevice) {
       return Collections.emptyIterator();
     }
-    memberIds =
+    List<String> memberIds =
         List.copyOf(
             snapshot
                 .catalog()
                 .getSchedule()
                 .listCaseload(devices.getFirst().getClinicianId(), snapshot.asOf())
                 .keySet());
+    chartMemberIds = isOwnDevice ? memberIds : List.of();
     Iterator<List<Row>> states =
         snapshot.streamRows(memberIds.stream().map(snapshot::planStateRead).toList());
     var ids = new ArrayList<VersionId>();
@@ -66,22 +67,17 @@ public final class StandingVersions {
   }
 
   /**
-   * Summarizes those charts of the last device that are on this node, and that {@code rendered}
-   * lacks.
+   * Brings the charts of the last device up to date in {@code rendered}, if it syncs through this
+   * node. A chart of another node's partition is derived only once, for its checkpoint.
    */
-  public void summarizeCharts(RenderedCharts rendered, BiConsumer<String, ChartSummary> consumer) {
-    for (String memberId : memberIds) {
-      OptionalLong changedAt = transactions.getLocalSnapshot().cluster().watchChart(memberId);
-      Snapshot snapshot = transactions.getLocalSnapshot();
-      if (changedAt.isPresent()
-          && !rendered.tryHoldChart(memberId, changedAt.getAsLong(), snapshot)) {
-        consumer.accept(
-            memberId,
-            snapshot.readChart(
-                memberId,
-                chart ->
-                    ChartSummarizer.summarizeChart(
-                        chart, snapshot.getEnvironment(), snapshot.asOf())));
+  public void prepareCharts(RenderedCharts rendered) {
+    for (String memberId : chartMemberIds) {
+      long changedAt = transactions.getLocalSnapshot().cluster().watchChart(memberId).orElse(0);
+      var charts = new PackageCharts(transactions.getLocalSnapshot(), rendered);
+      charts.planChart(
+          memberId, new ChartWatches.Changes(changedAt, Long.MAX_VALUE, ByteSpan.EMPTY));
+      if (charts.needsReads()) {
+        var _ = charts.readSummary(memberId);
       }
     }
   }

@@ -159,16 +159,15 @@ final class SyncAssembly {
   }
 
   private PackageCharts planCharts(Map<Integer, List<byte[]>> pushedRows, RenderedCharts rendered) {
-    var planned = new PackageCharts(snapshot);
+    var planned = new PackageCharts(snapshot, rendered);
     for (SyncPlan.PlannedMember member : members) {
       List<byte[]> rows = pushedRows.get(member.partition());
-      long changedAt =
-          rows == null
-              ? snapshot.asOf()
-              : ChartWatches.readChangeTime(rows.getLast(), member.rowIndex());
-      if (Objects.requireNonNull(events.get(member.memberId())).hasPackage()
-          && !rendered.tryHoldChart(member.memberId(), changedAt, snapshot)) {
-        planned.planRead(member.memberId());
+      if (Objects.requireNonNull(events.get(member.memberId())).hasPackage()) {
+        planned.planChart(
+            member.memberId(),
+            rows == null
+                ? ChartWatches.Changes.ofUnknown(snapshot.asOf())
+                : ChartWatches.readChanges(rows.getLast(), member.rowIndex()));
       }
     }
     return planned;

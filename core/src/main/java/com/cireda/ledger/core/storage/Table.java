@@ -44,6 +44,8 @@ public enum Table {
   DECISION_COUNTS(123),
   /** Device id to its {@code ProviderGrant}. */
   PROVIDER_GRANTS(124),
+  /** Member id to its latest {@code ChartCheckpoint}. */
+  CHART_CHECKPOINTS(125),
   /** Settings of a state machine. */
   SETTINGS(13),
   /** Member and system time to {@code InheritedActions}. */

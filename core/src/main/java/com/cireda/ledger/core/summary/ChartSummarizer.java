@@ -1,18 +1,24 @@
 package com.cireda.ledger.core.summary;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.summary.Placement.Role;
 import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.timeline.ArchivePointer;
-import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.RecordTooLargeException;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ChartSection;
-import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.core.view.ChartSummary.ItemEncoder;
+import com.cireda.ledger.core.view.ChartSummary.Validity;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -21,19 +27,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the current facts, as docs/visits.md defines them. Stored packages derive their charts
- * again, so a change of the selection takes an engine version.
+ * again, so a change of the selection takes an engine version (journal/charts.md).
  */
 public final class ChartSummarizer {
-  private static final long RECENT_MICROS = TimeUnit.DAYS.toMicros(365);
-  private static final long DEFAULT_SUPPLY_MICROS = TimeUnit.DAYS.toMicros(30);
-  private static final long FILL_GRACE_MICROS = TimeUnit.DAYS.toMicros(30);
-
-  private static final String DRUG_ALLERGY_STATUS_PREFIX = "Z88";
+  /** A larger filter would outweigh its state, so that chart is read again after each change. */
+  private static final int MAX_FILTER_HASH_COUNT = 4096;
 
   /**
    * Codes that name no subject: the importer's for a text, and HL7's null flavors and absent
@@ -42,41 +44,99 @@ public final class ChartSummarizer {
   private static final Set<String> PLACEHOLDER_CODES =
       Set.of("uncoded", "oth", "unk", "ni", "unknown", "other");
 
-  private final RuleBundle rules;
+  private final Environment environment;
   private final long asOf;
+  private final @Nullable ChartState base;
   private final Map<ChartSection, SectionBuilder> builders = new EnumMap<>(ChartSection.class);
   private final Set<RecordKey> disputedKeys = new HashSet<>();
-  private long validUntil = Long.MAX_VALUE;
+  private RecordFilter.@Nullable Builder filter;
+  private long validUntil;
 
-  private ChartSummarizer(RuleBundle rules, long asOf) {
-    this.rules = rules;
+  private ChartSummarizer(
+      Environment environment, long asOf, @Nullable ChartState base, RecordFilter filter) {
+    this.environment = environment;
     this.asOf = asOf;
+    this.base = base;
+    this.filter = filter.toBuilder();
+    validUntil = base == null ? Long.MAX_VALUE : base.getValidity().validUntil();
   }
 
-  public static ChartSummary summarizeChart(StoredChart chart, Environment environment, long asOf) {
-    var summarizer = new ChartSummarizer(environment.rules(), asOf);
+  /** {@code omitted} has the ids of the chart's records that {@code records} lacks. */
+  static ChartState summarizeRecords(
+      Iterable<RecordHistory> records,
+      RecordFilter omitted,
+      Environment environment,
+      long asOf,
+      ItemEncoder encoder) {
+    var summarizer = new ChartSummarizer(environment, asOf, null, omitted);
     try {
-      new ChartRecords(chart, environment.engineVersion())
-          .iterateRecords(asOf)
-          .forEach(summarizer::addRecord);
+      records.forEach(summarizer::addRecord);
     } catch (RecordTooLargeException _) {
       summarizer.markIncomplete(List.of());
+      summarizer.filter = null;
     }
-    var sections = new EnumMap<ChartSection, ChartSummary.Section>(ChartSection.class);
+    return summarizer.buildState(encoder);
+  }
+
+  /**
+   * Returns the chart as of {@code asOf}, at a cost that follows the changed sections. Returns null
+   * if that needs facts that {@code base} lacks, as after a correction.
+   *
+   * @param blocks has all that the chart gained after {@code completeAfter}, and may have others
+   */
+  public static @Nullable ChartState extendChart(
+      ChartState base,
+      StoredChart blocks,
+      long completeAfter,
+      Environment environment,
+      long asOf,
+      ItemEncoder encoder) {
+    RecordFilter filter = base.findFilter();
+    if (filter == null || !base.getValidity().holdsAt(asOf, environment, completeAfter)) {
+      return null;
+    }
+    List<ChartBlock> added = blocks.listBlocksBetween(base.getValidity().asOf(), asOf);
+    if (filter.mayConcernAny(added)) {
+      return null;
+    }
+    var summarizer = new ChartSummarizer(environment, asOf, base, filter);
+    Timeline.ofBlocks(added, _ -> true, environment.engineVersion())
+        .getRecords()
+        .values()
+        .forEach(summarizer::addRecord);
+    return summarizer.buildState(encoder);
+  }
+
+  private ChartState buildState(ItemEncoder encoder) {
+    var sections = new ArrayList<ByteSpan>();
     for (ChartSection section : ChartSection.values()) {
-      sections.put(
-          section,
-          summarizer
-              .getBuilder(section)
-              .buildSection(summarizer.disputedKeys, environment.rules()));
+      SectionBuilder builder = builders.get(section);
+      sections.add(
+          builder == null
+              ? getBaseSection(section)
+              : builder.encodeSection(
+                  candidate -> candidate.encodeFact(disputedKeys, environment.rules(), encoder)));
+      if (builder != null && !builder.isExtensible()) {
+        filter = null;
+      }
     }
-    return new ChartSummary(sections, asOf, summarizer.validUntil, environment.rulesActivatedAt());
+    return ChartState.of(
+        new Validity(asOf, validUntil, environment.rulesActivatedAt(), environment.engineVersion()),
+        sections,
+        filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT ? null : filter.build());
   }
 
   private void addRecord(RecordHistory record) {
-    for (Fact fact : record.listEffective()) {
+    if (filter != null && filter.countHashes() <= MAX_FILTER_HASH_COUNT) {
+      filter.addRecord(record.getRevisions());
+    }
+    int variantIndex = 0;
+    for (Fact fact : record.getRevisions()) {
+      if (!record.isEffective(fact)) {
+        continue;
+      }
       if (Timeline.isObservation(fact)) {
-        addObservation(fact, record.isContradicted(fact));
+        addObservation(fact, variantIndex++, record.isContradicted(fact));
       } else if (fact.getDisputedRecordIdsCount() > 0) {
         fact.getDisputedRecordIdsList()
             .forEach(
@@ -97,99 +157,71 @@ public final class ChartSummarizer {
     }
   }
 
-  private void addObservation(Fact fact, boolean isContradicted) {
-    ChartSection section = findSection(fact);
-    if (section == null) {
-      return;
-    }
-    long end = computeEnd(fact, section);
-    boolean isCurrent = asOf < end;
-    if (isCurrent) {
-      validUntil = Math.min(validUntil, end);
-    }
-    boolean isDrug = section == ChartSection.MEDICATIONS;
-    long time = fact.getValidFrom();
-    SectionBuilder.Role role;
-    if (section == ChartSection.RESULTS || section == ChartSection.VITALS) {
-      role = isCurrent ? SectionBuilder.Role.MEASUREMENT : null;
-    } else if (fact.getNegated()) {
-      role = SectionBuilder.Role.NEGATION;
-    } else if (isCurrent) {
-      role = SectionBuilder.Role.STATEMENT;
-    } else if (isDrug && fact.hasValidTo() && fact.getQualifiersList().contains("stopped")) {
-      role = SectionBuilder.Role.NEGATION;
-      time = fact.getValidTo();
-    } else {
-      role =
-          fact.getType() == Fact.Type.MEDICATION_DISPENSE ? SectionBuilder.Role.EXPIRED_FILL : null;
-    }
-    if (role != null) {
-      boolean isFuture = time > asOf;
-      if (isFuture) {
-        validUntil = Math.min(validUntil, time);
-      }
-      getBuilder(section)
+  private void addObservation(Fact fact, int variantIndex, boolean isContradicted) {
+    Placement placement = Placement.placeFact(fact, asOf);
+    if (placement != null) {
+      validUntil = Math.min(validUntil, placement.findNextChange(asOf));
+      getBuilder(placement.section())
           .addCandidate(
-              formatGroupKey(fact, isDrug || section == ChartSection.ALLERGIES),
-              new SectionBuilder.Candidate(fact, role, time, isFuture, isContradicted));
+              new Candidate(
+                  fact,
+                  placement,
+                  hashKey(formatGroupKey(fact, placement.section())),
+                  hashSeries(fact, placement),
+                  variantIndex,
+                  isContradicted));
     }
-  }
-
-  private static @Nullable ChartSection findSection(Fact fact) {
-    return switch (fact.getType()) {
-      case MEDICATION_ORDER, MEDICATION_DISPENSE, MEDICATION_STATEMENT -> ChartSection.MEDICATIONS;
-      case ALLERGY -> ChartSection.ALLERGIES;
-      case LAB -> ChartSection.RESULTS;
-      case VITAL -> ChartSection.VITALS;
-      case CONDITION, CLAIM -> findDiagnosisSection(fact);
-      case ENCOUNTER, PROCEDURE, TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
-    };
-  }
-
-  private static @Nullable ChartSection findDiagnosisSection(Fact fact) {
-    Code code = Code.normalize(fact.getSystem(), fact.getCode());
-    // The codes of ICD-10-PCS, which has the same system, mostly start with a digit.
-    if (!code.system().equals(Code.ICD_10) || code.code().compareTo("A") < 0) {
-      return fact.getType() == Fact.Type.CONDITION ? ChartSection.CONDITIONS : null;
-    }
-    return code.code().startsWith(DRUG_ALLERGY_STATUS_PREFIX)
-        ? ChartSection.ALLERGIES
-        : ChartSection.CONDITIONS;
-  }
-
-  /** Returns the time from which {@code fact} is no longer current. */
-  private static long computeEnd(Fact fact, ChartSection section) {
-    long start = fact.getValidFrom();
-    return switch (fact.getType()) {
-      case LAB, VITAL, CLAIM ->
-          section == ChartSection.ALLERGIES ? Long.MAX_VALUE : start + RECENT_MICROS;
-      case MEDICATION_DISPENSE -> computeSupplyEnd(fact) + FILL_GRACE_MICROS;
-      default -> fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;
-    };
-  }
-
-  private static long computeSupplyEnd(Fact fill) {
-    if (fill.getDaysSupply() > 0) {
-      return fill.getValidFrom() + TimeUnit.DAYS.toMicros(fill.getDaysSupply());
-    }
-    return fill.hasValidTo() && fill.getValidTo() > fill.getValidFrom()
-        ? fill.getValidTo()
-        : fill.getValidFrom() + DEFAULT_SUPPLY_MICROS;
   }
 
   /** An order's RxCUI and a fill's NDC name one drug if their ingredients are equal. */
-  private String formatGroupKey(Fact fact, boolean mayBeDrug) {
-    List<Integer> ingredients = mayBeDrug ? rules.listIngredients(fact) : List.of();
+  private String formatGroupKey(Fact fact, ChartSection section) {
+    List<Integer> ingredients =
+        section == ChartSection.MEDICATIONS || section == ChartSection.ALLERGIES
+            ? environment.rules().listIngredients(fact)
+            : List.of();
     if (!ingredients.isEmpty()) {
       return new TreeSet<>(ingredients).toString();
     }
-    String code = Code.normalize(fact.getSystem(), fact.getCode()).toString();
-    return PLACEHOLDER_CODES.contains(fact.getCode().toLowerCase(Locale.ROOT))
-        ? code + '\0' + fact.getDisplay().toLowerCase(Locale.ROOT)
-        : code;
+    Code code = Code.normalize(fact.getSystem(), fact.getCode());
+    return code.system()
+        + '\0'
+        + code.code()
+        + (PLACEHOLDER_CODES.contains(fact.getCode().toLowerCase(Locale.ROOT))
+            ? '\0' + fact.getDisplay().toLowerCase(Locale.ROOT)
+            : "");
+  }
+
+  /** Under a generic code, only the text names the substance. */
+  private long hashSeries(Fact fact, Placement placement) {
+    long hash = 2L * placement.role().name().hashCode() + (placement.time() > asOf ? 1 : 0);
+    if (placement.role() == Role.MEASUREMENT || placement.role() == Role.EXPIRED_FILL) {
+      return hash;
+    }
+    var key = new StringBuilder(128).append(hash).append(' ').append(fact.getTypeValue());
+    appendText(key, fact.getSourceId());
+    appendText(key, fact.getCode());
+    appendText(key, fact.getDisplay().toLowerCase(Locale.ROOT));
+    appendText(key, fact.getValueText());
+    appendText(key, fact.getDirections());
+    if (fact.getQualifiersCount() > 0) {
+      new TreeSet<>(fact.getQualifiersList()).forEach(qualifier -> appendText(key, qualifier));
+    }
+    return hashKey(key.toString());
+  }
+
+  private static void appendText(StringBuilder key, String text) {
+    key.append(' ').append(text.length()).append(' ').append(text);
+  }
+
+  private static long hashKey(String key) {
+    return Hashing.farmHashFingerprint64().hashBytes(key.getBytes(UTF_8)).asLong();
+  }
+
+  private ByteSpan getBaseSection(ChartSection section) {
+    return base == null ? ByteSpan.EMPTY : base.getSection(section);
   }
 
   private SectionBuilder getBuilder(ChartSection section) {
-    return builders.computeIfAbsent(section, _ -> new SectionBuilder());
+    return builders.computeIfAbsent(section, _ -> new SectionBuilder(getBaseSection(section)));
   }
 }

@@ -1,171 +1,204 @@
 package com.cireda.ledger.core.summary;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.summary.Placement.Role;
 import com.cireda.ledger.core.view.ChartSummary;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 
-/** Groups the facts of one section, and bounds their number and size. */
+/**
+ * Groups the candidates of one section, and bounds their number and size. The result does not
+ * depend on the order in which they are added. An encoded section has a header, the shown
+ * candidates, and those that a later fact can reveal.
+ */
 final class SectionBuilder {
-  /** What a fact says about the subject of its group. */
-  enum Role {
-    MEASUREMENT,
-    STATEMENT,
-    /** Shown only beside a statement that is not newer. */
-    NEGATION,
-    /** Shown only beside statements of which none is a fill. */
-    EXPIRED_FILL
-  }
+  private static final int MAX_ITEM_COUNT = 100;
+  private static final int MAX_BYTES = 32 << 10;
 
-  record Candidate(Fact fact, Role role, long time, boolean isFuture, boolean isContradicted) {}
+  /** Bounds the memory for a streamed chart. Further candidates count as omitted. */
+  private static final int MAX_CANDIDATE_COUNT = 20_000;
 
-  /**
-   * Within a group, only the newest candidates of a series are kept. Under a generic code, only the
-   * text names the substance.
-   */
-  private record SeriesKey(Role role, boolean isFuture, List<Object> content) {
-    static SeriesKey of(Candidate candidate) {
-      Fact fact = candidate.fact();
-      return switch (candidate.role()) {
-        case MEASUREMENT, EXPIRED_FILL ->
-            new SeriesKey(candidate.role(), candidate.isFuture(), List.of());
-        case STATEMENT, NEGATION ->
-            new SeriesKey(
-                candidate.role(),
-                candidate.isFuture(),
-                List.of(
-                    fact.getSourceId(),
-                    fact.getTypeValue(),
-                    fact.getCode(),
-                    fact.getDisplay().toLowerCase(Locale.ROOT),
-                    fact.getValueText(),
-                    Set.copyOf(fact.getQualifiersList()),
-                    fact.getDirections()));
-      };
+  /** With more candidates than this, only the shown ones are encoded. */
+  private static final int MAX_EXTENSIBLE_COUNT = 1000;
+
+  /** Whether it is incomplete, and the counts of shown and of omitted items. */
+  private static final int HEADER_BYTES = 2 + Integer.BYTES;
+
+  private static final Comparator<Candidate> NEWEST_FIRST =
+      (first, second) ->
+          first.time != second.time
+              ? Long.compare(second.time, first.time)
+              : Integer.compare(first.recordHash, second.recordHash);
+
+  private static final Comparator<Candidate> BY_SERIES =
+      (first, second) ->
+          first.groupHash != second.groupHash
+              ? Long.compare(first.groupHash, second.groupHash)
+              : first.seriesHash != second.seriesHash
+                  ? Long.compare(first.seriesHash, second.seriesHash)
+                  : NEWEST_FIRST.compare(first, second);
+
+  private final List<Candidate> candidates = new ArrayList<>();
+  private int droppedCount;
+  private boolean isIncomplete;
+
+  /** Continues {@code section}, which is empty, or was encoded by an extensible builder. */
+  SectionBuilder(ByteSpan section) {
+    if (section.getLength() > 0) {
+      ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
+      isIncomplete = input.get() != 0;
+      for (input.position(section.start() + HEADER_BYTES); input.hasRemaining(); ) {
+        candidates.add(new Candidate(input));
+      }
     }
   }
 
-  private static final int MAX_ITEM_COUNT = 100;
-  private static final int MAX_BYTES = 32 << 10;
-  private static final int MAX_TEXT_LENGTH = 500;
-  private static final int MEASUREMENTS_PER_TEST = 3;
-
-  /** Bounds the memory for a streamed chart. Facts of further series count as omitted. */
-  private static final int MAX_SERIES_COUNT = 20_000;
-
-  private static final Comparator<Candidate> NEWEST_FIRST =
-      Comparator.comparingLong(Candidate::time)
-          .thenComparingLong(candidate -> candidate.fact().getSystemTime())
-          .reversed();
-
-  private final Map<String, Map<SeriesKey, List<Candidate>>> seriesByGroup = new LinkedHashMap<>();
-  private int seriesCount;
-  private int droppedCount;
-  private boolean isIncomplete;
+  static ChartSummary.Section decodeSection(ByteSpan section) {
+    if (section.getLength() == 0) {
+      return new ChartSummary.Section(List.of(), 0, false);
+    }
+    ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
+    boolean isIncomplete = input.get() != 0;
+    int shownCount = input.get();
+    int omittedCount = input.getInt();
+    var items = new ArrayList<ChartSummary.Item>(shownCount);
+    while (items.size() < shownCount) {
+      items.add(Candidate.readItem(input));
+    }
+    return new ChartSummary.Section(items, omittedCount, isIncomplete);
+  }
 
   void markIncomplete() {
     isIncomplete = true;
   }
 
-  void addCandidate(String groupKey, Candidate candidate) {
-    SeriesKey key = SeriesKey.of(candidate);
-    List<Candidate> series = seriesByGroup.getOrDefault(groupKey, Map.of()).get(key);
-    if (series == null) {
-      if (seriesCount == MAX_SERIES_COUNT) {
-        droppedCount++;
-        return;
+  void addCandidate(Candidate candidate) {
+    candidates.add(candidate);
+    if (candidates.size() == 2 * MAX_CANDIDATE_COUNT) {
+      removeHidden();
+      if (candidates.size() > MAX_CANDIDATE_COUNT) {
+        candidates.sort(NEWEST_FIRST);
+        droppedCount += candidates.size() - MAX_CANDIDATE_COUNT;
+        candidates.subList(MAX_CANDIDATE_COUNT, candidates.size()).clear();
       }
-      seriesCount++;
-      series = new ArrayList<>(2);
-      seriesByGroup.computeIfAbsent(groupKey, _ -> new LinkedHashMap<>()).put(key, series);
     }
-    series.addFirst(candidate);
-    series.sort(NEWEST_FIRST);
-    int keptCount = candidate.role() == Role.MEASUREMENT ? MEASUREMENTS_PER_TEST : 1;
-    // Simultaneous facts stay together, because nothing tells which of them is right.
-    while (series.size() > keptCount
-        && series.getLast().time() < series.get(keptCount - 1).time()) {
-      series.removeLast();
-    }
-    if (series.size() > MAX_ITEM_COUNT) {
-      series.removeLast();
-      droppedCount++;
-    }
+  }
+
+  /** Whether the encoded section has every candidate. Call it after {@link #encodeSection}. */
+  boolean isExtensible() {
+    return droppedCount == 0 && candidates.size() <= MAX_EXTENSIBLE_COUNT;
   }
 
   /** Takes every group's newest fact before any group's second. */
-  ChartSummary.Section buildSection(Set<RecordKey> disputedKeys, RuleBundle rules) {
-    List<List<Candidate>> groups =
-        seriesByGroup.values().stream()
-            .map(series -> selectShown(series.values()))
-            .filter(group -> !group.isEmpty())
-            .sorted(Comparator.comparing(List::getFirst, NEWEST_FIRST))
-            .toList();
-    int totalCount = groups.stream().mapToInt(List::size).sum();
-    int maxGroupSize = groups.stream().mapToInt(List::size).max().orElse(0);
-    var items = new ArrayList<ChartSummary.Item>();
-    int byteCount = 0;
-    for (int rank = 0; rank < maxGroupSize; rank++) {
+  ByteSpan encodeSection(Consumer<Candidate> factEncoder) {
+    removeHidden();
+    var unshown = new ArrayList<Candidate>();
+    List<List<Candidate>> groups = listGroups(unshown);
+    int[] shownCounts = new int[groups.size()];
+    int totalCount = candidates.size() - unshown.size();
+    int shownCount = 0;
+    int plainBytes = 0;
+    int storedBytes = HEADER_BYTES;
+    for (int rank = 0;
+        shownCount < Math.min(totalCount, MAX_ITEM_COUNT) && plainBytes < MAX_BYTES;
+        rank++) {
       for (int group = 0;
-          group < groups.size() && items.size() < MAX_ITEM_COUNT && byteCount < MAX_BYTES;
+          group < groups.size() && shownCount < MAX_ITEM_COUNT && plainBytes < MAX_BYTES;
           group++) {
         if (rank < groups.get(group).size()) {
           Candidate candidate = groups.get(group).get(rank);
-          Fact fact = abridgeFact(candidate.fact(), rules);
-          byteCount += fact.getSerializedSize();
-          items.add(
-              new ChartSummary.Item(
-                  fact,
-                  group,
-                  candidate.isContradicted() || disputedKeys.contains(RecordKey.of(fact))));
+          factEncoder.accept(candidate);
+          plainBytes += candidate.getPlainBytes();
+          storedBytes += candidate.measureStoredBytes();
+          shownCounts[group]++;
+          shownCount++;
         }
       }
     }
-    items.sort(Comparator.comparingInt(ChartSummary.Item::group));
-    return new ChartSummary.Section(items, droppedCount + totalCount - items.size(), isIncomplete);
+    for (int group = 0; shownCount < totalCount && group < groups.size(); group++) {
+      unshown.addAll(groups.get(group).subList(shownCounts[group], groups.get(group).size()));
+    }
+    if (!isExtensible()) {
+      unshown.clear();
+    }
+    for (Candidate candidate : unshown) {
+      factEncoder.accept(candidate);
+      storedBytes += candidate.measureStoredBytes();
+    }
+
+    ByteBuffer output = ByteBuffer.allocate(storedBytes);
+    output
+        .put((byte) (isIncomplete ? 1 : 0))
+        .put((byte) shownCount)
+        .putInt(droppedCount + totalCount - shownCount);
+    for (int group = 0; group < groups.size(); group++) {
+      for (int rank = 0; rank < shownCounts[group]; rank++) {
+        groups.get(group).get(rank).write(group, output);
+      }
+    }
+    unshown.forEach(candidate -> candidate.write(0, output));
+    return ByteSpan.of(output.array());
   }
 
-  private static List<Candidate> selectShown(Collection<List<Candidate>> series) {
-    var candidates = new ArrayList<Candidate>();
-    series.forEach(candidates::addAll);
-    candidates.sort(NEWEST_FIRST);
-    List<Candidate> statements =
-        candidates.stream().filter(candidate -> candidate.role() == Role.STATEMENT).toList();
-    candidates.removeIf(candidate ->
-        switch (candidate.role()) {
-          case MEASUREMENT, STATEMENT -> false;
-          case NEGATION -> statements.isEmpty() || candidate.time() < statements.getLast().time();
-          case EXPIRED_FILL ->
-              statements.isEmpty()
-                  || statements.stream()
-                      .anyMatch(other -> other.fact().getType() == Fact.Type.MEDICATION_DISPENSE);
-        });
-    return candidates;
+  /** Keeps the newest candidates of each series, and sorts them by series. */
+  private void removeHidden() {
+    candidates.sort(BY_SERIES);
+    int keptCount = 0;
+    int seriesStart = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      Candidate candidate = candidates.get(index);
+      Candidate first = candidates.get(seriesStart);
+      if (candidate.groupHash != first.groupHash || candidate.seriesHash != first.seriesHash) {
+        seriesStart = keptCount;
+      }
+      // Simultaneous facts stay together, because nothing tells which of them is right.
+      if (keptCount - seriesStart < candidate.getRole().getShownCount()
+          || candidate.time == candidates.get(keptCount - 1).time) {
+        candidates.set(keptCount++, candidate);
+      }
+    }
+    candidates.subList(keptCount, candidates.size()).clear();
   }
 
-  private static Fact abridgeFact(Fact fact, RuleBundle rules) {
-    Fact.Builder abridged =
-        fact.toBuilder()
-            .setCodeName(rules.findCodeName(fact))
-            .setDisplay(abridgeText(fact.getDisplay()))
-            .setValueText(abridgeText(fact.getValueText()));
-    abridged
-        .getOtherCodingsBuilderList()
-        .forEach(coding -> coding.setDisplay(abridgeText(coding.getDisplay())));
-    return abridged.build();
-  }
-
-  private static String abridgeText(String text) {
-    return text.codePointCount(0, text.length()) <= MAX_TEXT_LENGTH
-        ? text
-        : text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_LENGTH)) + "…";
+  /**
+   * Lists the groups with something to show, newest first, and adds the rest to {@code unshown}.
+   */
+  private List<List<Candidate>> listGroups(List<Candidate> unshown) {
+    var groups = new ArrayList<List<Candidate>>();
+    for (int start = 0, end = 0; start < candidates.size(); start = end) {
+      long oldestStatementTime = Long.MAX_VALUE;
+      boolean hasFill = false;
+      for (;
+          end < candidates.size()
+              && candidates.get(end).groupHash == candidates.get(start).groupHash;
+          end++) {
+        Candidate candidate = candidates.get(end);
+        if (candidate.getRole() == Role.STATEMENT) {
+          oldestStatementTime = Math.min(oldestStatementTime, candidate.time);
+          hasFill |= candidate.isFill();
+        }
+      }
+      boolean hasStatement = oldestStatementTime != Long.MAX_VALUE;
+      var shown = new ArrayList<Candidate>(end - start);
+      for (int index = start; index < end; index++) {
+        Candidate candidate = candidates.get(index);
+        boolean isShown =
+            switch (candidate.getRole()) {
+              case MEASUREMENT, STATEMENT -> true;
+              case NEGATION -> hasStatement && candidate.time >= oldestStatementTime;
+              case EXPIRED_FILL -> hasStatement && !hasFill;
+            };
+        (isShown ? shown : unshown).add(candidate);
+      }
+      if (!shown.isEmpty()) {
+        shown.sort(NEWEST_FIRST);
+        groups.add(shown);
+      }
+    }
+    groups.sort((first, second) -> NEWEST_FIRST.compare(first.getFirst(), second.getFirst()));
+    return groups;
   }
 }

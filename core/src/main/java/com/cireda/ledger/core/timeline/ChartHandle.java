@@ -1,15 +1,18 @@
 package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.BlockTime;
+import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartIndex;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.ChartTail;
 import com.cireda.ledger.core.model.EncodedChart;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.WireWriter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One chart as of a read of its tail. The tail counts the sealed segments, which never change, so
@@ -108,6 +112,36 @@ public record ChartHandle(
       }
       if (number == 0) {
         return newestFirst.reversed();
+      }
+    }
+  }
+
+  /**
+   * Returns a serialized {@code Chart} of the blocks after {@code systemTime}, at which the legacy
+   * chart must have been complete. Returns null if they exceed {@code maxBytes} or span a rollover.
+   */
+  public byte @Nullable [] copyBlocksAfter(long systemTime, int maxBytes) {
+    if (index.getStartedAt() > systemTime) {
+      return null;
+    }
+    var newestFirst = new ArrayList<ByteSpan>();
+    int byteCount = 0;
+    byte[] segment = unsealedSegments.getLast();
+    for (int number = index.getSegmentFactCountsCount();
+        ;
+        segment = readSegment(reader, holder, index.getFirstSegment() + --number)) {
+      List<ByteSpan> blocks = StoredChart.splitBlocks(segment);
+      List<ByteSpan> later =
+          blocks.stream().filter(block -> StoredChart.readTime(block) > systemTime).toList();
+      newestFirst.addAll(later.reversed());
+      byteCount += later.stream().mapToInt(ByteSpan::getLength).sum();
+      if (byteCount > maxBytes) {
+        return null;
+      }
+      if (later.size() < blocks.size() || number == 0) {
+        var chart = new WireWriter(byteCount);
+        newestFirst.reversed().forEach(block -> chart.putBytes(Chart.BLOCKS_FIELD_NUMBER, block));
+        return chart.toByteArray();
       }
     }
   }

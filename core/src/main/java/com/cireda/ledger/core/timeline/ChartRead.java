@@ -20,7 +20,11 @@ public record ChartRead(int partition, String holder, long maxHeapBytes, long as
 
   @Override
   public List<Row> execute(KeyValueReader reader) {
-    ChartHandle chart = ChartHandle.open(reader, holder, asOf);
+    return loadRows(ChartHandle.open(reader, holder, asOf));
+  }
+
+  /** Returns the answer, given the holder's chart as of {@code asOf}. */
+  public List<Row> loadRows(ChartHandle chart) {
     long heapBytes = chart.estimateHeapBytes();
     if (heapBytes > maxHeapBytes) {
       return List.of(new Row(ESTIMATE_KEY, Keys.encode(heapBytes)));

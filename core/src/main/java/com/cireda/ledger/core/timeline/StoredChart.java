@@ -4,9 +4,11 @@ import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.WireReader;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -62,6 +64,32 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
     return FluentIterable.from(iterateSegments())
         .transformAndConcat(segment -> Messages.parse(Chart.parser(), segment).getBlocksList())
         .filter(block -> block.getSystemTime() <= asOf);
+  }
+
+  /** Parses only the blocks in {@code (afterTime, asOf]}. */
+  public List<ChartBlock> listBlocksBetween(long afterTime, long asOf) {
+    var blocks = new ArrayList<ChartBlock>();
+    for (byte[] segment : iterateSegments()) {
+      for (ByteSpan block : splitBlocks(segment)) {
+        if (readTime(block) > afterTime && readTime(block) <= asOf) {
+          blocks.add(block.parseMessage(ChartBlock.parser()));
+        }
+      }
+    }
+    return blocks;
+  }
+
+  static List<ByteSpan> splitBlocks(byte[] segment) {
+    var blocks = new ArrayList<ByteSpan>();
+    for (var fields = new WireReader(ByteSpan.of(segment));
+        fields.seekField(Chart.BLOCKS_FIELD_NUMBER); ) {
+      blocks.add(fields.getBytes());
+    }
+    return blocks;
+  }
+
+  static long readTime(ByteSpan block) {
+    return WireReader.findVarint(block, ChartBlock.SYSTEM_TIME_FIELD_NUMBER);
   }
 
   /** Returns a chart with at least the facts that pass {@code filter}. */

@@ -22,8 +22,10 @@ import com.cireda.ledger.core.simulation.MemberModel.Version;
 import com.cireda.ledger.core.simulation.ReferenceModel.SyncRecord;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.FactView;
 import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.RecommendationView.Disposition;
@@ -224,6 +226,19 @@ record AnswerChecks(Coverage coverage) {
                 ? model.listCaseload(deviceId, reply.systemTime())
                 : Set.of());
     reply.packages().forEach(view -> checkPackage(model, view.advice(), reply.systemTime()));
+    for (PackageView view : reply.packages()) {
+      assertThat(view.chart() != null).isEqualTo(request.includeCharts());
+      if (request.includeCharts()) {
+        ChartSummary chart = view.chart().summary();
+        new ChartModel(model.bundle, reply.systemTime())
+            .checkChart(
+                chart,
+                model.facts.listEffective(
+                    model.members.get(view.advice().member().getMemberId()).identifiers));
+        coverage.recordSituation(
+            chart.validity().asOf() < reply.systemTime() ? "cached chart" : "new chart");
+      }
+    }
     assertThat(reply.recalls())
         .map(Recall::held)
         .containsExactlyInAnyOrderElementsOf(

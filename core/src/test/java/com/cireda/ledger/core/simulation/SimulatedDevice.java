@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.SyncReply;
@@ -25,6 +27,7 @@ final class SimulatedDevice {
   private final List<PackageView> packagesOfAllDevices;
   private final List<Action> actions = new ArrayList<>();
   private final Map<String, PackageView> heldByMember = new TreeMap<>();
+  private final InMemoryCharts charts = new InMemoryCharts();
   private int acknowledgedCount;
 
   SimulatedDevice(
@@ -54,11 +57,13 @@ final class SimulatedDevice {
         heldByMember.entrySet().stream()
             .map(entry -> new HeldPackage(entry.getKey(), entry.getValue().issued().getPackageId()))
             .toList();
-    var request = new SyncService.Request(selectActions(), held, random.nextInt(5) > 0);
+    var request =
+        new SyncService.Request(selectActions(), held, random.nextInt(5) > 0)
+            .withCharts(random.nextInt(4) > 0);
     String deviceId = principal.id();
     client
         .executeWrite(
-            ledger -> ledger.getSync().syncDevice(principal, request),
+            ledger -> ledger.getSync().syncDevice(principal, request, charts),
             model -> model.validateSync(deviceId, request.actions()),
             (model, time) -> model.applySync(deviceId, request, time))
         .ifPresent(reply -> acceptReply(request, reply));
@@ -114,7 +119,13 @@ final class SimulatedDevice {
                     view.advice().member().getMemberId(),
                     view.issued().getPackageId(),
                     OptionalLong.empty()));
-    assertThat(recorded.value().view()).isEqualTo(view);
+    PackageView stored = recorded.value().view();
+    assertThat(stored.withChart(null)).isEqualTo(view.withChart(null));
+    assertThat(listSections(stored)).as("the recorded chart").isEqualTo(listSections(view));
+  }
+
+  private static Map<ChartSection, ChartSummary.Section> listSections(PackageView view) {
+    return view.chart() == null ? Map.of() : view.chart().summary().sections();
   }
 
   private void queueAction(PackageView view) {

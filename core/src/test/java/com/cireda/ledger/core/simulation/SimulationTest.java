@@ -62,6 +62,8 @@ class SimulationTest {
             "second namespace",
             "broken tie",
             "recall",
+            "cached chart",
+            "new chart",
             "traced action");
   }
 

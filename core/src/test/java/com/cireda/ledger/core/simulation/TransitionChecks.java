@@ -55,7 +55,10 @@ record TransitionChecks(
     if (ABSENCE_RULE_IDS.contains(rule.id())
         && !Collections.disjoint(behindKinds, rule.neededKinds())) {
       assertThat(before).as("%s stood before a needed source was late", rule.id()).isNotNull();
-      if (rule.id().equals("refill-gap")) {
+      // A version does not record the class of a gap, so a cited fill of two classes stands for
+      // both.
+      if (rule.id().equals("refill-gap")
+          && after.supporting().stream().noneMatch(TransitionChecks::namesBothDrugs)) {
         // A correction may change the drug of a record that was already cited.
         for (String drugCode : Set.of(FactGenerator.METFORMIN, FactGenerator.SIMVASTATIN)) {
           assertThat(
@@ -67,6 +70,11 @@ record TransitionChecks(
         }
       }
     }
+  }
+
+  private static boolean namesBothDrugs(Fact fill) {
+    return namesDrug(Stream.of(fill), FactGenerator.METFORMIN)
+        && namesDrug(Stream.of(fill), FactGenerator.SIMVASTATIN);
   }
 
   private static boolean namesDrug(Stream<Fact> revisions, String code) {

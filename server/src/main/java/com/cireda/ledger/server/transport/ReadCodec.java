@@ -10,6 +10,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.summary.CheckpointRead;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.LegacyPageRead;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
@@ -53,6 +54,7 @@ public final class ReadCodec {
           item.setChartHolder(chart.holder())
               .setMaxBytes(chart.maxHeapBytes())
               .setAsOf(chart.asOf());
+      case CheckpointRead checkpoint -> encodeRead(checkpoint.whole()).setUsesCheckpoint(true);
       case LegacyPageRead page ->
           item.setChartHolder(page.holder()).setLegacyPageNumber(page.pageNumber());
       case MovedFactsRead moved ->
@@ -94,8 +96,10 @@ public final class ReadCodec {
           item.getMovedFacts().getEngineVersion());
     }
     if (item.hasChartHolder()) {
-      return new ChartRead(
-          item.getPartition(), item.getChartHolder(), item.getMaxBytes(), item.getAsOf());
+      var whole =
+          new ChartRead(
+              item.getPartition(), item.getChartHolder(), item.getMaxBytes(), item.getAsOf());
+      return item.getUsesCheckpoint() ? new CheckpointRead(whole) : whole;
     }
     if (item.hasInheritance()) {
       ReadBatch.Inheritance inheritance = item.getInheritance();

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.ChartWatches;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
@@ -20,6 +21,7 @@ import com.cireda.ledger.core.service.OrderedRows;
 import com.cireda.ledger.core.service.PackageCharts;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.RenderedCharts;
 import com.cireda.ledger.core.service.SectionPager;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.TimeRange;
@@ -138,8 +140,8 @@ public final class ExplanationService {
         assembler.assemblePackage(
             memberId, FlatEvent.of(event), getClinicianId(snapshot, event), versions);
     if (view.issued().getHasChart()) {
-      var charts = new PackageCharts(snapshot.rewindTo(issuedAt));
-      charts.planRead(memberId);
+      var charts = new PackageCharts(snapshot.rewindTo(issuedAt), RenderedCharts.NONE);
+      charts.planChart(memberId, ChartWatches.Changes.ofUnknown(issuedAt));
       view = charts.addChart(view, charts.readSummary(memberId));
     }
     Credentials credentials = snapshot.catalog().getCredentials();

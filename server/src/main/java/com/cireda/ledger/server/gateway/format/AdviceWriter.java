@@ -28,7 +28,6 @@ import java.util.Map;
  */
 public final class AdviceWriter implements RenderedVersions {
   private final JsonCharts cachedCharts;
-  private final ChartRenderings.ReplyCharts charts;
   private final JsonVersions cachedVersions;
   private final IdentityHashMap<Object, JsonFragment> sharedFragments = new IdentityHashMap<>();
 
@@ -36,7 +35,6 @@ public final class AdviceWriter implements RenderedVersions {
 
   public AdviceWriter(JsonVersions cachedVersions, JsonCharts cachedCharts) {
     this.cachedCharts = cachedCharts;
-    charts = cachedCharts.getRenderings().beginReply(_ -> false);
     this.cachedVersions = cachedVersions;
   }
 
@@ -49,7 +47,7 @@ public final class AdviceWriter implements RenderedVersions {
 
   @Override
   public RenderedCharts getCharts() {
-    return charts;
+    return cachedCharts.getCache();
   }
 
   /** Writes a package's payload, as it is signed. */
@@ -66,14 +64,12 @@ public final class AdviceWriter implements RenderedVersions {
     writeAdvice(json, view.advice());
     ChartView chart = view.chart();
     if (chart != null) {
-      byte[] content = charts.getRendering(view.advice().member().getMemberId(), chart).content();
       json.putObject(
           "chart",
           _ ->
               cachedCharts.writeChart(
                   json,
                   chart,
-                  content,
                   (_, staleness) -> putShared(json, staleness, AdviceWriter::writeStaleness)));
     }
   }

@@ -1,9 +1,7 @@
 package com.cireda.ledger.server.gateway.format;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.storage.ByteCache;
-import com.cireda.ledger.core.storage.ByteSpan;
-import com.cireda.ledger.core.storage.WireReader;
-import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.ChartView;
@@ -14,60 +12,46 @@ import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
-/**
- * Renders a chart's sections: for each, whether it is incomplete, and a packed fragment.
- * Thread-safe.
- */
+/** Renders charts, whose items it caches as packed fragments. Thread-safe. */
 public final class JsonCharts {
   private final FragmentPacker packer =
       new FragmentPacker(Set.of("sourceId", "status", "type", "system", "unit"));
-  private final ChartRenderings renderings;
+  private final CachedCharts cache;
 
-  public JsonCharts(ByteCache headers, ByteCache contents) {
-    renderings = new ChartRenderings(headers, contents, this::renderSummary);
+  public JsonCharts(ByteCache states, CheckpointQueue checkpoints) {
+    cache = new CachedCharts(states, this::encodeItem, checkpoints);
   }
 
-  public ChartRenderings getRenderings() {
-    return renderings;
+  public CachedCharts getCache() {
+    return cache;
   }
 
-  void writeChart(
-      JsonWriter json,
-      ChartView view,
-      byte[] content,
-      JsonWriter.Encoder<Staleness> stalenessEncoder)
+  void writeChart(JsonWriter json, ChartView view, JsonWriter.Encoder<Staleness> stalenessEncoder)
       throws IOException {
-    var input = new WireReader(ByteSpan.of(content));
-    for (Map.Entry<ChartSection, Staleness> section : view.stalenesses().entrySet()) {
+    ChartSummary summary = Objects.requireNonNull(view.summary()).encodeItems(cache.getEncoder());
+    for (Map.Entry<ChartSection, Staleness> entry : view.stalenesses().entrySet()) {
+      ChartSummary.Section section = Objects.requireNonNull(summary.sections().get(entry.getKey()));
       json.putObject(
-          EnumNames.format(section.getKey()),
+          EnumNames.format(entry.getKey()),
           _ -> {
-            json.put("incomplete", input.readVarint() != 0 || view.hasUnlinkedPatient());
-            json.putFragment(packer.unpackFragment(input.readBytes().toByteString().toByteArray()));
-            stalenessEncoder.encode(json, section.getValue());
-          });
-    }
-  }
-
-  private byte[] renderSummary(ChartSummary summary) {
-    var output = new WireWriter(4096);
-    for (ChartSummary.Section section : summary.sections().values()) {
-      output.appendVarint(section.isIncomplete() ? 1 : 0);
-      byte[] fragment =
-          JsonFragment.renderBytes(json -> {
-            json.putObjects("items", section.items(), JsonCharts::writeItem);
+            json.put("incomplete", section.isIncomplete() || view.hasUnlinkedPatient());
+            json.putObjects("items", section.items(), this::writeItem);
             json.put("omittedCount", section.omittedCount());
+            stalenessEncoder.encode(json, entry.getValue());
           });
-      output.appendDelimited(ByteSpan.of(packer.packFragment(fragment)));
     }
-    return output.toByteArray();
   }
 
-  private static void writeItem(JsonWriter json, ChartSummary.Item item) throws IOException {
-    FactJson.writeFact(json, item.fact());
+  private byte[] encodeItem(Fact fact) {
+    return packer.packFragment(JsonFragment.renderBytes(json -> FactJson.writeFact(json, fact)));
+  }
+
+  private void writeItem(JsonWriter json, ChartSummary.Item item) throws IOException {
     json.put("group", item.group());
+    json.putFragment(packer.unpackFragment(item.content().toByteString().toByteArray()));
     if (item.isDisputed()) {
       json.put("disputed", true);
     }

@@ -11,7 +11,6 @@ import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.server.gateway.format.ChartRenderings;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.google.common.collect.Lists;
@@ -37,22 +36,26 @@ final class BundleWriter implements RenderedVersions {
   @SuppressWarnings("ArrayRecordComponent")
   private record Insertion(int offset, byte[] version) {}
 
-  /** An element of a bundle's entries. With its insertions it has {@code byteCount} bytes. */
+  /**
+   * An element of a bundle's entries. With its insertions and then {@code chart}, it has {@code
+   * byteCount} bytes.
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Entry(ByteSpan fields, List<Insertion> insertions, int byteCount, byte[] digest) {}
+  private record Entry(
+      ByteSpan fields, List<Insertion> insertions, ByteSpan chart, int byteCount, byte[] digest) {}
 
   private final CompactVersions versions;
-  private final ChartRenderings.ReplyCharts charts;
+  private final CompactCharts.Reply charts;
   private final Map<VersionId, byte[]> foundVersions = HashMap.newHashMap(96);
   private final Map<Long, Integer> heldIndexes = new HashMap<>();
   private final MessageDigest digest = CompactFormat.createDigest();
 
-  BundleWriter(CompactVersions versions, ChartRenderings cachedCharts, List<Long> heldDigests) {
+  BundleWriter(CompactVersions versions, CompactCharts cachedCharts, List<Long> heldDigests) {
     this.versions = versions;
     for (int index = 0; index < heldDigests.size(); index++) {
       heldIndexes.put(heldDigests.get(index), index);
     }
-    charts = cachedCharts.beginReply(digest -> findHeld(digest) != null);
+    charts = cachedCharts.new Reply(digest -> findHeld(digest) != null);
   }
 
   @Override
@@ -96,7 +99,7 @@ final class BundleWriter implements RenderedVersions {
       PackageEncoder encoder = PackageEncoder.createAbridging(group);
       var entries = new ArrayList<Entry>(group.size());
       for (PackageView view : group) {
-        ChartRenderings.Rendering chart = findChart(view);
+        CompactCharts.Rendering chart = findChart(view);
         ByteString tag =
             Wire.Package.newBuilder()
                 .setContentTag(computeContentTag(encoder, view, chart, key))
@@ -126,7 +129,7 @@ final class BundleWriter implements RenderedVersions {
   private long computeContentTag(
       PackageEncoder encoder,
       PackageView view,
-      ChartRenderings.@Nullable Rendering chart,
+      CompactCharts.@Nullable Rendering chart,
       SigningKey key) {
     digest.update((key.getKeyId() + '\0' + view.clinicianId() + '\0').getBytes(UTF_8));
     if (chart != null) {
@@ -144,17 +147,14 @@ final class BundleWriter implements RenderedVersions {
         .build();
   }
 
-  private ChartRenderings.@Nullable Rendering findChart(PackageView view) {
+  private CompactCharts.@Nullable Rendering findChart(PackageView view) {
     return view.chart() == null
         ? null
-        : charts.getRendering(view.advice().member().getMemberId(), view.chart());
+        : charts.renderChart(view.advice().member().getMemberId(), view.chart());
   }
 
   private Entry createEntry(
-      ByteSpan payload,
-      PackageView view,
-      ChartRenderings.@Nullable Rendering chart,
-      long heldTime) {
+      ByteSpan payload, PackageView view, CompactCharts.@Nullable Rendering chart, long heldTime) {
     digest.update(payload.data(), payload.start(), payload.getLength());
     digest.update(digest.digest());
     var fields = new WireWriter(payload.getLength() + 64);
@@ -180,19 +180,26 @@ final class BundleWriter implements RenderedVersions {
         insertedBytes += byteCount;
       }
     }
+    ByteSpan chartBytes = ByteSpan.EMPTY;
     if (chart != null) {
       digest.update(chart.digest());
       Wire.Content held = findHeld(chart.digest());
-      putContent(
-          held != null
-              ? held
-              : Wire.Content.newBuilder()
-                  .setPlain(UnsafeByteOperations.unsafeWrap(chart.content()))
-                  .build(),
-          fields);
+      if (held != null) {
+        putContent(held, fields);
+      } else {
+        fields.putHeader(
+            Wire.PackageBundle.Entry.VERSIONS_FIELD_NUMBER,
+            measureField(chart.content().getLength()));
+        fields.putHeader(Wire.Content.PLAIN_FIELD_NUMBER, chart.content().getLength());
+        chartBytes = chart.content();
+      }
     }
     return new Entry(
-        fields.toSpan(), insertions, fields.getLength() + insertedBytes, digest.digest());
+        fields.toSpan(),
+        insertions,
+        chartBytes,
+        fields.getLength() + insertedBytes + chartBytes.getLength(),
+        digest.digest());
   }
 
   private static void putContent(Wire.Content content, WireWriter fields) {
@@ -225,6 +232,7 @@ final class BundleWriter implements RenderedVersions {
         offset = insertion.offset();
       }
       output.appendBytes(data, offset, entry.fields().getLength() - offset);
+      output.appendBytes(entry.chart().data(), entry.chart().start(), entry.chart().getLength());
     }
   }
 

@@ -2,11 +2,13 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
-import com.cireda.ledger.server.gateway.format.ChartRenderings;
+import com.cireda.ledger.server.gateway.format.CachedCharts;
+import com.cireda.ledger.server.gateway.format.CheckpointQueue;
 import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
 import java.util.Iterator;
@@ -33,22 +35,21 @@ public final class VersionCache {
       CompactVersions compact,
       CompactVersions incremental,
       JsonCharts jsonCharts,
-      ChartRenderings compactCharts) {
+      CompactCharts compactCharts,
+      CheckpointQueue checkpoints) {
     Generation(long divergenceCount) {
-      this(divergenceCount, createCache(5));
+      this(divergenceCount, createCache(5), new CheckpointQueue());
     }
 
-    Generation(long divergenceCount, ByteCache compactCache) {
+    Generation(long divergenceCount, ByteCache compactCache, CheckpointQueue checkpoints) {
       this(
           divergenceCount,
           new JsonVersions(createCache(4)),
           new CompactVersions(compactCache, false),
           new CompactVersions(compactCache, true),
-          new JsonCharts(createCache(40), createCache(20)),
-          new ChartRenderings(
-              createCache(40),
-              createCache(20),
-              summary -> WireMessages.encodeChart(summary).toByteArray()));
+          new JsonCharts(createCache(10), checkpoints),
+          new CompactCharts(createCache(6), createCache(100), checkpoints),
+          checkpoints);
     }
 
     static ByteCache createCache(int heapDivisor) {
@@ -121,16 +122,17 @@ public final class VersionCache {
         var _ = generation.json().addVersion(version);
       }
     }
-    for (ChartRenderings charts :
-        List.of(generation.compactCharts(), generation.jsonCharts().getRenderings())) {
+    for (CachedCharts charts :
+        List.of(generation.compactCharts().getCache(), generation.jsonCharts().getCache())) {
       if (charts.isUsed()) {
-        source.summarizeCharts(
-            (memberId, changedAt, snapshot) ->
-                charts.findDigest(memberId, changedAt, snapshot) != null,
-            charts::addSummary);
+        source.prepareCharts(charts);
       }
     }
     return true;
+  }
+
+  void storeCheckpoints(Cluster cluster) {
+    getGeneration().checkpoints().storeCheckpoints(cluster);
   }
 
   void recordJsonClient() {

@@ -11,7 +11,6 @@ import com.cireda.ledger.core.partition.FlatDecision;
 import com.cireda.ledger.core.partition.NamedEvidence;
 import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.core.view.Advice;
-import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.Staleness;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.RecommendationJson;
@@ -71,28 +70,6 @@ final class WireMessages {
       }
     }
     return wire;
-  }
-
-  static Wire.Chart encodeChart(ChartSummary summary) {
-    Wire.Chart.Builder chart = Wire.Chart.newBuilder();
-    summary
-        .sections()
-        .forEach((name, section) -> {
-          Wire.Chart.Section.Builder wire =
-              switch (name) {
-                case MEDICATIONS -> chart.getMedicationsBuilder();
-                case ALLERGIES -> chart.getAllergiesBuilder();
-                case CONDITIONS -> chart.getConditionsBuilder();
-                case RESULTS -> chart.getResultsBuilder();
-                case VITALS -> chart.getVitalsBuilder();
-              };
-          wire.setOmittedCount(section.omittedCount()).setIncomplete(section.isIncomplete());
-          for (ChartSummary.Item item : section.items()) {
-            Wire.Fact.Builder fact = encodeFact(item.fact()).setGroup(item.group());
-            wire.addItems(item.isDisputed() ? fact.setDisputed(true) : fact);
-          }
-        });
-    return chart.build();
   }
 
   static Wire.Fact.Builder encodeFact(Fact fact) {

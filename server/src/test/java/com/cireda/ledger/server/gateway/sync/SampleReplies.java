@@ -20,6 +20,7 @@ import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.ChartSection;
@@ -172,7 +173,9 @@ final class SampleReplies {
     Set<ChartSection> sections = EnumSet.allOf(ChartSection.class);
     List<ChartSummary.Item> items =
         IntStream.range(0, facts.size())
-            .mapToObj(index -> new ChartSummary.Item(facts.get(index), index / 2, index % 3 == 0))
+            .mapToObj(index ->
+                new ChartSummary.Item(
+                    ByteSpan.of(facts.get(index).toByteArray()), index / 2, index % 3 == 0))
             .toList();
     var summary =
         new ChartSummary(
@@ -183,9 +186,8 @@ final class SampleReplies {
                         section == ChartSection.RESULTS ? items : List.of(),
                         section.listFactTypes().size() - 1,
                         section == ChartSection.ALLERGIES)),
-            NOW,
-            NOW + HOUR,
-            0);
+            new ChartSummary.Validity(NOW, NOW + HOUR, 0, 4),
+            ChartSummary.ItemEncoder.PLAIN);
     return new ChartView(
         summary,
         Maps.toMap(

@@ -1,0 +1,33 @@
+package com.cireda.ledger.server.gateway.format;
+
+import com.cireda.ledger.core.model.ChartCheckpoint;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.PackageCharts;
+import com.cireda.ledger.core.service.Proposal;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The checkpoints that syncs have made, until a background thread stores them. Thread-safe. */
+public final class CheckpointQueue {
+  private static final int MAX_COUNT = 16;
+
+  private final Map<String, ChartCheckpoint> checkpointsByMember = new ConcurrentHashMap<>();
+
+  boolean hasSpace() {
+    return checkpointsByMember.size() < MAX_COUNT;
+  }
+
+  void addCheckpoint(String memberId, ChartCheckpoint checkpoint) {
+    checkpointsByMember.put(memberId, checkpoint);
+  }
+
+  /** A checkpoint whose write fails is dropped, and the next derivation makes another. */
+  public void storeCheckpoints(Cluster cluster) {
+    checkpointsByMember.forEach((memberId, checkpoint) -> {
+      checkpointsByMember.remove(memberId, checkpoint);
+      var proposal = new Proposal();
+      PackageCharts.planCheckpoint(proposal, cluster.getCatalog(), memberId, checkpoint);
+      var _ = cluster.commitUnconditional(proposal);
+    });
+  }
+}
