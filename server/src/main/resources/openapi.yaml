@@ -3314,7 +3314,7 @@ components:
       properties:
         memberName: {type: string}
         disposition: {enum: [open, accepted, dismissed, deferred]}
-        delivered: {type: boolean, description: "A device has listed a package with this version as held."}
+        delivered: {type: boolean, description: "It has a decision, or a device has listed a package with it as held."}
     WorklistPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]

@@ -69,6 +69,45 @@ class OutboundTest {
   }
 
   @Test
+  void aDecisionIsADeliveryAndLeavesEarlierPagesUnchanged() {
+    var scenario = new ScenarioLedger();
+    var worklist = new Worklist(scenario.cluster.connectGateway(_ -> {}));
+    List<String> memberIds = IntStream.range(0, 150).mapToObj(index -> "m" + index).toList();
+    for (String memberId : memberIds) {
+      scenario.enrollMember(memberId);
+      scenario.ingestFacts(memberId, ALERT.replaceAll("(^| )([oe]) ", "$1$2" + memberId + " "));
+    }
+    List<Action> acceptances = scenario.createAcceptances("tablet");
+    long earlierTime = scenario.getTime();
+    List<String> earlierIds = listUndelivered(worklist, earlierTime);
+    assertThat(earlierIds).containsExactlyInAnyOrderElementsOf(memberIds);
+
+    List<String> decidedIds = earlierIds.subList(0, 100);
+    scenario.syncDevice(
+        "tablet",
+        acceptances.stream().filter(action -> decidedIds.contains(action.getMemberId())).toList(),
+        0);
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(listUndelivered(worklist, scenario.getTime()))
+          .isEqualTo(earlierIds.subList(100, 150));
+      assertThat(listUndelivered(worklist, earlierTime)).isEqualTo(earlierIds);
+    }
+  }
+
+  private static List<String> listUndelivered(Worklist worklist, long asOf) {
+    var memberIds = new ArrayList<String>();
+    for (String cursor = ""; cursor != null; ) {
+      Page<Worklist.Item> page =
+          worklist.listRecommendations(
+              Principal.ROOT, UNDELIVERED, new PageRequest(OptionalLong.of(asOf), cursor, 40));
+      page.items().forEach(item -> memberIds.add(item.version().getMemberId()));
+      cursor = page.nextCursor();
+    }
+    return memberIds;
+  }
+
+  @Test
   void storedTotalsGiveTheSameCountsAsTheActions() {
     var scenario = new ScenarioLedger();
     var report = new DecisionReport(scenario.cluster.connectGateway(_ -> {}));

@@ -6,7 +6,6 @@ import com.cireda.ledger.core.model.RowWrite;
 import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.RowWrites;
@@ -42,7 +41,7 @@ public final class DecisionReport {
           "prescriberAware", "alreadyAddressed", "patientDeclined", "notApplicable", "wrongData");
 
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
-  private static final int ROWS_PER_PARTITION = 32;
+  private static final int ROWS_PER_ROUND = 256;
 
   /** The totals are also stored after this many feed rows and actions. */
   private static final int CHECKPOINT_WORK_COUNT = 10_000;
@@ -170,19 +169,17 @@ public final class DecisionReport {
 
     /** Advances toward {@code targetTime}, and returns how many rows and actions it read. */
     int addActions(long targetTime, int maxWorkCount, boolean endsWithHour) {
-      Pager pager = Pager.ofTimeOrderedTable(snapshot.rewindTo(targetTime - 1), Table.FEED);
+      var scan = MergedScan.ofFeed(snapshot.rewindTo(targetTime - 1), Keys.encode(endTime));
       int workCount = 0;
-      byte[] start = Keys.encode(endTime);
       endTime = targetTime;
-      while (Keys.decodeNumber(start) < endTime) {
-        var rows = new ArrayList<Row>();
-        start = pager.scanRows(start, ROWS_PER_PARTITION, rows);
+      while (scan.hasNext()) {
+        List<Row> rows = scan.takeRows(ROWS_PER_ROUND);
         Iterator<List<FeedEvent>> syncs =
             new FeedRows(snapshot).expandRows(rows.stream().filter(Totals::isSync).toList());
         for (Row row : rows) {
           long time = Keys.decodeNumber(row.key());
           if (time >= endTime) {
-            break;
+            return workCount;
           }
           if (isSync(row)) {
             List<FeedEvent> actions = syncs.next();

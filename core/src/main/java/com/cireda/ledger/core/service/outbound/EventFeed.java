@@ -8,14 +8,12 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
-import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.core.view.ReviewView;
@@ -34,12 +32,12 @@ import org.jspecify.annotations.Nullable;
  * can appear later behind a cursor.
  */
 public final class EventFeed {
-  private static final int ROWS_PER_PARTITION = 16;
+  private static final int ROWS_PER_ROUND = 128;
 
   /**
    * Bounds a request whose types pass few events. Its page may be empty, but its cursor advances.
    */
-  private static final int MAX_ROUND_COUNT = 100;
+  private static final int MAX_ROUND_COUNT = 400;
 
   /** {@code sourceId} names the source whose patient ids the consumer uses, or is empty. */
   public record Query(FeedCursor after, Set<FeedEvent.Type> types, String sourceId, int limit) {}
@@ -90,15 +88,13 @@ public final class EventFeed {
   }
 
   private static EventPage readPage(Snapshot snapshot, Query query) {
-    Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.FEED);
+    var scan = MergedScan.ofFeed(snapshot, query.after().key());
     ScanLimit limit = ScanLimit.ofPage(query.limit());
     var items = new ArrayList<Item>();
     long byteCount = 0;
     FeedCursor cursor = query.after();
-    boolean hasMore = Arrays.compareUnsigned(cursor.key(), pager.to()) < 0;
-    for (int round = 0; hasMore && round < MAX_ROUND_COUNT; round++) {
-      var rows = new ArrayList<Row>();
-      hasMore = !Arrays.equals(pager.scanRows(cursor.key(), ROWS_PER_PARTITION, rows), pager.to());
+    for (int round = 0; round < MAX_ROUND_COUNT && scan.hasNext(); round++) {
+      List<Row> rows = scan.takeRows(ROWS_PER_ROUND);
       List<Row> selected =
           rows.stream()
               .filter(row ->
@@ -124,9 +120,9 @@ public final class EventFeed {
         }
       }
       // It stays at the last row, so that a restore loses it only together with an event.
-      cursor = rows.isEmpty() ? cursor : new FeedCursor(Keys.getSuccessor(rows.getLast().key()), 0);
+      cursor = new FeedCursor(Keys.getSuccessor(rows.getLast().key()), 0);
     }
-    return new EventPage(snapshot.asOf(), items, cursor, hasMore);
+    return new EventPage(snapshot.asOf(), items, cursor, scan.hasNext());
   }
 
   /**

@@ -23,10 +23,8 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RecommendationView;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,9 +35,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +53,6 @@ public final class Worklist {
    */
   private static final long PRUNING_DELAY_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-  private static final int ROWS_PER_PARTITION = 8;
   private static final int BATCH_SIZE = 64;
 
   /** Bounds one request's work when a filter passes few items; the page is then short. */
@@ -76,12 +73,20 @@ public final class Worklist {
 
   /** {@code version} has no evidence. */
   public record Item(
+      FeedKey key,
       RecommendationVersion version,
       String memberName,
       RecommendationView.Disposition disposition,
       boolean isDelivered) {}
 
+  /** From {@code asOf} on, no undelivered critical version has a key before {@code key}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Frontier(long asOf, byte[] key) {}
+
   private final Transactions transactions;
+
+  /** A delivered or replaced version stays so, and need not be checked again until it is pruned. */
+  private volatile Frontier frontier = new Frontier(0, Keys.FIRST);
 
   /** By list and partition, where pruning continues. */
   private final Map<List<Integer>, byte[]> pruningKeys = new HashMap<>();
@@ -102,7 +107,7 @@ public final class Worklist {
     if (page == null || !isIndexed(snapshot, snapshot.cluster().commitBarrier().systemTime())) {
       page =
           readPage(
-              snapshot, List.of(Pager.ofTimeOrderedTable(snapshot, Table.FEED)), filter, request);
+              snapshot, MergedScan.ofFeed(snapshot, parseCursor(request)), filter, request.limit());
     }
     transactions.auditMembers(
         user,
@@ -128,8 +133,11 @@ public final class Worklist {
     return 0;
   }
 
-  /** Checks the next keys of each list in one partition. For one thread. */
-  public void pruneNextKeys() {
+  /**
+   * Checks the next keys of each list in one partition, and returns whether it removed any. For one
+   * thread.
+   */
+  public boolean pruneNextKeys() {
     Snapshot latest = transactions.getLocalSnapshot();
     Snapshot snapshot = latest.rewindTo(latest.asOf() - PRUNING_DELAY_MICROS);
     int partition = pruningPartition;
@@ -155,7 +163,9 @@ public final class Worklist {
           rows.stream().map(row -> FeedKey.decode(removePrefix(pager, row.key()))).toList();
       Set<FeedKey> kept =
           list == FeedIndexer.UNDELIVERED_CRITICAL_LIST
-              ? selectItems(snapshot, keys, new Filter(null, null, false)).keySet()
+              ? Set.copyOf(
+                  Lists.transform(
+                      selectItems(snapshot, keys, new Filter(null, null, false)), Item::key))
               : selectStanding(snapshot, keys).keySet();
       for (FeedKey key : Sets.difference(new LinkedHashSet<>(keys), kept)) {
         var _ =
@@ -170,76 +180,95 @@ public final class Worklist {
     if (hasWrites) {
       var _ = snapshot.cluster().commitUnconditional(proposal);
     }
+    return hasWrites;
   }
 
   private static boolean isIndexed(Snapshot snapshot, long latestTime) {
     return snapshot.asOf() >= latestTime - PRUNING_DELAY_MICROS;
   }
 
-  private static Page<Item> readIndexedPage(Snapshot snapshot, Filter filter, PageRequest request) {
-    List<Integer> lists = ALL_LISTS.subList(0, ALL_LISTS.size() - 1);
-    if (filter.severity() == Severity.CRITICAL && Boolean.FALSE.equals(filter.isDelivered())) {
-      lists = List.of(FeedIndexer.UNDELIVERED_CRITICAL_LIST);
-    } else if (filter.severity() != null) {
-      lists = List.of(filter.severity().getNumber());
+  private Page<Item> readIndexedPage(Snapshot snapshot, Filter filter, PageRequest request) {
+    byte[] start = parseCursor(request);
+    if (filter.severity() != Severity.CRITICAL || !Boolean.FALSE.equals(filter.isDelivered())) {
+      List<Integer> lists =
+          filter.severity() == null
+              ? ALL_LISTS.subList(0, ALL_LISTS.size() - 1)
+              : List.of(filter.severity().getNumber());
+      return readPage(snapshot, scanLists(snapshot, lists, start), filter, request.limit());
     }
-    return readPage(
+    Frontier known = frontier;
+    boolean startsAtFrontier =
+        snapshot.asOf() >= known.asOf() && Arrays.compareUnsigned(start, known.key()) <= 0;
+    Page<Item> page =
+        readPage(
+            snapshot,
+            scanLists(
+                snapshot,
+                List.of(FeedIndexer.UNDELIVERED_CRITICAL_LIST),
+                startsAtFrontier ? known.key() : start),
+            filter,
+            request.limit());
+    // An undelivered version has no decision, so the filter for open ones passes all of them.
+    if (startsAtFrontier
+        && (filter.disposition() == null
+            || filter.disposition() == RecommendationView.Disposition.OPEN)) {
+      frontier = new Frontier(snapshot.asOf(), findFirstKey(page));
+    }
+    return page;
+  }
+
+  /** Returns a key up to that of the first item on this page or a later one. */
+  private static byte[] findFirstKey(Page<Item> page) {
+    if (!page.items().isEmpty()) {
+      return page.items().getFirst().key().encode();
+    }
+    return page.nextCursor() == null
+        ? Keys.encode(page.asOf() + 1)
+        : HexFormat.of().parseHex(page.nextCursor());
+  }
+
+  private static MergedScan scanLists(Snapshot snapshot, List<Integer> lists, byte[] start) {
+    return new MergedScan(
         snapshot,
-        lists.stream().map(list -> createPager(snapshot, list)).toList(),
-        filter,
-        request);
+        Table.WORKLIST,
+        lists.stream().map(list -> new byte[] {list.byteValue()}).toList(),
+        start);
+  }
+
+  private static byte[] parseCursor(PageRequest request) {
+    if (!request.cursor().matches("([0-9a-f]{2})*+")) {
+      throw PageRequest.createCursorError();
+    }
+    return HexFormat.of().parseHex(request.cursor());
   }
 
   private static Pager createPager(Snapshot snapshot, int list) {
     return Pager.ofAllPartitions(snapshot, Table.WORKLIST, new byte[] {(byte) list});
   }
 
-  /** Each key of {@code pagers} is a {@link FeedKey} after that pager's prefix. */
-  private static Page<Item> readPage(
-      Snapshot snapshot, List<Pager> pagers, Filter filter, PageRequest request) {
-    if (!request.cursor().matches("([0-9a-f]{2})*+")) {
-      throw PageRequest.createCursorError();
-    }
-    byte[] start = HexFormat.of().parseHex(request.cursor());
-    byte[] finalKey = Keys.encode(snapshot.asOf() + 1);
+  /** Each key of {@code scan} is a {@link FeedKey}. */
+  private static Page<Item> readPage(Snapshot snapshot, MergedScan scan, Filter filter, int limit) {
     var items = new ArrayList<Item>();
-    for (int scannedCount = 0; Arrays.compareUnsigned(start, finalKey) < 0; ) {
+    for (int scannedCount = 0; scan.hasNext(); scannedCount += BATCH_SIZE) {
+      List<Row> rows = scan.takeRows(BATCH_SIZE);
       if (scannedCount >= MAX_SCANNED_KEY_COUNT) {
-        return new Page<>(snapshot.asOf(), items, HexFormat.of().formatHex(start));
-      }
-      var scanned = new TreeSet<byte[]>(Arrays::compareUnsigned);
-      byte[] end = finalKey;
-      for (Pager pager : pagers) {
-        var rows = new ArrayList<Row>();
-        end =
-            Comparators.min(
-                end,
-                removePrefix(
-                    pager,
-                    pager.scanRows(Bytes.concat(pager.from(), start), ROWS_PER_PARTITION, rows)),
-                Arrays::compareUnsigned);
-        rows.forEach(row -> scanned.add(removePrefix(pager, row.key())));
+        return new Page<>(snapshot.asOf(), items, HexFormat.of().formatHex(rows.getFirst().key()));
       }
       List<FeedKey> keys =
-          scanned.headSet(end).stream()
-              .map(FeedKey::decode)
+          rows.stream()
+              .map(row -> FeedKey.decode(row.key()))
               .filter(key ->
                   key.isIssue()
                       && (filter.severity() == null
                           || filter.severity().getNumber() == key.status()))
               .toList();
-      for (List<FeedKey> batch : Lists.partition(keys, BATCH_SIZE)) {
-        for (Map.Entry<FeedKey, Item> selected : selectItems(snapshot, batch, filter).entrySet()) {
-          if (items.size() == request.limit()) {
-            return new Page<>(
-                snapshot.asOf(), items, HexFormat.of().formatHex(selected.getKey().encode()));
-          }
-          items.add(selected.getValue());
+      for (Item item : selectItems(snapshot, keys, filter)) {
+        if (items.size() == limit) {
+          return new Page<>(snapshot.asOf(), items, HexFormat.of().formatHex(item.key().encode()));
         }
-        snapshot.cluster().releaseMemory();
+        items.add(item);
       }
-      scannedCount += scanned.headSet(end).size();
-      start = end;
+      snapshot.cluster().releaseMemory();
     }
     return new Page<>(snapshot.asOf(), items, null);
   }
@@ -248,54 +277,62 @@ public final class Worklist {
     return Arrays.copyOfRange(key, pager.from().length, key.length);
   }
 
-  private static Map<FeedKey, Item> selectItems(
-      Snapshot snapshot, List<FeedKey> keys, Filter filter) {
-    Map<FeedKey, RecommendationView.Disposition> standing = selectStanding(snapshot, keys);
+  /** A decision shows that its version was delivered, so only the others need a search. */
+  private static List<Item> selectItems(Snapshot snapshot, List<FeedKey> keys, Filter filter) {
+    Map<FeedKey, RecommendationState> standing = selectStanding(snapshot, keys);
     standing
         .values()
-        .removeIf(
-            disposition -> filter.disposition() != null && disposition != filter.disposition());
-    List<RecommendationVersion> versions =
-        Streams.stream(
-                snapshot.streamVersions(
-                    standing.keySet().stream().map(FeedKey::toVersionId).toList()))
-            .map(version ->
-                Recommendations.removeEvidence(version).toBuilder().clearWatermarks().build())
-            .toList();
-    Set<VersionId> delivered = new Deliveries(snapshot).selectDelivered(versions);
-    Iterator<RecommendationVersion> remaining = versions.iterator();
-    var items = new LinkedHashMap<FeedKey, Item>();
-    standing.forEach((key, disposition) ->
-        items.put(
-            key,
+        .removeIf(state ->
+            (filter.disposition() != null
+                    && getDisposition(snapshot, state) != filter.disposition())
+                || (Boolean.FALSE.equals(filter.isDelivered()) && state.hasDecision()));
+    Iterator<RecommendationVersion> stored =
+        snapshot.streamVersions(standing.keySet().stream().map(FeedKey::toVersionId).toList());
+    var versions = new LinkedHashMap<FeedKey, RecommendationVersion>();
+    var undecided = new ArrayList<RecommendationVersion>();
+    standing.forEach((key, state) -> {
+      RecommendationVersion version =
+          Recommendations.removeEvidence(stored.next()).toBuilder().clearWatermarks().build();
+      versions.put(key, version);
+      if (!state.hasDecision()) {
+        undecided.add(version);
+      }
+    });
+    Set<VersionId> held = new Deliveries(snapshot).selectDelivered(undecided);
+    var items = new ArrayList<Item>();
+    standing.forEach((key, state) -> {
+      boolean isDelivered = state.hasDecision() || held.contains(key.toVersionId());
+      if (filter.isDelivered() == null || filter.isDelivered() == isDelivered) {
+        items.add(
             new Item(
-                remaining.next(),
+                key,
+                Objects.requireNonNull(versions.get(key)),
                 snapshot.getMember(key.id()).getDemographics().getName(),
-                disposition,
-                delivered.contains(key.toVersionId()))));
-    items
-        .values()
-        .removeIf(
-            item -> filter.isDelivered() != null && item.isDelivered() != filter.isDelivered());
+                getDisposition(snapshot, state),
+                isDelivered));
+      }
+    });
     return items;
   }
 
-  private static Map<FeedKey, RecommendationView.Disposition> selectStanding(
+  private static Map<FeedKey, RecommendationState> selectStanding(
       Snapshot snapshot, List<FeedKey> keys) {
     Iterator<List<Row>> states =
         snapshot.streamRows(keys.stream().map(key -> snapshot.planStateRead(key.id())).toList());
-    var standing = new LinkedHashMap<FeedKey, RecommendationView.Disposition>();
+    var standing = new LinkedHashMap<FeedKey, RecommendationState>();
     for (FeedKey key : keys) {
       RecommendationState state =
           Recommendations.findStanding(Snapshot.parseState(states.next()), key.ruleId());
       if (state != null && state.getVersion() == key.version()) {
-        standing.put(
-            key,
-            RecommendationView.Disposition.of(
-                state.hasDecision() ? FlatDecision.of(state.getDecision()) : null,
-                snapshot.asOf()));
+        standing.put(key, state);
       }
     }
     return standing;
+  }
+
+  private static RecommendationView.Disposition getDisposition(
+      Snapshot snapshot, RecommendationState state) {
+    return RecommendationView.Disposition.of(
+        state.hasDecision() ? FlatDecision.of(state.getDecision()) : null, snapshot.asOf());
   }
 }

@@ -59,9 +59,11 @@ public final class ReportRoutes {
   private record ReportRow(LocalDate period, String ruleId, Map<String, Long> countsByColumn) {}
 
   private final Cluster cluster;
+  private final Worklist worklist;
 
   public ReportRoutes(Cluster cluster) {
     this.cluster = cluster;
+    worklist = new Worklist(cluster);
   }
 
   public List<Route> getRoutes() {
@@ -83,8 +85,7 @@ public final class ReportRoutes {
     return Replies.ofPage(
         request,
         "recommendations",
-        new Worklist(cluster)
-            .listRecommendations(request.getCaller(), filter, Queries.getSmallPage(request)),
+        worklist.listRecommendations(request.getCaller(), filter, Queries.getSmallPage(request)),
         (json, item) -> {
           RecommendationJson.writeReference(json, item.version());
           json.put("memberName", item.memberName());

@@ -8,11 +8,14 @@ import com.cireda.ledger.core.service.outbound.Subscriptions;
 import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.server.scheduling.ProcessLoad;
 import com.cireda.ledger.store.StoreException;
 import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -30,7 +34,11 @@ import org.slf4j.event.Level;
  */
 public final class OutboundTasks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OutboundTasks.class);
-  private static final int SLOW_TASK_INTERVAL_SECONDS = 10;
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SLOW_INTERVAL = Duration.ofSeconds(10);
+
+  /** Limits a maintenance task to 1% of a thread while the node is busy. */
+  private static final int BUSY_REST_FACTOR = 100;
 
   private record RunningSender(Future<?> task, Gauge lag) {}
 
@@ -39,14 +47,12 @@ public final class OutboundTasks implements AutoCloseable {
   private final MeterRegistry meters;
   private final Worklist worklist;
   private final ScheduledExecutorService scheduler =
-      Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().name("outbound-", 0).daemon().factory());
+      Executors.newScheduledThreadPool(4, PreemptibleThreads.createLongSliceFactory("outbound-"));
   private final ExecutorService senderThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, RunningSender> sendersById = new HashMap<>();
   private volatile boolean isLeader;
   private volatile double undeliveredSeconds = Double.NaN;
   private long stepCount;
-  private boolean hasUncountedActions;
 
   public OutboundTasks(NodeRuntime runtime, MeterRegistry meters) {
     this.runtime = runtime;
@@ -58,7 +64,9 @@ public final class OutboundTasks implements AutoCloseable {
             () -> isLeader ? undeliveredSeconds : Double.NaN)
         .register(meters);
     repeatEverySecond(this::reconcileSenders);
-    repeatEverySecond(this::maintainIndexes);
+    repeatEverySecond(this::measureUndelivered);
+    repeatEverySecond(new Maintenance(INTERVAL, worklist::pruneNextKeys));
+    repeatEverySecond(new Maintenance(SLOW_INTERVAL, new DecisionReport(cluster)::storeNextTotals));
   }
 
   public static boolean isReadyLeader(NodeRuntime runtime) {
@@ -93,15 +101,11 @@ public final class OutboundTasks implements AutoCloseable {
             TimeUnit.SECONDS);
   }
 
-  private void maintainIndexes() {
-    if (isLeader) {
-      boolean runsSlowTasks = stepCount++ % SLOW_TASK_INTERVAL_SECONDS == 0;
-      worklist.pruneNextKeys();
-      hasUncountedActions =
-          (runsSlowTasks || hasUncountedActions) && new DecisionReport(cluster).storeNextTotals();
-      if (runsSlowTasks) {
-        undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
-      }
+  private void measureUndelivered() {
+    if (!isLeader) {
+      stepCount = 0;
+    } else if (stepCount++ % SLOW_INTERVAL.toSeconds() == 0) {
+      undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
     }
   }
 
@@ -139,5 +143,38 @@ public final class OutboundTasks implements AutoCloseable {
                 () -> sender.measureLagSeconds(cluster.getCatalog().getPosition().systemTime()))
             .tag("subscription", subscriptionId)
             .register(meters));
+  }
+
+  /** Runs the steps of a task that can wait. A step returns whether it left work to do. */
+  private final class Maintenance implements Runnable {
+    private final Duration idleInterval;
+    private final BooleanSupplier step;
+    private final ProcessLoad load = new ProcessLoad();
+    private long idleUntilNanos = System.nanoTime();
+    private long restUntilNanos = System.nanoTime();
+
+    Maintenance(Duration idleInterval, BooleanSupplier step) {
+      this.idleInterval = idleInterval;
+      this.step = step;
+    }
+
+    @Override
+    public void run() {
+      boolean isQuiet = load.wasQuiet();
+      long startNanos = System.nanoTime();
+      if (!isLeader
+          || startNanos - idleUntilNanos < 0
+          || (!isQuiet && startNanos - restUntilNanos < 0)) {
+        return;
+      }
+      boolean hasWork = step.getAsBoolean();
+      // Half of each interval at most, so that the task alone leaves the node quiet.
+      while (hasWork && isQuiet && System.nanoTime() - startNanos < INTERVAL.toNanos() / 2) {
+        hasWork = step.getAsBoolean();
+      }
+      long endNanos = System.nanoTime();
+      restUntilNanos = endNanos + BUSY_REST_FACTOR * (endNanos - startNanos);
+      idleUntilNanos = hasWork ? endNanos : endNanos + idleInterval.minus(INTERVAL).toNanos();
+    }
   }
 }

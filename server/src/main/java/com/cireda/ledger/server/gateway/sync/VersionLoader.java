@@ -3,8 +3,7 @@ package com.cireda.ledger.server.gateway.sync;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import com.cireda.ledger.server.scheduling.ProcessLoad;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -106,10 +105,8 @@ public final class VersionLoader implements AutoCloseable {
 
   /** Waits until the process uses under a third of its cores. Returns false once closed. */
   private boolean waitUntilQuiet() throws InterruptedException {
-    Duration window = STEP.dividedBy(2);
-    Duration limit = window.multipliedBy(Runtime.getRuntime().availableProcessors()).dividedBy(3);
-    for (Duration before = readCpuTime(); waitUnlessClosed(window); before = readCpuTime()) {
-      if (readCpuTime().minus(before).compareTo(limit) < 0) {
+    for (var load = new ProcessLoad(); waitUnlessClosed(STEP.dividedBy(2)); ) {
+      if (load.wasQuiet()) {
         return true;
       }
     }
@@ -118,10 +115,5 @@ public final class VersionLoader implements AutoCloseable {
 
   private boolean waitUnlessClosed(Duration duration) throws InterruptedException {
     return !closed.await(duration.toNanos(), TimeUnit.NANOSECONDS);
-  }
-
-  private static Duration readCpuTime() {
-    return Duration.ofNanos(
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
   }
 }
