@@ -10,6 +10,7 @@ import com.cireda.ledger.simulator.scenario.Event;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -95,6 +96,13 @@ final class FeedConsumer implements EventRunner {
     JsonNode events = page.get("events");
     if (!events.valueStream().limit(lost.size()).toList().equals(lost.valueStream().toList())) {
       meter.addFailure("Two reads of " + request + " gave different events");
+    }
+    if (!settings.replays() && !events.isEmpty()) {
+      // From the commit of the page's oldest event, which needs the cluster's clock to be this one.
+      Duration delay =
+          Duration.between(Instant.parse(events.get(0).get("systemTime").asText()), Instant.now());
+      long endNanos = System.nanoTime();
+      meter.addSample("events." + name + ".delays", endNanos - delay.toNanos(), endNanos);
     }
     events.forEach(event -> applyEvent(event, meter));
     meter.addCount("events." + name + ".eventCount", events.size());
