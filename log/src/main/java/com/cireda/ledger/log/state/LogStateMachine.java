@@ -95,7 +95,8 @@ public final class LogStateMachine extends BaseStateMachine {
       snapshots.saveSnapshot(entry.getTerm(), state);
       history.rebaseOnState(state);
     }
-    var _ = raftLog.purge(index);
+    SegmentPurge.purgeSegments(
+        Objects.requireNonNull(segmentDirectory), index, () -> raftLog.purge(index));
   }
 
   @Override
