@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * window of them is active; the rest wait here, where expiry has a definite outcome and an
  * overloaded leader is not sent the same bytes again and again.
  *
- * <p>While a group of submissions is in flight, new ones wait without waking any thread, and then
+ * <p>While several submissions are in flight, new ones wait without waking any thread, and then
  * form the next group; in a busy cluster they wait for the {@link RoundClock}. A group shares one
  * write, and usually one sync and one reply.
  *
@@ -53,6 +53,9 @@ final class Submitter {
 
   /** Added to each entry's size, so that the limits also bound the number of small entries. */
   private static final int OVERHEAD_BYTES = 4 << 10;
+
+  /** With fewer in flight, a group would be too small to pay for its wait. */
+  private static final int MIN_GROUPING_COUNT = 4;
 
   private static final long RETRY_INTERVAL_MILLIS = 20;
 
@@ -140,7 +143,7 @@ final class Submitter {
     }
     // Cleared first, so that a submission which the loop below misses schedules the next call.
     groupScheduled.set(false);
-    if (activateWaiting() > 0 || rounds.isBusy()) {
+    if ((activateWaiting() > 0 && active.size() >= MIN_GROUPING_COUNT) || rounds.isBusy()) {
       groupScheduled.set(true);
       groupTimer =
           eventLoop.schedule(
