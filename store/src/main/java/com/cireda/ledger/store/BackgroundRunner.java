@@ -5,10 +5,7 @@ import java.util.function.Supplier;
 /** Runs computations that can wait, at a lower priority than their caller's. */
 @FunctionalInterface
 public interface BackgroundRunner {
-  /**
-   * Returns the result of {@code task}, or throws what it threw. After a task that was starved of
-   * CPU time, the next ones must run at the caller's priority.
-   */
+  /** Returns the result of {@code task}, or throws what it threw. */
   <T> T runTask(Supplier<T> task);
 
   /**

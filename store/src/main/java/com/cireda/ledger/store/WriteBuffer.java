@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * RocksDB a fraction of small random ones and delay no sync (journal/storage-layout.md).
  *
  * <p>One thread at a time commits. Readers take no lock, and a drain sorts without one, because
- * either may be starved at idle priority (journal/storage-engine.md).
+ * either may run at low priority (journal/storage-engine.md).
  */
 final class WriteBuffer {
   /** The end of the latest commit in the ring, and the state after it. */
@@ -96,7 +96,7 @@ final class WriteBuffer {
     }
   }
 
-  /** The write holds the lock that a commit to a full ring needs, so it is no idle task. */
+  /** Only the write holds the lock that a commit to a full ring needs. */
   private void drainInBackground() {
     try {
       Batch batch = background.runTask(this::collectBatch);

@@ -8,7 +8,7 @@ import com.cireda.ledger.server.replica.BackupReplay;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.server.scheduling.IdleExecutor;
+import com.cireda.ledger.server.scheduling.LowPriorityExecutor;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
@@ -46,7 +46,7 @@ public final class ArchiveRestore {
         new StorageEngine(
             MEMORY_BUDGET_BYTES,
             partitionCount,
-            new IdleExecutor("store-idle-"),
+            new LowPriorityExecutor("store-sort-"),
             directory.resolve(DataDirectory.LIBRARY_DIRECTORY))) {
       topology =
           BackupReplay.replayOffline(

@@ -120,7 +120,7 @@ final class NodeServices implements NodeRuntime {
     cluster = new NodeCluster(writer, syncs, replicas, router, rulePreparation::awaitNodes);
     membership = new Membership(log, writer, replicas);
     // Compiling takes hundreds of milliseconds, and would otherwise be repeated on the dispatcher.
-    // Idle threads load bundles too, so the cache must not start threads (see IdleThreads).
+    // Threads of low priority load bundles too, so the cache must not start threads.
     LoadingCache<String, RuleBundle> bundles =
         Caffeine.newBuilder()
             .maximumSize(CACHED_BUNDLE_COUNT)

@@ -68,7 +68,7 @@ public final class RecomputeDriver {
   private final RecomputeQueue queue = new RecomputeQueue(System::nanoTime);
   private final BulkLoadDetector bulkLoad = new BulkLoadDetector(System.nanoTime());
 
-  /** Not idle threads, because an evaluation holds locks that apply needs. They end when unused. */
+  /** They end when unused. */
   private final Executor evaluationThreads =
       Executors.newCachedThreadPool(PreemptibleThreads.createLowPriorityFactory("recompute-"));
 

@@ -18,9 +18,9 @@ import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 
 /**
- * Makes a thread yield to those that serve requests, without the starvation of {@link IdleThreads}.
- * Since Linux 6.12, a waking thread preempts one with a longer time slice (journal/compaction.md).
- * Older kernels apply only the nice value, and other systems nothing.
+ * Makes a thread yield to those that serve requests, without starving it. Since Linux 6.12, a
+ * waking thread preempts one with a longer time slice (journal/compaction.md). Older kernels apply
+ * only the nice value, and other systems nothing.
  */
 public final class PreemptibleThreads {
   private static final Duration TIME_SLICE = Duration.ofMillis(20);
@@ -61,7 +61,11 @@ public final class PreemptibleThreads {
    * virtual thread, which can start a carrier.
    */
   public static void lowerPriority() {
-    setAttributes(CALLING_THREAD, NICE_INCREMENT, 0);
+    lowerPriority(CALLING_THREAD);
+  }
+
+  static void lowerPriority(long threadId) {
+    setAttributes(threadId, NICE_INCREMENT, 0);
   }
 
   /** Returns a factory of daemon threads that start with {@link #lowerPriority}. */
@@ -69,7 +73,7 @@ public final class PreemptibleThreads {
     return createFactory(namePrefix, PreemptibleThreads::lowerPriority);
   }
 
-  static ThreadFactory createFactory(String namePrefix, Runnable initializer) {
+  private static ThreadFactory createFactory(String namePrefix, Runnable initializer) {
     ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     return task ->
         factory.newThread(() -> {
@@ -97,7 +101,10 @@ public final class PreemptibleThreads {
     }
   }
 
-  /** A kernel that refuses leaves the thread as it is. */
+  /**
+   * {@code niceIncrement} is relative to the main thread. A kernel that refuses, as it does for a
+   * rise in priority, leaves the thread as it is.
+   */
   @SuppressWarnings("restricted")
   private static void setAttributes(long threadId, int niceIncrement, long flags) {
     Long number =
@@ -114,7 +121,9 @@ public final class PreemptibleThreads {
             Linker.Option.firstVariadicArg(1));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if ((long) systemCall.invokeExact(number + 1, threadId, attributes, ATTRIBUTES_BYTES, 0L)
+      if ((long)
+              systemCall.invokeExact(
+                  number + 1, ProcessHandle.current().pid(), attributes, ATTRIBUTES_BYTES, 0L)
           == 0) {
         attributes.set(JAVA_LONG, FLAGS_OFFSET, flags);
         attributes.set(

@@ -1,4 +1,4 @@
-/** Background work on CPU time that requests leave unused. */
+/** The priorities that make background threads yield to requests. */
 @NullMarked
 package com.cireda.ledger.server.scheduling;
 
