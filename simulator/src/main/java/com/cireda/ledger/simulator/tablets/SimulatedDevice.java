@@ -28,8 +28,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -72,6 +74,8 @@ public final class SimulatedDevice {
   private final class AttemptRecorder implements RecordedTransport.Interceptor {
     final CompletableFuture<Attempt> finalAttempt = new CompletableFuture<>();
     final AtomicInteger attemptCount = new AtomicInteger();
+    final long startNanos = System.nanoTime();
+    final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
     volatile boolean wasRefused;
     volatile @Nullable Body truncatedBody;
     private final PreparedSync sync;
@@ -85,6 +89,7 @@ public final class SimulatedDevice {
     @Override
     public boolean interceptAttempt(Attempt attempt) {
       Reply reply = attempt.reply();
+      attempts.add(attempt);
       // An attempt that lost a hedge may still be in flight.
       attemptCount.updateAndGet(count -> Math.max(count + 1, attempt.number()));
       if (reply != null && reply.isRetryLater()) {
@@ -291,6 +296,7 @@ public final class SimulatedDevice {
       }
       Body truncated = recorder.truncatedBody;
       if (recorder.finalAttempt.isDone()) {
+        SlowSyncLog.recordSync(recorder.startNanos, recorder.attempts);
         return recorder;
       } else if (truncated == null) { // Status 202, or a reply that ended before its verdicts.
         Thread.sleep(VERDICT_POLL_INTERVAL);
