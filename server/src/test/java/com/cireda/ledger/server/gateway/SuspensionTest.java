@@ -143,6 +143,9 @@ class SuspensionTest {
   private static void activateRules(TestNode node, String comment) {
     String bundle = node.get("/v1/rules/bundled", ADMIN).getText("/bundle") + "\n# " + comment;
     assertThat(node.send("POST", "/v1/rules/activate", ADMIN, bundle).status()).isEqualTo(200);
+    // The planted compiler runs in apply, and a lag of 2 s there makes the node refuse requests.
+    POLLING.waitUntil(
+        "the node is ready", () -> node.send("GET", "/ready", null, null).status() == 200);
   }
 
   private void plantDefect(TestNode node) throws ReflectiveOperationException {
