@@ -29,6 +29,7 @@ import io.netty.handler.codec.http3.Http3Exception;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicException;
 import io.netty.handler.codec.quic.QuicStreamChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -291,16 +292,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (isIncremental && body.readableBytes() > 4 * INCREMENTAL_SEND_BUFFER_BYTES) {
       channel.config().setOption(ChannelOption.SO_SNDBUF, INCREMENTAL_SEND_BUFFER_BYTES);
     }
-    // QUIC decrypts each packet by itself.
-    int recordBytes =
-        isIncremental && quicConnection == null ? INCREMENTAL_RECORD_BYTES : TLS_RECORD_BYTES;
-    while (body.readableBytes() > recordBytes) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      // One flush for all records: a short packet takes as much of the initial window as a full
+      // one.
+      tls.setWrapDataSize(isIncremental ? INCREMENTAL_RECORD_BYTES : TLS_RECORD_BYTES);
+    }
+    while (body.readableBytes() > TLS_RECORD_BYTES) {
       channel
-          .write(new DefaultHttpContent(body.readRetainedSlice(recordBytes)))
+          .write(new DefaultHttpContent(body.readRetainedSlice(TLS_RECORD_BYTES)))
           .addListener(_ -> onProgress.run());
-      if (isIncremental) {
-        channel.flush();
-      }
     }
     // HTTP/3's codec ignores a buffer's reader index, so this is a slice too.
     channel.writeAndFlush(new DefaultLastHttpContent(body.slice())).addListener(_ -> finishReply());
