@@ -20,6 +20,7 @@ import io.netty.handler.codec.http3.Http3FrameToHttpObjectCodec;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.codec.quic.QuicStreamChannel;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseNotifier;
@@ -175,6 +176,7 @@ final class QuicSession {
   private final class PacketObserver extends ChannelInboundHandlerAdapter {
     private final InetSocketAddress gateway;
     private final Runnable onPacket;
+    private @Nullable DatagramPacket lastHandshakePacket;
 
     PacketObserver(InetSocketAddress gateway, Runnable onPacket) {
       this.gateway = gateway;
@@ -183,11 +185,31 @@ final class QuicSession {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      if (((DatagramPacket) message).sender().equals(gateway)) {
+      var packet = (DatagramPacket) message;
+      if (packet.sender().equals(gateway)) {
         hasReceived = true;
+        if (!handshake.isDone()) {
+          // A copy, because the codec decrypts in place.
+          ReferenceCountUtil.release(lastHandshakePacket);
+          lastHandshakePacket = packet.copy();
+        }
         onPacket.run();
       }
-      context.fireChannelRead(message);
+      context.fireChannelRead(packet);
+    }
+
+    /**
+     * The codec completes the handshake while it sends, and reports that only when it next
+     * receives, a round trip later. So it gets a duplicate, which QUIC ignores.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      DatagramPacket duplicate = lastHandshakePacket;
+      lastHandshakePacket = null;
+      context.fireChannelReadComplete();
+      if (duplicate != null) {
+        context.fireChannelRead(duplicate).fireChannelReadComplete();
+      }
     }
   }
 }

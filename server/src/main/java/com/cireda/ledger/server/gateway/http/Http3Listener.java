@@ -65,6 +65,9 @@ final class Http3Listener implements AutoCloseable {
   /** Each address of a client is a path, which the library keeps until the connection ends. */
   private static final int MAX_PATH_COUNT = 32;
 
+  /** About the 14.5 KB of TCP's ten larger packets. */
+  private static final int INITIAL_WINDOW_PACKETS = 11;
+
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
   private static final Pattern HOST_PORT = Pattern.compile(":\\d{1,5}$");
 
@@ -152,6 +155,7 @@ final class Http3Listener implements AutoCloseable {
         .initialMaxData(WINDOW_BYTES)
         .initialMaxStreamDataBidirectionalRemote(WINDOW_BYTES)
         .initialMaxStreamsBidirectional(MAX_STREAM_COUNT)
+        .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
         .activeMigration(true)
         .activeConnectionIdLimit(MAX_PATH_COUNT)
         .handler(
