@@ -3,7 +3,8 @@ import type { ActiveSession } from "./state";
 
 const MAX_POLL_SECONDS = 50;
 const REPLY_TIMEOUT_MS = 70_000;
-/** Tablets that lose their connections together return over this period. */
+/** Tablets that lose their connections together return over this period. It doubles with each failure. */
+const FIRST_RECONNECT_DELAY_MS = 4000;
 const MAX_RECONNECT_DELAY_MS = 30_000;
 
 /** Keeps a long poll open that tells when a sync would bring a critical alert, a recall or a changed visit. */
@@ -39,6 +40,7 @@ export class NewsListener {
 
   async #pollNews({ deviceId, token }: ActiveSession, controller: AbortController): Promise<void> {
     const { signal } = controller;
+    let maxDelayMs = FIRST_RECONNECT_DELAY_MS;
     while (!signal.aborted) {
       const after = this.#downloadTime;
       const reply = await fetch(encodePath`/v1/devices/${deviceId}/news`, {
@@ -57,9 +59,13 @@ export class NewsListener {
         controller.abort();
         return this.onNews();
       }
-      if (typeof reply?.news !== "boolean" && !signal.aborted) {
+      if (typeof reply?.news === "boolean") {
+        maxDelayMs = FIRST_RECONNECT_DELAY_MS;
+      } else if (!signal.aborted) {
+        const delayMs = Math.random() * maxDelayMs;
+        maxDelayMs = Math.min(2 * maxDelayMs, MAX_RECONNECT_DELAY_MS);
         await new Promise((resolve) => {
-          setTimeout(resolve, Math.random() * MAX_RECONNECT_DELAY_MS);
+          setTimeout(resolve, delayMs);
           signal.addEventListener("abort", resolve);
         });
       }

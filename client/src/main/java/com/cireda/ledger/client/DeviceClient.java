@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
   private static final long MAX_POLL_SECONDS = 50;
+
+  /**
+   * Short enough that an alert is not late because one poll failed. It doubles with each failure.
+   */
+  private static final Duration FIRST_RECONNECT_DELAY = Duration.ofSeconds(4);
+
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(30);
 
   private final Transport transport;
@@ -162,6 +168,7 @@ public final class DeviceClient {
    */
   public boolean awaitNews(Instant after, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
+    long maxDelayNanos = FIRST_RECONNECT_DELAY.toNanos();
     for (int failureCount = 0; deadlineNanos - System.nanoTime() > 0; ) {
       long remainingNanos = deadlineNanos - System.nanoTime();
       long waitSeconds =
@@ -195,9 +202,13 @@ public final class DeviceClient {
         TimeUnit.NANOSECONDS.sleep(
             Math.min(
                 deadlineNanos - System.nanoTime(),
-                ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY.toNanos())));
+                (reply == null ? 0 : reply.retryAfter().toNanos())
+                    + ThreadLocalRandom.current().nextLong(maxDelayNanos)));
+        maxDelayNanos = Math.min(2 * maxDelayNanos, MAX_RECONNECT_DELAY.toNanos());
       } else if (reply.parseBody(JsonNode.class).path("news").asBoolean()) {
         return true;
+      } else {
+        maxDelayNanos = FIRST_RECONNECT_DELAY.toNanos();
       }
     }
     return false;

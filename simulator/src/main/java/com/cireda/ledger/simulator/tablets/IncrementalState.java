@@ -5,12 +5,21 @@ import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.measure.Meter;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a device with incremental syncs keeps of its last reply. */
 final class IncrementalState {
+  private static final Logger LOG = LoggerFactory.getLogger(IncrementalState.class);
+  private static final Duration ALERT_DELAY_GOAL = Duration.ofSeconds(5);
+
+  private final Map<String, Integer> identityVersionsByMember = new HashMap<>();
   private long systemTime;
   private long keySetTag;
 
@@ -41,13 +50,20 @@ final class IncrementalState {
                 attempt, reply.getHead().getReply().getSystemTime(), part.getEntries(0), meter));
   }
 
-  /** An alert's delay is from its newest fact to the sync's commit, plus the whole exchange. */
+  /**
+   * An alert's delay is from its newest fact to the sync's commit, plus the whole exchange. That
+   * does not hold for a member that is new to the device, merged or split: its facts can be of any
+   * age.
+   */
   private void measureAlerts(
       Attempt attempt, long replyTime, Wire.PackageBundle.Entry entry, Meter meter) {
-    int versionCount =
-        CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload())
-            .getRecommendationsCount();
-    for (Wire.Content content : entry.getVersionsList().subList(0, versionCount)) {
+    Wire.Package payload = CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload());
+    boolean isSameMember =
+        Objects.equals(
+            identityVersionsByMember.put(payload.getMemberId(), payload.getIdentityVersion()),
+            payload.getIdentityVersion());
+    for (Wire.Content content :
+        entry.getVersionsList().subList(0, payload.getRecommendationsCount())) {
       Wire.Version version = CompactCodec.parseMessage(Wire.Version.parser(), content.getPlain());
       long factTime =
           version.getSupportingList().stream().mapToLong(Wire.Fact::getSystemTime).max().orElse(0);
@@ -55,7 +71,19 @@ final class IncrementalState {
       if (version.getSeverity() == Wire.Severity.CRITICAL
           && factTime > systemTime
           && factNanos - meter.toNanoTime(0) > 0) {
-        meter.addSample("alert", factNanos, attempt.endNanos());
+        Duration delay = Duration.ofNanos(attempt.endNanos() - factNanos);
+        if (delay.compareTo(ALERT_DELAY_GOAL) > 0) {
+          LOG.info(
+              "A critical alert in package {} of member {} arrived {} after its fact of {}; same identity: {}",
+              payload.getPackageId(),
+              payload.getMemberId(),
+              delay,
+              Micros.toInstant(factTime),
+              isSameMember);
+        }
+        if (isSameMember) {
+          meter.addSample("alert", factNanos, attempt.endNanos());
+        }
       }
     }
   }

@@ -9,6 +9,7 @@ import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.StreamedReply;
+import com.cireda.ledger.client.transport.TruncatedReplyException;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.wire.IncrementalReplies;
@@ -78,6 +79,7 @@ public final class SimulatedDevice {
     final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
     volatile boolean wasRefused;
     volatile @Nullable Body truncatedBody;
+    volatile int truncatedBytes;
     private final PreparedSync sync;
     private final boolean withholdsFinal;
 
@@ -102,7 +104,8 @@ public final class SimulatedDevice {
         Body body = RecordedTransport.getReplyBody(attempt);
         Body expanded = body == null ? null : expandHeldContent(sync, body);
         transport.recordAttempt(attempt, sync.recordedBody(), expanded);
-        if (reply == null && expanded != null) {
+        if (attempt.failure() instanceof TruncatedReplyException truncation && expanded != null) {
+          truncatedBytes = truncation.getReceived().wireBody().length;
           truncatedBody = expanded;
         }
       }
@@ -301,6 +304,9 @@ public final class SimulatedDevice {
       } else if (truncated == null) { // Status 202, or a reply that ended before its verdicts.
         Thread.sleep(VERDICT_POLL_INTERVAL);
       } else {
+        if (!linkName.isEmpty()) {
+          meter.addCount("link." + linkName + ".truncatedBytes", recorder.truncatedBytes);
+        }
         incremental.applyHead(IncrementalReplies.parseMessage(truncated.decode()).getHead());
         applyReply(SyncReply.summarize(truncated), meter);
         nextSync = encodeSync(List.of());
