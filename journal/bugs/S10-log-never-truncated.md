@@ -16,6 +16,8 @@ Truncating through what a single replica has flushed was rejected: an old disk o
 A leader with a full log now stops them and says so in its polls' replies, and a node that has applied its last entry counts as following. On five processes with the limit lowered to 50 entries,
 the index stood still for 30 s apart from a backup's entry, and the cluster was ready again once the lost replicas had been replaced.
 
-**Test.** `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`, `partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated`
+A store that failed to open still added a barrier with each attempt, which `FullLogTest` found. It now takes the end that the idle log confirms.
+
+**Test.** `FullLogTest` fills the log of a real node and watches it for 60 s. `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`, `partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated`
 and `requestsAreRefusedWhileAReachableVoterHasAFullLog`; `NodesCommandTest.nodeIsAddedWhileTheLogIsFull` and `backupIsTakenWhileTheLogIsFull`.
 `ReplicatedLogTest.logWithSuspendedTicksDoesNotGrowAndConfirmsItsEnd` replaces a test that expected no ticks in any idle log, which would also stop its time.

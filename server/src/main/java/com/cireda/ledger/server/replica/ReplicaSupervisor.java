@@ -97,7 +97,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     if (recovery.isWaiting(Replica.CATALOG_ID)) {
       return;
     }
-    long headIndex = commitBarrier();
+    long headIndex = findHeadIndex();
     if (!recovery.prepareStore(Replica.CATALOG_ID, headIndex)) {
       return;
     }
@@ -143,7 +143,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   private void openPartitions(ApplyLoop applyLoop, List<Integer> partitions)
       throws InterruptedException, ExecutionException {
-    long headIndex = commitBarrier();
+    long headIndex = findHeadIndex();
     try (ExecutorService fileThreads = Executors.newFixedThreadPool(FILE_THREAD_COUNT)) {
       partitions.forEach(
           partition -> fileThreads.execute(() -> openPartition(applyLoop, partition, headIndex)));
@@ -172,8 +172,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
                     partition, store, applyLoop.getCatalog().getCatalog(), context, replicaCount)));
   }
 
-  private long commitBarrier() throws InterruptedException, ExecutionException {
-    return log.submitBarrier().get().index();
+  /** A full log confirms its end instead, or a store that keeps failing to open would grow it. */
+  private long findHeadIndex() throws InterruptedException, ExecutionException {
+    long committedIndex = log.getStatus().committedIndex();
+    return log.isIdleAt(committedIndex) ? committedIndex : log.submitBarrier().get().index();
   }
 
   private void closePartition(ApplyLoop applyLoop, PartitionReplica replica) {

@@ -9,9 +9,11 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.ClusterConditions;
 import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.replica.LocalReplicas;
-import com.cireda.ledger.server.replica.ReplicaException;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.testing.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,16 +26,17 @@ class FullLogTest {
   private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(2));
 
   @Test
-  void logDoesNotGrowWhileItIsFull() throws Exception {
+  void fullLogDoesNotGrowUntilThePartitionHasItsReplicaAgain() throws Exception {
     try (var node = new TestNode()) {
       ReplicatedLog log = node.findComponent(ReplicatedLog.class);
       var exchange = node.findComponent(ReportExchange.class);
       getField(exchange, "fullEntryCount").setLong(exchange, 50);
+      Path lockFile = node.config.dataDir().resolve("stores/partition-0/LOCK");
+      Files.delete(lockFile);
+      Files.createDirectory(lockFile);
       var replicas =
           (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
-      replicas
-          .findPartition(0)
-          .fail(new ReplicaException(ReplicaException.Reason.INCOMPATIBLE, "planted failure"));
+      replicas.findPartition(0).fail(new IOException("planted failure"));
 
       POLLING.waitUntil(
           "the node reports the full log",
@@ -49,7 +52,7 @@ class FullLogTest {
         Thread.sleep(100);
       }
 
-      getField(exchange, "fullEntryCount").setLong(exchange, Long.MAX_VALUE);
+      Files.delete(lockFile);
       POLLING.waitUntil(
           "the node is ready", () -> node.send("GET", "/ready", null, null).status() == 200);
       POLLING.waitUntil("ticks resume", () -> log.getStatus().committedIndex() > maxIndex + 50);
