@@ -46,3 +46,17 @@ A fact took 57 bytes in one checked `storm` at 4% of the population, against a g
 
 They had become 1.3 times slower than in 0.3.0 (8.1 s against 6.2 for 15,000, one run each). Of 413 µs a patient, 21 were scans for the start of an engine version, which is now cached,
 and 42 a search of all undrained dependencies, which are now hashed by their target. A patient then took 309 µs and the import 6.9 s, against 293 µs in 0.3.0.
+
+## Bytes per fact
+
+One partition's 149,000 facts, half of them claims, rewritten as one file. Each row adds to the one above.
+
+| | Bytes a fact | A claim's entry | Another entry |
+|---|---|---|---|
+| Entries as messages, zstd level 1, 4 KiB blocks | 50.4 | 26.7 | 15.3 |
+| [A short form](../core/src/main/java/com/cireda/ledger/core/service/records/RecordEntryCodec.java) for a record's first entry (`b7481f97`) | 46.7 | 20.5 | 14.0 |
+| **Level 2** (`02eeb81a`), in the same time | 45.7 | | |
+| Level 3, 8 KiB blocks, half as many restart points | 44.4 | | |
+
+`backfill` on a tenth of the population now reports 44.3, in one run; 0.3.0 had 47.5 at full size. The 57 above was probably the fixed cost of small files. The goal of 42.3 needs
+16 KiB blocks (2.4 bytes less), which every chart read would pay for, or no Bloom filter in the oldest run (1.3 less) together with 8 KiB blocks. Neither was adopted.

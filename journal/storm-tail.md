@@ -1,0 +1,63 @@
+# The storm's slowest 1%
+
+## Problem
+
+The storm's p99 stayed between 34 and 46 ms while its median fell from 12.8 to 9.9. The goal is 10.
+
+## Attribution
+
+The report now has `tailBursts`, and counts each stage's samples above 10 ms. Two unchecked runs of `48021628` on the standard population, on 32 otherwise idle CPUs,
+each after a restart from a loaded copy:
+
+| | First (the host took 193 CPU-s) | Second |
+|---|---|---|
+| p50; p99, ms | 9.7; 52 | 10.6; 143 |
+| The slowest 60 syncs | 13 bursts, the largest of 20 | 58 in one stall of 341 ms |
+| Syncs with over 10 ms in `commit`; `rows`; `assemble`; `render` | 464; 109; 24; 15 | 441; 182; 70; 21 |
+| Collections until reflected, and their mean pause | 44 of 11.4 ms | 47 of 10.5 ms |
+| Longest time to reach a safepoint, ms | 39 | 15 |
+| Nodes' utilization | 76% | 86% |
+| Of that, merges; bulk apply; C2; recomputation | 12%; 10%; 8%; 8% | 16%; 9%; 8%; 8% |
+| Backfill saved; reflected, s | 39; 50 | 30; 41 |
+
+The slowest 1% is 0.2 s of traffic, so a few stalls decide it. About half of the first run's bursts coincide with a long safepoint. No safepoint explains the second
+run's stall; the three nodes share one disk, which is the suspect.
+
+## Wrong guesses
+
+- **Admission holds the backfill back.** We had divided the CPU time by the 34 s until reflection, but `cpuMicrosPerSync` covers only the 20 s of syncs. The nodes are busy.
+  In every local run that kept up, the budget's share was 99% or more.
+- **Syncs wait for a worker behind bulk slices.** 99.7% of the slices are decided on the apply loop. On one node the others waited 0.3 ms at the median, and `commit` has three to four times as many slow samples as `rows`.
+- **Rolling a segment stalls all voters.** Replaying its system calls took 2 ms.
+
+## Priorities
+
+One cold node on three CPUs of a busy machine, at 100 syncs/s beside a backfill. The threads' settings changed every 0.7 s within one run. The host took about a seventh of the CPU time, so the p99 says little.
+
+| Background threads | The node's time for a sync: p50; p90; p97, ms | Batches saved | Mean time to a safepoint, ms |
+|---|---|---|---|
+| Bulk computations idle, compilers and periodic tasks at full weight | 3.5; 17.4; 37 | 431 | 1.8 |
+| All at nice 7, with 4 ms slices | 3.1; 13.8; 31 | 682 | 1.3 |
+| **All at nice 7, with 20 ms slices** | 2.9; 11.4; 30 | 646 | 1.0 |
+
+An idle thread starves behind the other background threads, for up to 400 ms even when another of the node's CPUs is free, and every safepoint waits for it. In an earlier run, making
+all of them idle gave the best median, and stalls of 100 ms in a request's parsing. Idle threads were therefore removed. Periodic tasks and the planning of batches keep their weight,
+[unlike in the experiment](background-scheduling.md#priorities). The compilers lose theirs only after the node has kept up for 30 s, because a cold node needs them first.
+
+## Changes
+
+| Commit | Change | Evidence |
+|---|---|---|
+| `02eeb81a` | Merges wait during a bulk load, until they are twice as wide | Their share above |
+| `9771104c` | Without syncs, recomputation uses every core | 10 s from saved to reflected, on half of the cores |
+| `f8dd4e4e` | Purged segments are freed on another thread | Ratis deletes them between appends, at 2 ms each, on all voters together |
+| `5567fcb2` | A submission waits for a group only behind four others | A sync waited for the commit of a batch, or for 4 ms |
+| `b8147231`, `5b02e3a3` | The priorities above | |
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Less allocation per row | A row allocates about 14 KB on one node, in pieces of at most 1 KB. The cheap removals add up to 8%. |
+| A larger young generation in the same heap | The caches need the rest, so we expect marking to run continuously. Not measured. |
+| Skipping the outline pass of a pending member's chart | It would save 5% of a backfill's recomputation, where 84% of the evaluations change something, and cost a live feed, where fewer do. |
