@@ -1488,6 +1488,8 @@ paths:
       operationId: vouchForDisk
       summary: Declare this node's log current; acknowledged writes are lost if it is not
       security: [token: [admin]]
+      parameters:
+        - {name: nodeId, in: query, schema: {type: string}, description: Any other node refuses the request.}
       responses:
         "200":
           description: OK

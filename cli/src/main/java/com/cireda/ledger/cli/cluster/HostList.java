@@ -24,21 +24,26 @@ final class HostList {
     List<NodeAddress> nodes = new ArrayList<>();
     Set<String> endpoints = new HashSet<>();
     for (String entry : entries) {
-      Matcher matcher = ENTRY_PATTERN.matcher(entry);
-      if (!matcher.matches()) {
-        throw new IllegalArgumentException(
-            "expected HOST[:PORT][@ZONE] with a DNS name or IPv4 address: " + entry);
-      }
-      String host = matcher.group("host");
-      int port = Integer.parseInt(requireNonNullElse(matcher.group("port"), DEFAULT_PORT));
-      for (int usedPort : List.of(port, port + 1, port + 2)) {
+      NodeAddress node = parseNode("n" + (nodes.size() + 1), entry);
+      String host = node.host();
+      for (int usedPort : List.of(node.httpPort(), node.logPort(), node.peerPort())) {
         if (!endpoints.add(host + ":" + usedPort)) {
           throw new IllegalArgumentException("two nodes use port " + usedPort + " of " + host);
         }
       }
-      String zone = requireNonNullElse(matcher.group("zone"), DEFAULT_ZONE);
-      nodes.add(new NodeAddress("n" + (nodes.size() + 1), zone, host, port, port + 1, port + 2));
+      nodes.add(node);
     }
     return nodes;
+  }
+
+  static NodeAddress parseNode(String nodeId, String entry) {
+    Matcher matcher = ENTRY_PATTERN.matcher(entry);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "expected HOST[:PORT][@ZONE] with a DNS name or IPv4 address: " + entry);
+    }
+    int port = Integer.parseInt(requireNonNullElse(matcher.group("port"), DEFAULT_PORT));
+    String zone = requireNonNullElse(matcher.group("zone"), DEFAULT_ZONE);
+    return new NodeAddress(nodeId, zone, matcher.group("host"), port, port + 1, port + 2);
   }
 }

@@ -25,7 +25,10 @@ final class NodeProbe implements AutoCloseable {
   private final Request statusRequest;
 
   NodeProbe(ClusterDirectory directory) throws IOException {
-    ClusterFile clusterFile = ClusterFile.read(directory.root());
+    this(ClusterFile.read(directory.root()));
+  }
+
+  NodeProbe(ClusterFile clusterFile) {
     transport = new Transport(clusterFile.toTransportOptions().withTimeouts(TIMEOUT, TIMEOUT));
     statusRequest = Request.get("/v1/status", clusterFile.adminToken());
   }
@@ -35,7 +38,11 @@ final class NodeProbe implements AutoCloseable {
   }
 
   Result probeNode(NodeAddress node) {
-    Attempt attempt = transport.sendOnce(statusRequest, URI.create(node.toUrl())).join();
+    return probeNode(URI.create(node.toUrl()));
+  }
+
+  Result probeNode(URI url) {
+    Attempt attempt = transport.sendOnce(statusRequest, url).join();
     Reply reply = attempt.reply();
     if (reply == null) {
       return new Result(

@@ -5,6 +5,7 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.server.topology.PlacementPlanner;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,8 +28,7 @@ final class NodesCommand {
   @Spec private CommandSpec command;
 
   static final class Target {
-    @Option(names = "--dir", required = true, paramLabel = "D", description = "Cluster directory.")
-    private Path path;
+    @Mixin private ClusterOption cluster;
 
     @Option(
         names = "--timeout",
@@ -35,8 +36,19 @@ final class NodesCommand {
         description = "How long to wait for the change (default: ${DEFAULT-VALUE}).")
     private int timeoutSeconds = 86_400;
 
-    @Parameters(arity = "1..*", paramLabel = "ID", description = "Node ids, such as n4.")
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Node ids, such as n4. To add with --url: ID=HOST[:PORT][@ZONE].")
     private List<String> nodeIds;
+
+    /** With a directory, it avoids the nodes that are joining or leaving. */
+    OperatorClient connectToCluster() throws IOException {
+      Path directory = cluster.findDirectory();
+      return directory == null
+          ? cluster.connectToAll()
+          : OperatorClient.connectExcept(directory, nodeIds);
+    }
   }
 
   @Command(
@@ -48,45 +60,12 @@ final class NodesCommand {
       })
   void addNodes(@Mixin Target target)
       throws IOException, GeneralSecurityException, InterruptedException {
-    var directory = new ClusterDirectory(target.path);
-    if (LocalCluster.exists(target.path)) {
-      try (var _ = LocalCluster.lockDirectory(directory)) {
-        LocalCluster.open(target.path).resumeNodes(target.nodeIds);
-      }
-    }
-    Growth growth =
-        new GrowthPlanner(
-                directory,
-                target.nodeIds,
-                Duration.ofSeconds(target.timeoutSeconds),
-                command.commandLine().getErr())
-            .prepareGrowth()
-            .orElse(null);
-    try (var _ = LocalCluster.lockDirectory(directory)) {
-      if (LocalCluster.exists(target.path)) {
-        LocalCluster.open(target.path).addNodes(target.nodeIds, growth);
-      } else if (growth != null) {
-        directory.recordSuccessorHistory(growth);
-        command
-            .commandLine()
-            .getErr()
-            .println(
-                "To get three voters, copy the new node.json of each of %s to its host and restart the node."
-                    .formatted(growth.nodeIds()));
-      }
-    }
-    if (growth != null) {
-      try (var client = OperatorClient.connectTo(target.path, growth.nodeIds().getFirst())) {
-        client.waitUntil(
-            Instant.EPOCH,
-            status -> status.voterCount() > 1,
-            Duration.ofSeconds(target.timeoutSeconds),
-            command.commandLine().getErr());
-      }
-    }
-    try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+    Path path = target.cluster.findDirectory();
+    List<NodeAddress> nodes = path == null ? parseAddresses(target) : prepareNodes(path, target);
+    target.nodeIds = nodes.stream().map(NodeAddress::id).toList();
+    try (var client = target.connectToCluster()) {
       Instant changeTime = Instant.EPOCH;
-      for (NodeAddress node : directory.readAddresses(target.nodeIds)) {
+      for (NodeAddress node : nodes) {
         changeTime =
             client.sendChange(
                 "PUT",
@@ -101,7 +80,7 @@ final class NodesCommand {
       Status joined =
           waitUntil(
               client, target, changeTime, "added", status -> hasJoined(status, target.nodeIds));
-      recordMembers(target.path, joined);
+      recordMembers(path, joined);
       if (!joined.waitingFor().isEmpty()) {
         // Waiting here would block the replacement of a dead node, which is removed next.
         command
@@ -112,8 +91,78 @@ final class NodesCommand {
     }
   }
 
-  private void recordMembers(Path path, Status status)
+  private static List<NodeAddress> parseAddresses(Target target) throws IOException {
+    var nodes = new ArrayList<NodeAddress>();
+    for (String argument : target.nodeIds) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(argument);
+      if (parts.size() < 2) {
+        throw new IllegalArgumentException(
+            "with --url, expected ID=HOST[:PORT][@ZONE]: " + argument);
+      }
+      nodes.add(HostList.parseNode(parts.getFirst(), parts.getLast()));
+    }
+    try (var client = target.connectToCluster()) {
+      if (client.fetchStatus().voterCount() == 1) {
+        throw new IllegalArgumentException(
+            "adding to a cluster with one voter needs --dir, because it may rewrite every node.json");
+      }
+    }
+    return nodes;
+  }
+
+  /** Starts local nodes, and grows a cluster that has one voter. */
+  private List<NodeAddress> prepareNodes(Path path, Target target)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    var directory = new ClusterDirectory(path);
+    if (LocalCluster.exists(path)) {
+      try (var _ = LocalCluster.lockDirectory(directory)) {
+        LocalCluster.open(path).resumeNodes(target.nodeIds);
+      }
+    }
+    Growth growth =
+        new GrowthPlanner(
+                directory,
+                target.nodeIds,
+                Duration.ofSeconds(target.timeoutSeconds),
+                command.commandLine().getErr())
+            .prepareGrowth()
+            .orElse(null);
+    try (var _ = LocalCluster.lockDirectory(directory)) {
+      if (LocalCluster.exists(path)) {
+        LocalCluster.open(path).addNodes(target.nodeIds, growth);
+      } else if (growth != null) {
+        directory.recordSuccessorHistory(growth);
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "To get three voters, copy the new node.json of each of %s to its host and restart the node."
+                    .formatted(growth.nodeIds()));
+      }
+    }
+    if (growth != null) {
+      try (var client = OperatorClient.connectTo(path, growth.nodeIds().getFirst())) {
+        client.waitUntil(
+            Instant.EPOCH,
+            status -> status.voterCount() > 1,
+            Duration.ofSeconds(target.timeoutSeconds),
+            command.commandLine().getErr());
+      }
+    }
+    return directory.readAddresses(target.nodeIds);
+  }
+
+  private void recordMembers(@Nullable Path path, Status status)
       throws IOException, GeneralSecurityException {
+    if (path == null) {
+      command
+          .commandLine()
+          .getErr()
+          .println(
+              "Each node.json still names the earlier nodes, for which a restart of all voters would wait."
+                  + " Repeat this command with --dir, and copy the files to their hosts.");
+      return;
+    }
     var directory = new ClusterDirectory(path);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       directory.recordMembers(status.nodes());
@@ -138,7 +187,7 @@ final class NodesCommand {
       name = "drain",
       description = "Moves the nodes' replicas and votes elsewhere. They continue as gateways.")
   void drainNodes(@Mixin Target target) throws IOException, InterruptedException {
-    try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+    try (var client = target.connectToCluster()) {
       Instant changeTime = sendChanges(client, target, "POST", "/drain");
       waitUntil(
           client,
@@ -159,7 +208,8 @@ final class NodesCommand {
       })
   void removeNodes(@Mixin Target target)
       throws IOException, GeneralSecurityException, InterruptedException {
-    try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+    Path path = target.cluster.findDirectory();
+    try (var client = target.connectToCluster()) {
       Instant changeTime = sendChanges(client, target, "DELETE", "");
       Status remaining =
           waitUntil(
@@ -168,10 +218,10 @@ final class NodesCommand {
               changeTime,
               "removed",
               status -> status.selectNodes(target.nodeIds).isEmpty());
-      recordMembers(target.path, remaining);
+      recordMembers(path, remaining);
     }
-    if (LocalCluster.exists(target.path)) {
-      LocalCluster cluster = LocalCluster.open(target.path);
+    if (path != null && LocalCluster.exists(path)) {
+      LocalCluster cluster = LocalCluster.open(path);
       try (var _ = LocalCluster.lockDirectory(cluster.directory())) {
         cluster.stopNodes(cluster.selectNodes(target.nodeIds));
         cluster
@@ -188,9 +238,15 @@ final class NodesCommand {
         "while another voter is down. If that is false, acknowledged writes can be lost."
       })
   void vouchForDisks(@Mixin Target target) throws IOException {
+    Path path = target.cluster.findDirectory();
+    if (path == null
+        && (target.nodeIds.size() > 1 || target.cluster.readConnection().nodes().size() > 1)) {
+      throw new IllegalArgumentException("with --url, pass one node's URL and its id");
+    }
     for (String nodeId : target.nodeIds) {
-      try (var client = OperatorClient.connectTo(target.path, nodeId)) {
-        client.sendRequest("POST", "/v1/admin/vouch");
+      try (var client =
+          path == null ? target.cluster.connectToAll() : OperatorClient.connectTo(path, nodeId)) {
+        client.sendRequest("POST", Request.formatPath("/v1/admin/vouch?nodeId=%s", nodeId));
       }
     }
   }
@@ -200,7 +256,10 @@ final class NodesCommand {
       OperatorClient client, Target target, String method, String pathSuffix) throws IOException {
 
     var unknownIds = new ArrayList<>(target.nodeIds);
-    unknownIds.removeIf(new ClusterDirectory(target.path)::isConfigured);
+    Path path = target.cluster.findDirectory();
+    if (path != null) {
+      unknownIds.removeIf(new ClusterDirectory(path)::isConfigured);
+    }
     if (!unknownIds.isEmpty()) {
       client.fetchStatus().nodes().forEach(node -> unknownIds.remove(node.id()));
     }

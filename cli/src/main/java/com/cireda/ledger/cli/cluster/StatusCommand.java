@@ -1,13 +1,15 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.server.config.NodeAddress;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -17,11 +19,28 @@ import picocli.CommandLine.Spec;
 final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
-  @Option(names = "--dir", required = true, paramLabel = "D", description = "Cluster directory.")
-  private Path path;
+  @Mixin private ClusterOption connection;
 
   @Override
-  public Integer call() throws Exception {
+  public Integer call() throws IOException {
+    Path directory = connection.findDirectory();
+    return (directory == null ? printUrls() : printLocalNodes(directory)) ? 0 : 1;
+  }
+
+  private boolean printUrls() throws IOException {
+    ClusterFile file = connection.readConnection();
+    boolean allReady = true;
+    try (var probe = new NodeProbe(file)) {
+      for (ClusterFile.Node node : file.nodes()) {
+        NodeProbe.Result result = probe.probeNode(node.url());
+        command.commandLine().getOut().printf("%s  %s%n", node.url(), result.description());
+        allReady &= result.servesAllPartitions();
+      }
+    }
+    return allReady;
+  }
+
+  private boolean printLocalNodes(Path path) throws IOException {
     LocalCluster cluster = LocalCluster.open(path);
     Map<String, ProcessHandle> processes = cluster.getProcesses().findRunning();
     PrintWriter output = command.commandLine().getOut();
@@ -40,6 +59,6 @@ final class StatusCommand implements Callable<Integer> {
         }
       }
     }
-    return allReady ? 0 : 1;
+    return allReady;
   }
 }

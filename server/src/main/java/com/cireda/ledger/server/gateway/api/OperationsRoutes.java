@@ -13,6 +13,7 @@ import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.function.Function;
 
 /** Changes to the set of nodes, and backups. */
 public final class OperationsRoutes {
@@ -38,7 +39,7 @@ public final class OperationsRoutes {
         allowWithFullLog(Route.post(NODE_PATH + "/drain", Access.ADMIN, this::drainNode)),
         Route.post("/v1/admin/growth", Access.ADMIN, _ -> prepareGrowth()),
         // A node that needs this is not ready.
-        Route.post("/v1/admin/vouch", Access.ADMIN, _ -> vouchForDisk())
+        Route.post("/v1/admin/vouch", Access.ADMIN, this::vouchForDisk)
             .withPriority(Priority.STATUS),
         allowWithFullLog(Route.of(HttpMethod.PUT, BACKUP_PATH, Access.ADMIN, this::startBackup)),
         allowWithFullLog(Route.get(BACKUP_PATH, Access.ADMIN, this::getBackup)));
@@ -100,7 +101,14 @@ public final class OperationsRoutes {
     return Reply.ofJson(json -> json.put("prepared", isPrepared));
   }
 
-  private Reply vouchForDisk() {
+  /** The {@code nodeId} keeps a load balancer from passing the request to another node. */
+  private Reply vouchForDisk(Request request) {
+    String ownId = runtime.getStatus().nodeId();
+    String nodeId = request.findQuery("nodeId", Function.identity()).orElse(ownId);
+    if (!nodeId.equals(ownId)) {
+      throw Problem.INVALID_REQUEST.toException(
+          "nodeId is " + nodeId + ", but this node is " + ownId);
+    }
     membership.vouchForDisk();
     return Reply.ofJson(json -> json.put("vouched", true));
   }

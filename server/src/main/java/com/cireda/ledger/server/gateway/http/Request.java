@@ -55,6 +55,7 @@ public final class Request {
           Map.entry("history", List.of("facts")),
           Map.entry("holdsWatermark", List.of("quarantine")),
           Map.entry("name", List.of("members")),
+          Map.entry("nodeId", List.of("vouch")),
           Map.entry("order", List.of("audit", "packages")),
           Map.entry("otherMemberId", List.of("preview")),
           Map.entry("patientId", List.of("preview")),
