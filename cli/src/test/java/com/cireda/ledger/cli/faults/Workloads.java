@@ -70,6 +70,9 @@ final class Workloads {
       Feed ownFeed = Feed.register(client, "faults-claims-" + index, "claims");
       workloads.put("quarantine-" + index, new QuarantineWorkload(ownFeed));
       workloads.put("writers-" + index, new CompetingWriterWorkload(lab, claims));
+      workloads.put(
+          "matching-" + index,
+          new MatchingWorkload(Feed.register(client, "faults-matching-" + index, "lab")));
       workloads.put("overwrites-" + index, new OverwriteWorkload());
       workloads.put(
           "reissues-" + index,

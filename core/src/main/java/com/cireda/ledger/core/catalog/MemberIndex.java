@@ -1,7 +1,9 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.patient.matching.MemberQuery;
+import com.cireda.ledger.core.patient.matching.PersonName;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -11,10 +13,12 @@ import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Members by name and birth date. The index only grows, so a reader checks each member as of its
@@ -22,8 +26,9 @@ import java.util.List;
  */
 public final class MemberIndex {
   private static final int MAX_MEMBERS_PER_KEY = 256;
+  private static final int MAX_NAMESAKE_COUNT = 32;
   private static final byte[] NO_VALUE = new byte[0];
-  private static final ScanLimit SCAN_LIMIT = ScanLimit.ofRows(256);
+  private static final ScanLimit SCAN_LIMIT = ScanLimit.ofRows(64);
 
   /** A member that has had {@code indexKey}, as {@link MemberQuery#listIndexKeys} returns it. */
   public record Posting(String indexKey, String memberId) {}
@@ -68,6 +73,16 @@ public final class MemberIndex {
     byte[] after = Keys.getSuccessor(Keys.encode(last.indexKey, last.memberId));
     return scanRange(
         Arrays.compareUnsigned(start, after) > 0 ? start : after, Keys.getPrefixEnd(start));
+  }
+
+  /** Returns whether a member but {@code exceptIds} has the given name. It examines only a few. */
+  public boolean hasGivenName(String word, List<String> exceptIds, long asOf) {
+    return Streams.stream(scanPostings(BlockingKeys.formatWordPrefix(word), new Posting("", "")))
+        .filter(posting -> !exceptIds.contains(posting.memberId))
+        .limit(MAX_NAMESAKE_COUNT)
+        .flatMap(posting -> Stream.ofNullable(directory.readMember(posting.memberId, asOf)))
+        .anyMatch(member ->
+            PersonName.parse(member.getDemographics().getName()).words().indexOf(word) == 0);
   }
 
   private Iterable<Posting> scanRange(byte[] from, byte[] to) {

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AutomaticLinkTest {
@@ -137,6 +138,23 @@ class AutomaticLinkTest {
     match.putMember("twin", "Tamira Okafor; 1941-11-23; female");
     match.sendPatient("p", name + "; 1941-11-23; female; " + NUMBER);
     assertThat(match.findMemberId("p")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Margaret, Margatet, m",
+    "Tamika, Tamkia, m",
+    "Tamika, Tanika, m",
+    "Tamika, Tamira, ''",
+    "Shalena, Shalina, ''",
+    "Shalena, Shalenna, m"
+  })
+  void aTypingErrorLinksUnlessItMayBeATwinsName(String given, String spelling, String memberId) {
+    match.putMember("a", "Tamika Diaz; 1950-02-03");
+    match.putMember("b", "Tamira Bauer; 1951-04-05");
+    match.putMember("m", given + " Okafor; 1941-11-23; female; " + NUMBER);
+    match.sendPatient("p", spelling + " Okafor; 1941-11-23; female; " + NUMBER);
+    assertThat(match.findMemberId("p")).isEqualTo(memberId);
   }
 
   @Test

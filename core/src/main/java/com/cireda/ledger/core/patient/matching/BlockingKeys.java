@@ -64,6 +64,11 @@ public final class BlockingKeys {
     return 'd' + Comparators.min(date, DateAgreement.swapDayAndMonth(date));
   }
 
+  /** Returns the start of the keys of the names that have {@code word}. */
+  public static String formatWordPrefix(String word) {
+    return formatNamePrefix(word, "");
+  }
+
   static String formatNamePrefix(String... words) {
     return 'n' + String.join(" ", words);
   }

@@ -25,6 +25,11 @@ final class GivenNames {
     return FORMAL_NAMES.get(word);
   }
 
+  /** Returns whether one is a nickname or another spelling of the other. */
+  static boolean areEquivalent(String first, String second) {
+    return FORMAL_NAMES.containsEntry(first, second) || FORMAL_NAMES.containsEntry(second, first);
+  }
+
   private static ImmutableSetMultimap<String, String> readFormalNames() {
     var formalNames = ImmutableSetMultimap.<String, String>builder();
     try {

@@ -98,7 +98,14 @@ public enum NameAgreement {
   private static boolean startsWithFamilyName(List<String> first, List<String> second) {
     return !GivenNames.isListed(first.getFirst())
         && !GivenNames.isListed(second.getFirst())
-        && (GivenNames.isListed(first.get(1)) || GivenNames.isListed(second.get(1)));
+        && (endsWithGivenName(first) || endsWithGivenName(second));
+  }
+
+  private static boolean endsWithGivenName(List<String> words) {
+    return words.reversed().stream()
+        .filter(word -> !PersonName.isInitial(word))
+        .limit(1)
+        .anyMatch(GivenNames::isListed);
   }
 
   private static WordAgreement findBestAgreement(String familyName, List<String> words) {

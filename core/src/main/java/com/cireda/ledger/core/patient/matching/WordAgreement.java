@@ -44,8 +44,7 @@ enum WordAgreement {
     if (first.equals(second)) {
       return SAME;
     }
-    if (GivenNames.getFormalNames(first).contains(second)
-        || GivenNames.getFormalNames(second).contains(first)) {
+    if (GivenNames.areEquivalent(first, second)) {
       return VARIANT;
     }
     WordAgreement spelling = compareFamilyNames(first, second);

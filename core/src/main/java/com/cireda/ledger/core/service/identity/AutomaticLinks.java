@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.MemberIdentity;
+import com.cireda.ledger.core.catalog.MemberIndex;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.LinkRule;
@@ -13,6 +14,7 @@ import com.cireda.ledger.core.patient.Placeholders;
 import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.patient.matching.Comparison;
 import com.cireda.ledger.core.patient.matching.DateAgreement;
+import com.cireda.ledger.core.patient.matching.GivenNameError;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
 import com.cireda.ledger.core.patient.matching.NameAgreement;
 import com.cireda.ledger.core.patient.matching.Person;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds the one member to whom an unlinked patient may be linked without a steward. */
 public final class AutomaticLinks {
@@ -125,14 +128,17 @@ public final class AutomaticLinks {
     if (ownName == NameAgreement.UNKNOWN && Placeholders.isPossibleBirthDate(person.birthDate())) {
       return false;
     }
+    MemberIndex members = snapshot.catalog().getMatchIndexes().getMembers();
+    Predicate<String> isUsed =
+        word -> members.hasGivenName(word, identity.memberIds(), snapshot.asOf());
+    if (identity.persons().stream()
+        .flatMap(known -> GivenNameError.find(known.name(), person.name()).stream())
+        .anyMatch(error -> error.mayBeOtherName(isUsed))) {
+      return false;
+    }
     var blockingKeys = new LinkedHashSet<>(BlockingKeys.listDateKeys(own));
     blockingKeys.addAll(BlockingKeys.listDateKeys(person));
-    for (Member member :
-        snapshot
-            .catalog()
-            .getMatchIndexes()
-            .getMembers()
-            .listMembers(blockingKeys, snapshot.asOf())) {
+    for (Member member : members.listMembers(blockingKeys, snapshot.asOf())) {
       if (identity.memberIds().contains(member.getMemberId())
           || !member.getDemographics().getBirthDate().equals(person.birthDate())) {
         continue;

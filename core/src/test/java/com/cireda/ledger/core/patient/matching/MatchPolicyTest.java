@@ -42,6 +42,8 @@ class MatchPolicyTest {
           Ruth Okafor         | ''                  | UNKNOWN
           Ruth Okafor         | Rose Okafor         | DIFFERENT
           Okafor Ruth         | Okafor Rose         | DIFFERENT
+          Okafor Ruth A       | Okafor Rose A       | DIFFERENT
+          Tashira Ann Okafor  | Tashira Miller      | OTHER_FAMILY_NAME
           Thomas James        | James Brown         | DIFFERENT
           Maria Elena Garcia  | Maria Isabel Lopez  | DIFFERENT
           """)
