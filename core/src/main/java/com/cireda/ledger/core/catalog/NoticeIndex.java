@@ -27,11 +27,16 @@ public final class NoticeIndex {
     }
   }
 
+  /** Does not read the store. */
+  public boolean mayHaveReferences(String recipientId, long afterTime, long asOf) {
+    Long latestTime = latestTimeByRecipient.get(recipientId);
+    return latestTime != null && Math.min(latestTime, asOf) > afterTime;
+  }
+
   /** Lists the last {@code limit} references added after {@code afterTime}, latest first. */
   public List<DeviceNotices.Reference> listReferences(
       String recipientId, long afterTime, long asOf, int limit) {
-    Long latestTime = latestTimeByRecipient.get(recipientId);
-    if (latestTime == null || Math.min(latestTime, asOf) <= afterTime) {
+    if (!mayHaveReferences(recipientId, afterTime, asOf)) {
       return List.of();
     }
     byte[] from = Keys.encode(recipientId, afterTime + 1);

@@ -45,6 +45,8 @@ final class NoticeReader {
   private final String clinicianId;
   private final boolean followsClinician;
   private final long afterTime;
+  private final long deviceAfterTime;
+  private final boolean mayHaveIndexedRows;
   private final List<DeviceNotices.Reference> references = new ArrayList<>();
 
   NoticeReader(
@@ -56,18 +58,29 @@ final class NoticeReader {
     afterTime = request.noticesAfter();
     ReviewIndex index = snapshot.catalog().getReviewIndex();
     long asOf = snapshot.asOf();
-    long deviceAfterTime =
+    deviceAfterTime =
         followsClinician ? Math.max(afterTime, asOf - UNMARKED_MAX_AGE_MICROS) : afterTime;
-    references.addAll(
-        index
-            .getDeviceNotices()
-            .listReferences(deviceId, deviceAfterTime, asOf, MAX_REFERENCE_COUNT));
+    mayHaveIndexedRows =
+        index.getDeviceNotices().mayHaveReferences(deviceId, deviceAfterTime, asOf)
+            || (followsClinician
+                && index.getClinicianNotices().mayHaveReferences(clinicianId, afterTime, asOf));
+  }
+
+  private List<DeviceNotices.Reference> readIndexedRows() {
+    ReviewIndex index = snapshot.catalog().getReviewIndex();
+    long asOf = snapshot.asOf();
+    var indexed =
+        new ArrayList<>(
+            index
+                .getDeviceNotices()
+                .listReferences(deviceId, deviceAfterTime, asOf, MAX_REFERENCE_COUNT));
     if (followsClinician) {
-      references.addAll(
+      indexed.addAll(
           index
               .getClinicianNotices()
               .listReferences(clinicianId, afterTime, asOf, MAX_REFERENCE_COUNT));
     }
+    return indexed;
   }
 
   void addMember(String memberId, FlatState state) {
@@ -81,7 +94,7 @@ final class NoticeReader {
   }
 
   boolean needsReads() {
-    return !references.isEmpty();
+    return mayHaveIndexedRows || !references.isEmpty();
   }
 
   /**
@@ -89,6 +102,7 @@ final class NoticeReader {
    * this sync's system time, where the next sync finds them.
    */
   List<ReviewView> readNotices() {
+    references.addAll(0, readIndexedRows());
     references.sort(Comparator.comparingInt(DeviceNotices.Reference::getDeliveredCount));
     // Of several references to one row, this keeps the first.
     var remaining = new TreeSet<>(NEWEST_ROW_FIRST);
