@@ -258,7 +258,13 @@ final class FixtureCoverage {
       case REVIEWS -> List.of(ReviewRows.parseRow(value.toByteArray()));
       case ACTION_REVIEWS -> parseMessage(ReviewItem.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
-      case UNLINKED_CHARTS, DISTINCT_PATIENTS, OPEN_REVIEW_ROWS, CLOSED_REVIEW_ROWS, LIST_INDEXES ->
+      case UNLINKED_CHARTS,
+          UNLINKED_PATIENTS,
+          LINKED_PATIENTS,
+          DISTINCT_PATIENTS,
+          OPEN_REVIEW_ROWS,
+          CLOSED_REVIEW_ROWS,
+          LIST_INDEXES ->
           List.of();
       case MEMBER_INDEX, MATCH_TASKS -> List.of();
       case PATIENT_GRADES, GRADED_PATIENTS, ENDED_GRADES ->

@@ -35,6 +35,7 @@ public final class Catalog {
   private final Directory directory;
   private final MergedIdFilter mergedIdFilter;
   private final MatchIndexes matchIndexes;
+  private final UnlinkedPatientIndex unlinkedPatients;
   private final IndexBuilds indexBuilds;
   private final Schedule schedule;
   private final Credentials credentials;
@@ -61,6 +62,7 @@ public final class Catalog {
     lostIntervals = new LostIntervals(reader);
     directory = new Directory(reader, cacheSizes);
     matchIndexes = new MatchIndexes(reader, directory, position.systemTime(), cacheSizes);
+    unlinkedPatients = new UnlinkedPatientIndex(reader, directory);
     indexBuilds = new IndexBuilds(reader);
     schedule = new Schedule(reader, directory, cacheSizes);
     reviewIndex = new ReviewIndex(reader);
@@ -108,6 +110,7 @@ public final class Catalog {
     if (environment.engineVersion() >= 4) {
       matchIndexes.applyChange(
           change, Lists.transform(routed, HolderFacts::getHolder), systemTime, writer);
+      unlinkedPatients.applyChange(change, routed, systemTime, writer);
       indexBuilds.applyChange(change, systemTime, writer);
       change.getRefusalCountsList().forEach(count -> RefusalCounts.put(count, writer));
     }
@@ -170,6 +173,10 @@ public final class Catalog {
 
   public ProbableMatches getProbableMatches() {
     return matchIndexes.getProbableMatches();
+  }
+
+  public UnlinkedPatientIndex getUnlinkedPatients() {
+    return unlinkedPatients;
   }
 
   public MatchIndexes getMatchIndexes() {

@@ -12,12 +12,9 @@ import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -116,25 +113,6 @@ public final class ProbableMatches {
   /** Returns whether facts for {@code holder} must be reported in {@code unlinked_holders}. */
   public boolean isNewUnlinkedChart(String holder) {
     return !Keys.isMember(holder) && reader.get(Table.UNLINKED_CHARTS, Keys.encode(holder)) == null;
-  }
-
-  /**
-   * Lists the source's unlinked patients that have had a fact, in key order after {@code afterId}.
-   */
-  public List<String> listUnlinkedIds(String sourceId, String afterId, long asOf, int limit) {
-    Iterable<Row> rows =
-        RowScanner.scanRows(
-            reader,
-            Table.UNLINKED_CHARTS,
-            Keys.getSuccessor(Keys.encode(sourceId, afterId)),
-            Keys.getPrefixEnd(Keys.encode(sourceId)),
-            false);
-    return Streams.stream(rows)
-        .filter(row -> Keys.decodeNumber(row.value()) <= asOf)
-        .map(row -> Keys.decodeId(row.key()).substring(sourceId.length() + 1))
-        .filter(id -> !Keys.isMember(directory.getHolder(sourceId, id, asOf)))
-        .limit(limit)
-        .toList();
   }
 
   /** Returns whether a steward had stated by {@code asOf} that the two are different people. */

@@ -8,9 +8,13 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.view.AsOf;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Ordering;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
@@ -99,13 +103,34 @@ public final class SectionPager {
    */
   public List<RecommendationVersion> collectVersions(
       Snapshot snapshot, String memberId, byte[] prefix, Predicate<RecommendationVersion> filter) {
+    return collectVersions(snapshot, memberId, prefix, List.of(), filter);
+  }
+
+  /** Does not read each of {@code lastSkipped} and the earlier versions of its rule. */
+  public List<RecommendationVersion> collectVersions(
+      Snapshot snapshot,
+      String memberId,
+      byte[] prefix,
+      List<VersionId> lastSkipped,
+      Predicate<RecommendationVersion> filter) {
     if (!beginSection()) {
       return List.of();
     }
     byte[] from = Arrays.compareUnsigned(startKey, prefix) > 0 ? startKey : prefix;
+    var ranges = new ArrayList<Iterable<RecommendationVersion>>();
+    for (VersionId skipped :
+        Ordering.from(Comparator.comparing(VersionId::encodeKey, Arrays::compareUnsigned))
+            .sortedCopy(lastSkipped)) {
+      byte[] ruleStart = new VersionId(memberId, skipped.ruleId(), 0).encodeKey();
+      if (Arrays.compareUnsigned(from, ruleStart) < 0) {
+        ranges.add(snapshot.scanVersions(memberId, from, ruleStart));
+      }
+      from = Comparators.max(from, Keys.getSuccessor(skipped.encodeKey()), Arrays::compareUnsigned);
+    }
+    ranges.add(snapshot.scanVersions(memberId, from, Keys.getPrefixEnd(prefix)));
     return collectRows(
         snapshot,
-        snapshot.scanVersions(memberId, from, Keys.getPrefixEnd(prefix)),
+        Iterables.concat(ranges),
         version -> VersionId.of(version).encodeKey(),
         version -> filter.test(version) ? List.of(version) : List.of());
   }

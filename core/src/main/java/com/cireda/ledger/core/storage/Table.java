@@ -114,6 +114,12 @@ public enum Table {
   SHARED_STRONG_IDS(56),
   /** Catalog: unlinked holder to the system time at which it was known to have facts. */
   UNLINKED_CHARTS(100),
+  /** Catalog: holder that is unlinked now to the system time of its first observation. */
+  UNLINKED_PATIENTS(70),
+  /**
+   * Catalog: source, system time and holder to the value that then left {@link #UNLINKED_PATIENTS}.
+   */
+  LINKED_PATIENTS(71),
   /**
    * Catalog: blocking key, system time and holder to its {@code Identifier}. Each blocking key also
    * has a row of its own, with no value.

@@ -29,7 +29,9 @@ import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Trace;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -227,20 +229,50 @@ final class Tracer {
     }
 
     void traceMember() {
+      long unaffectedTime = findUnaffectedTime();
+      List<VersionId> lastUnaffected =
+          unaffectedTime == 0
+              ? List.of()
+              : Lists.transform(
+                  before.rewindTo(unaffectedTime).readState(memberId).getRecommendationsList(),
+                  state -> VersionId.of(memberId, state));
       versions.addAll(
           pager.collectVersions(
               before,
               memberId,
               Keys.encode(memberId),
+              lastUnaffected,
               version ->
                   isAffectedByVersion.computeIfAbsent(
                       VersionId.of(version), _ -> isAffected(version))));
-      for (Item item : pager.collectEvents(snapshot, memberId, 0, this::listItems)) {
+      for (Item item : pager.collectEvents(snapshot, memberId, unaffectedTime, this::listItems)) {
         switch (item) {
           case Issued issued -> packages.add(issued);
           case Decided(ActionView action) -> actions.add(action);
         }
       }
+    }
+
+    /**
+     * Returns a system time up to which the member had neither the ended identity version nor any
+     * of the identifiers. Earlier releases' pages ended where their scans did, so they skip
+     * nothing.
+     */
+    private long findUnaffectedTime() {
+      if (snapshot.getEnvironment().engineVersion() < 4) {
+        return 0;
+      }
+      Set<Identifier> moved = Set.copyOf(identifiers);
+      return before
+          .catalog()
+          .getDirectory()
+          .streamVersions(memberId, before.asOf())
+          .filter(version ->
+              version.member().getIdentityVersion() == endedVersion
+                  || !Collections.disjoint(moved, version.member().getIdentifiersList()))
+          .mapToLong(version -> version.systemTime() - 1)
+          .min()
+          .orElseThrow();
     }
 
     private List<Item> listItems(MemberEvent event) {

@@ -49,8 +49,8 @@ public final class UnlinkedPatients {
                   .isComplete(IndexBuild.Index.UNLINKED_CHARTS, snapshot.asOf())
               ? snapshot
                   .catalog()
-                  .getProbableMatches()
-                  .listUnlinkedIds(sourceId, cursor, snapshot.asOf(), SCAN_ROW_COUNT)
+                  .getUnlinkedPatients()
+                  .listPatientIds(sourceId, cursor, snapshot.asOf(), SCAN_ROW_COUNT)
               : scanPatientIds(snapshot, sourceId, cursor);
       if (patientIds.isEmpty()) {
         return new Page<>(snapshot.asOf(), patients, null);

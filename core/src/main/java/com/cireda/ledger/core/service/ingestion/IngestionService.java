@@ -323,6 +323,9 @@ public final class IngestionService {
       if (snapshot.catalog().getProbableMatches().isNewUnlinkedChart(group.getHolder())) {
         proposal.editCatalog().addUnlinkedHolders(group.getHolder());
       }
+      if (snapshot.catalog().getUnlinkedPatients().needsEntry(group)) {
+        proposal.editCatalog().addObservedHolders(group.getHolder());
+      }
     }
     SplitGuard.declareFacts(snapshot, Lists.transform(groups, HolderFacts::getHolder), proposal);
     proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());

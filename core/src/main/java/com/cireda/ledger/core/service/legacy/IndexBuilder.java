@@ -121,7 +121,8 @@ public final class IndexBuilder {
         ids.stream()
             .map(id -> snapshot.getHolder(sourceId, id))
             .filter(holder -> !Keys.isMember(holder))
-            .forEach(proposal.editCatalog()::addUnlinkedHolders);
+            .forEach(holder ->
+                proposal.editCatalog().addUnlinkedHolders(holder).addObservedHolders(holder));
         scannedCount += ids.size();
         if (scannedCount >= MAX_KEYS_PER_ENTRY) {
           build.setNextKey(ByteString.copyFromUtf8(Keys.formatHolder(sourceId, ids.getLast())));
