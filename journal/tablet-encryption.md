@@ -9,7 +9,7 @@ The options were compared by reasoning; none was timed.
 |---|---|---|
 | When to encrypt | At the lock: the plaintext stays in the files | Every write stores the locked form. `lockState` is the sign-out transition with another target, so new fields and action kinds are covered without code. |
 | Where the key lives | Session storage and a non-extractable `CryptoKey`: both reach the disk | The tab's memory. The cost is a passphrase at each page load. |
-| Key derivation | PBKDF2, which is native but cheap on a GPU. A passkey's PRF, which not every authenticator has; it would be one more wrapping of the data key. | scrypt with N = 2^17 |
+| Key derivation | PBKDF2, which is native but cheap on a GPU. Only a passkey's PRF, which not every authenticator has. | scrypt with N = 2^17. An optional passkey wraps its result, so no other code knows of passkeys. Adding one takes the passphrase, or a passer-by could add theirs. |
 | The data key | The cluster's key for the clinician: an upgraded offline tablet has none, and a restore can change it | Random, under both the passphrase and that key |
 | Sealing actions | The clinician's symmetric key, which the notes hidden by 0.3.0 lack. A plain public key, with which anyone could forge an author. | HPKE with a pre-shared author key; base mode for actions of earlier releases |
 | HPKE library | Those on WebCrypto are asynchronous, and an IndexedDB transaction cannot wait | The sender's key schedule on noble's primitives. Bouncy Castle opens it in every browser test. |

@@ -16,7 +16,7 @@ import {
   saveScreenshot,
   TABLET_URL,
 } from "./demo";
-import { clickButton, dumpStorage, signOut, TIMEOUT_MS, waitForText } from "./pages";
+import { clickButton, dumpStorage, openPage, signOut, TIMEOUT_MS, waitForText } from "./pages";
 import { PASSPHRASE, stopUnlocking } from "./passphrase";
 
 const NOTE = "Called the prescriber";
@@ -113,6 +113,73 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     await unlockTablet(tablet, "another passphrase");
     await waitForText(tablet, "The passphrase is wrong");
     await saveScreenshot(tablet, "tablet-locked");
+    await unlockTablet(tablet, PASSPHRASE);
+    await card.waitFor();
+  });
+
+  async function openWithAuthenticator(context: TestContext, hasPrf: boolean) {
+    const { api, id } = await createCaseload(context, browser);
+    const url = new URL(await issueSignInFragment(api, "device", id), TABLET_URL);
+    url.hostname = "localhost";
+    const tablet = await openPage(context, browser, url);
+    const card = tablet.getByRole("article", { name: "metformin-renal" });
+    await card.waitFor();
+    const devTools = await tablet.context().newCDPSession(tablet);
+    await devTools.send("WebAuthn.enable");
+    const { authenticatorId } = await devTools.send("WebAuthn.addVirtualAuthenticator", {
+      options: {
+        protocol: "ctap2",
+        ctap2Version: "ctap2_1",
+        transport: "internal",
+        hasResidentKey: true,
+        hasUserVerification: true,
+        isUserVerified: true,
+        hasPrf,
+      },
+    });
+    await lockTablet(tablet);
+    await tablet.getByLabel("Add a passkey").check();
+    return { api, id, tablet, card, devTools, authenticatorId };
+  }
+
+  test("a passkey unlocks offline after verifying its user, until the next sign-in", async (context) => {
+    const { api, id, tablet, card, devTools, authenticatorId } = await openWithAuthenticator(
+      context,
+      true,
+    );
+    await unlockTablet(tablet, "another passphrase");
+    await waitForText(tablet, "The passphrase is wrong");
+    assert.deepEqual(await devTools.send("WebAuthn.getCredentials", { authenticatorId }), {
+      credentials: [],
+    });
+    await unlockTablet(tablet, PASSPHRASE);
+    await recordDecision(tablet, NOTE);
+    await waitForText(tablet, "Last accepted");
+
+    await tablet.reload();
+    await waitForText(tablet, "Use your passkey");
+    await tablet.context().setOffline(true);
+    await clickButton(tablet, "Use your passkey");
+    await waitForText(card, "Last accepted");
+    await lockTablet(tablet);
+    await devTools.send("WebAuthn.setUserVerified", { authenticatorId, isUserVerified: false });
+    await clickButton(tablet, "Use your passkey");
+    await waitForText(tablet, "The passkey was not confirmed");
+    assert.doesNotMatch(await tablet.content(), /Berger/);
+
+    await tablet.context().setOffline(false);
+    await tablet.goto(tablet.url() + (await issueSignInFragment(api, "device", id)));
+    await choosePassphrase(tablet, "a replacement passphrase");
+    await card.waitFor();
+    await lockTablet(tablet);
+    assert.doesNotMatch(await tablet.content(), /Use your passkey/);
+  });
+
+  test("a passkey that cannot encrypt is refused, and the passphrase still unlocks", async (context) => {
+    const { tablet, card } = await openWithAuthenticator(context, false);
+    await unlockTablet(tablet, PASSPHRASE);
+    await waitForText(tablet, "This passkey cannot encrypt data");
+    await tablet.getByLabel("Add a passkey").uncheck();
     await unlockTablet(tablet, PASSPHRASE);
     await card.waitFor();
   });

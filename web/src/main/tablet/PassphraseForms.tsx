@@ -1,4 +1,5 @@
 import { Field, Form, type FormValues, Panel } from "../shared/components";
+import { arePasskeysAvailable, type Passkey } from "./passkey";
 
 const MIN_PASSPHRASE_LENGTH = 12;
 
@@ -37,11 +38,39 @@ export function NewPassphraseForm({ clinicianId, onSubmit }: Props) {
   );
 }
 
-export function UnlockForm({ clinicianId, onSubmit }: Props) {
+export interface UnlockProps {
+  passkey?: Passkey;
+  onUnlock(passphrase: string, addsPasskey: boolean): Promise<void>;
+  onPasskey(passkey: Passkey): Promise<void>;
+}
+
+export function UnlockForm({
+  clinicianId,
+  passkey,
+  onUnlock,
+  onPasskey,
+}: UnlockProps & { clinicianId: string }) {
   return (
     <Panel title="This tablet is locked">
-      <Form layout="stack" onSubmit={({ getText }) => onSubmit(getText("passphrase"))}>
+      {passkey && (
+        <Form layout="stack" onSubmit={() => onPasskey(passkey)}>
+          <button type="submit" class="primary">
+            Use your passkey
+          </button>
+          <p class="muted">Or enter the passphrase:</p>
+        </Form>
+      )}
+      <Form
+        layout="stack"
+        onSubmit={({ getText }) => onUnlock(getText("passphrase"), !!getText("addsPasskey"))}
+      >
         <Field label={`Passphrase of ${clinicianId}`} name="passphrase" type="password" required />
+        {arePasskeysAvailable() && (
+          <label class="choice">
+            <input type="checkbox" name="addsPasskey" value="yes" />
+            {passkey ? "Replace the passkey" : "Add a passkey for next time"}
+          </label>
+        )}
         <button type="submit" class="primary">
           Unlock
         </button>

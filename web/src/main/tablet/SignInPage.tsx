@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { Field, Form, Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
 import { SingleSignOnButton } from "../shared/singleSignOn";
-import { UnlockForm } from "./PassphraseForms";
+import { UnlockForm, type UnlockProps } from "./PassphraseForms";
 import type { Credentials } from "./protocol";
 import type { InactiveSession } from "./state";
 
@@ -27,7 +27,7 @@ export function SignInPage(props: {
   session: InactiveSession;
   unsentCount: number;
   warnings: ComponentChildren;
-  onUnlock(passphrase: string): Promise<void>;
+  unlocking: UnlockProps;
   onSignIn(credentials: Credentials): Promise<void>;
 }) {
   const { session, unsentCount } = props;
@@ -36,7 +36,7 @@ export function SignInPage(props: {
     <main class="sign-in stack">
       {props.warnings}
       {session.status === "locked" && (
-        <UnlockForm clinicianId={session.clinicianId} onSubmit={props.onUnlock} />
+        <UnlockForm clinicianId={session.clinicianId} {...props.unlocking} />
       )}
       <Panel title="Cireda Ledger tablet">
         {explanation && <Notice tone="warning">{explanation}</Notice>}

@@ -12,7 +12,13 @@ import type { MemberPackage } from "./packages";
 import type { Credentials } from "./protocol";
 import { SignInPage } from "./SignInPage";
 import { SyncScheduler, type SyncStatus } from "./scheduler";
-import { type AcceptedCredentials, choosePassphrase, signIn, unlockSession } from "./signIn";
+import {
+  type AcceptedCredentials,
+  choosePassphrase,
+  signIn,
+  unlockSession,
+  unlockWithPasskey,
+} from "./signIn";
 import { countUnsent, isActive, type TabletState } from "./state";
 import { setPassphraseKey, watchState } from "./storage";
 import { verifyStoredPackages } from "./storedPackages";
@@ -84,7 +90,11 @@ function App() {
       session={session}
       unsentCount={countUnsent(state)}
       warnings={notices}
-      onUnlock={(passphrase) => unlockSession(passphrase).then(() => scheduler.requestSync())}
+      unlocking={{
+        passkey: state.vaults[0]?.passkey,
+        onUnlock: (...values) => unlockSession(...values).then(() => scheduler.requestSync()),
+        onPasskey: (passkey) => unlockWithPasskey(passkey).then(() => scheduler.requestSync()),
+      }}
       onSignIn={signInAndSync}
     />
   );

@@ -2,6 +2,7 @@ import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { derivePassphraseKey } from "../shared/sealing";
 import { replaceTabletToken } from "../shared/signInLinks";
+import { createPasskey, openPasskey, type Passkey } from "./passkey";
 import { type Credentials, fetchStorageKey } from "./protocol";
 import { type ActiveSession, isActive, listOwnEntries } from "./state";
 import {
@@ -73,12 +74,32 @@ export async function choosePassphrase(
   }
 }
 
-/** Needs no connection. */
-export async function unlockSession(passphrase: string): Promise<void> {
+/** Needs no connection. Only the passphrase adds a passkey, so that an unattended tablet cannot get one. */
+export async function unlockSession(passphrase: string, addsPasskey = false): Promise<void> {
   const state = await loadState();
   const key = await derivePassphraseKey(passphrase, state.passphraseSalt);
-  if (!isActive(unlockState(state, key))) {
+  const { session } = unlockState(state, key);
+  if (session.status !== "active") {
     throw new Error("The passphrase is wrong.");
+  }
+  if (addsPasskey) {
+    const passkey = await createPasskey(session.clinicianId, key);
+    await updateState((current) => {
+      // Another tab may have signed in meanwhile.
+      const [vault] = current.vaults;
+      if (vault && isActive(unlockState(current, key))) {
+        vault.passkey = passkey;
+      }
+    }, key);
+  } else {
+    await setPassphraseKey(key);
+  }
+}
+
+export async function unlockWithPasskey(passkey: Passkey): Promise<void> {
+  const key = await openPasskey(passkey);
+  if (!isActive(unlockState(await loadState(), key))) {
+    throw new Error("This passkey no longer unlocks the tablet. Enter the passphrase.");
   }
   await setPassphraseKey(key);
 }

@@ -9,6 +9,7 @@ import type { Sealed } from "../shared/sealing";
 import type { BundleEntry, BundleHeader, SignedRenewal } from "./bundles";
 import type { ClockReference } from "./clock";
 import { listPending, listUnsent, type Outbox, type OutboxEntry } from "./outbox";
+import type { Passkey } from "./passkey";
 import type { Credentials } from "./protocol";
 
 /** A package in signed form, which is verified again whenever it is loaded for display. */
@@ -110,6 +111,8 @@ export interface Vault {
   byPassphrase: Sealed<string>;
   /** Under the cluster's key for this clinician, so that a sign-in replaces a forgotten passphrase. */
   byStorageKey?: Sealed<string>;
+  /** Opens `byPassphrase` too. A sign-in makes a new vault, which has none. */
+  passkey?: Passkey;
   data: Sealed<ClinicianData>;
 }
 
