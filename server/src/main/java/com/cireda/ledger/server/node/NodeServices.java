@@ -45,7 +45,6 @@ import com.cireda.ledger.server.replica.StorageMaintenance;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
-import com.cireda.ledger.server.scheduling.CompilerPriority;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.sync.CacheLoader;
@@ -227,10 +226,6 @@ final class NodeServices implements NodeRuntime {
         () -> runOnOneMember(earlierLosses::flagNextMembers));
     tasks.schedulePeriodicTask(
         "rules", Duration.ofMillis(100), rulePreparation::prepareStagedRules);
-    tasks.schedulePeriodicTask(
-        "compilers",
-        CompilerPriority.CHECK_INTERVAL,
-        new CompilerPriority(this::hasSpareCapacity)::updatePriority);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
     tasks.schedulePeriodicTask(
         "housekeeping",

@@ -11,8 +11,7 @@ import java.util.regex.Pattern;
 /** The JVM's compiler and concurrent collector threads, on Linux. */
 public final class JvmThreads {
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
-  private static final Pattern COMPILER_PREFIX = Pattern.compile("C[12] Compiler");
-  private static final Pattern NAME_PREFIX = Pattern.compile(COMPILER_PREFIX + "|G1 (Conc|Refine)");
+  private static final Pattern NAME_PREFIX = Pattern.compile("C[12] Compiler|G1 (Conc|Refine)");
 
   private JvmThreads() {}
 
@@ -24,21 +23,12 @@ public final class JvmThreads {
     listThreadIds().forEach(PreemptibleThreads::lengthenInheritedTimeSlice);
   }
 
-  /** Gives the compilers the priority of other background work, for the life of the process. */
-  static void lowerCompilerPriority() throws IOException {
-    listThreadIds(COMPILER_PREFIX).forEach(PreemptibleThreads::lowerPriority);
-  }
-
   static List<Long> listThreadIds() throws IOException {
-    return listThreadIds(NAME_PREFIX);
-  }
-
-  private static List<Long> listThreadIds(Pattern namePrefix) throws IOException {
     var threadIds = new ArrayList<Long>();
     if (Files.isDirectory(TASK_DIRECTORY)) {
       try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
         for (Path task : tasks) {
-          if (hasName(task, namePrefix)) {
+          if (hasJvmThreadName(task)) {
             threadIds.add(Long.valueOf(task.getFileName().toString()));
           }
         }
@@ -47,9 +37,9 @@ public final class JvmThreads {
     return threadIds;
   }
 
-  private static boolean hasName(Path task, Pattern namePrefix) {
+  private static boolean hasJvmThreadName(Path task) {
     try {
-      return namePrefix.matcher(Files.readString(task.resolve("comm"))).lookingAt();
+      return NAME_PREFIX.matcher(Files.readString(task.resolve("comm"))).lookingAt();
     } catch (IOException _) {
       return false; // The thread has ended.
     }

@@ -61,11 +61,7 @@ public final class PreemptibleThreads {
    * virtual thread, which can start a carrier.
    */
   public static void lowerPriority() {
-    lowerPriority(CALLING_THREAD);
-  }
-
-  static void lowerPriority(long threadId) {
-    setAttributes(threadId, NICE_INCREMENT, 0);
+    setAttributes(CALLING_THREAD, NICE_INCREMENT, 0);
   }
 
   /** Returns a factory of daemon threads that start with {@link #lowerPriority}. */
