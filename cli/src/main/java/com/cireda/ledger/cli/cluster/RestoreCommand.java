@@ -126,6 +126,14 @@ final class RestoreCommand implements Callable<Integer> {
                 "Replayed the archive into a backup as of "
                     + Transactions.formatTime(plan.systemTime()));
         restoreBackup(backup);
+        if (keepsTokens && plan.gapEndTime() != 0) {
+          command
+              .commandLine()
+              .getOut()
+              .println(
+                  "The archive has a gap between that time and %s. Repeat its revocations too."
+                      .formatted(Transactions.formatTime(plan.gapEndTime())));
+        }
       } finally {
         StoreDirectory.deleteRecursively(backup);
       }

@@ -13,6 +13,7 @@ import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Merge;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
@@ -25,6 +26,7 @@ import com.cireda.ledger.server.archive.RestorePlan;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -32,11 +34,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
@@ -58,6 +64,7 @@ class ArchiveTest {
   @TempDir Path directory;
   private final Map<String, JsonNode> answersByPath = new HashMap<>();
   private final MemoryTabletStorage tabletStorage = new MemoryTabletStorage();
+  private List<String> settings = List.of();
   private String url;
   private String deviceToken;
 
@@ -125,6 +132,66 @@ class ArchiveTest {
   }
 
   @Test
+  void aRevocationInsideALaterGapIsKept() throws IOException {
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    url = archive.toString();
+    settings = List.of("--set=logRetentionMiB=8", "--set=flushIntervalMiB=2");
+    String revokedToken;
+    String until;
+    try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+      AdminClient admin = startOriginal(original, "n1");
+      revokedToken = admin.registerUser("auditor", "auditor");
+      var feed =
+          new FeedClient(
+              original.getTransport(), "bulk", admin.putSource("bulk", Source.of("lab")));
+      until = writeHistory(original, admin);
+      waitUntilRestorable(until);
+      Files.move(archive, directory.resolve("unmounted"));
+      String revokedAt =
+          admin
+              .post("/v1/credentials/revocations", Map.of("kind", "user", "id", "auditor"))
+              .required("systemTime")
+              .asText();
+      fillLog(feed);
+      Files.move(directory.resolve("unmounted"), archive);
+      POLLING.waitUntil(
+          "a checkpoint follows the gap",
+          () ->
+              verifyArchive("--until", revokedAt).exitCode() != 0
+                  && readPlan().checkpoint().getSystemTime()
+                      > ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(revokedAt)));
+    }
+
+    try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
+      restoreAndCompare(restored, "--until", until);
+      assertThatThrownBy(
+              () -> new AdminClient(restored.getTransport(), revokedToken).get("/v1/sources"))
+          .hasMessageContaining("401");
+    }
+  }
+
+  /** Writes 60 MB that do not compress, slowly enough for the stores to flush. */
+  private static void fillLog(FeedClient feed) {
+    var random = new Random(1);
+    for (int batch = 0; batch < 60; batch++) {
+      var rows = new ArrayList<Observation>();
+      for (int index = 0; index < 200; index++) {
+        byte[] display = new byte[3750];
+        random.nextBytes(display);
+        rows.add(
+            Observation.builder("p" + index, batch + "-" + index, 1)
+                .type("lab")
+                .code("L", "K")
+                .display(Base64.getEncoder().encodeToString(display))
+                .validFrom("2026-01-01")
+                .build());
+      }
+      feed.sendBatch(ObservationBatch.of(rows, null));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+    }
+  }
+
+  @Test
   void restoreFromAnS3CompatibleStore() throws Exception {
     try (var store = new S3Server(directory.resolve("s3"))) {
       url = store.createBucket();
@@ -159,12 +226,16 @@ class ArchiveTest {
     runCommand("cluster", "archive", "create-key", directory.resolve("key")).requireSuccess();
     cluster.configureCluster(
         nodeIds.length,
-        "configure",
-        "--partitions=4",
-        "--clock=simulated",
-        "--memory-budget-mib=64",
-        "--set=archiveKeyFile=" + directory.resolve("key"),
-        "--set=archiveUrl=" + url);
+        Stream.concat(
+                Stream.of(
+                    "configure",
+                    "--partitions=4",
+                    "--clock=simulated",
+                    "--memory-budget-mib=64",
+                    "--set=archiveKeyFile=" + directory.resolve("key"),
+                    "--set=archiveUrl=" + url),
+                settings.stream())
+            .toArray());
     AdminClient admin = startNodes(cluster, nodeIds);
     POLLING.waitUntil("the archive has a checkpoint", () -> verifyArchive().exitCode() == 0);
     return admin;

@@ -9,11 +9,14 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,35 @@ public final class Credentials {
 
   public @Nullable Credential get(Credential.Kind kind, String id, long asOf) {
     return cache.get(encodeKey(kind, id), asOf);
+  }
+
+  /**
+   * Returns by system time the changes of credentials and signing keys after {@code systemTime}
+   * that a catalog's {@code store} has.
+   */
+  public static SortedMap<Long, CatalogChange> readChangesAfter(
+      KeyValueReader store, long systemTime) {
+    var changes = new TreeMap<Long, CatalogChange>();
+    var credentials = VersionedTable.of(store, Table.CREDENTIALS, Credential.parser());
+    for (Row row : credentials.scanRows(Keys.FIRST, Keys.LAST)) {
+      for (var version : credentials.decodeVersions(row.value()).versions()) {
+        if (version.systemTime() > systemTime) {
+          changes.put(
+              version.systemTime(),
+              CatalogChange.newBuilder().setCredential(version.value()).build());
+        }
+      }
+    }
+    for (var version :
+        VersionedTable.of(store, Table.SETTINGS, SigningKeys.parser())
+            .getVersions(SIGNING_KEYS_KEY)
+            .versions()) {
+      changes.merge(
+          version.systemTime(),
+          CatalogChange.newBuilder().setSigningKeys(version.value()).build(),
+          (first, second) -> first.toBuilder().mergeFrom(second).build());
+    }
+    return changes.tailMap(systemTime, false);
   }
 
   public boolean isCached(Credential.Kind kind, String id) {

@@ -16,16 +16,16 @@ import java.util.TreeMap;
 final class AccessChanges {
   private AccessChanges() {}
 
-  /** Reads those after {@code systemTime}, oldest first. */
-  static List<CatalogChange> readChangesAfter(Archive archive, ArchiveHead head, long systemTime)
-      throws IOException {
+  /** Reads those after {@code systemTime}. */
+  static SortedMap<Long, CatalogChange> readChangesAfter(
+      Archive archive, ArchiveHead head, long systemTime) throws IOException {
     var changesByTime = new TreeMap<Long, CatalogChange>();
     for (AccessChangeLink link = head.getLastAccessChange(); link.getSystemTime() > systemTime; ) {
       ArchiveSegment segment = archive.readSegment(link.getSegmentName());
       changesByTime.putAll(extractChanges(segment.getEntriesList()));
       link = segment.getPreviousAccessChange();
     }
-    return List.copyOf(changesByTime.tailMap(systemTime, false).values());
+    return changesByTime.tailMap(systemTime, false);
   }
 
   /** Returns those of {@code entries} by system time. */

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.core.catalog.Credentials;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.backup.BackupManifest;
@@ -11,6 +13,7 @@ import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.scheduling.LowPriorityExecutor;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,6 +21,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,9 +42,9 @@ public final class ArchiveRestore {
       Archive archive, RestorePlan plan, boolean keepsTokens, Path directory)
       throws IOException, InterruptedException {
     ArchiveCheckpoint checkpoint = plan.checkpoint();
-    downloadFiles(archive, checkpoint, directory);
+    downloadFiles(archive, checkpoint.getFilesList(), directory);
     int partitionCount = checkpoint.getPartitionCount();
-    var tail = new ArchiveTail(archive, plan, keepsTokens ? plan.laterAccessChanges() : List.of());
+    ArchiveTail tail;
     Topology topology;
     try (var engine =
         new StorageEngine(
@@ -48,6 +52,11 @@ public final class ArchiveRestore {
             partitionCount,
             new LowPriorityExecutor("store-sort-"),
             directory.resolve(DataDirectory.LIBRARY_DIRECTORY))) {
+      tail =
+          new ArchiveTail(
+              archive,
+              plan,
+              keepsTokens ? listAccessChanges(archive, plan, engine, directory) : List.of());
       topology =
           BackupReplay.replayOffline(
               tail,
@@ -76,12 +85,36 @@ public final class ArchiveRestore {
         .write(directory);
   }
 
-  private static void downloadFiles(Archive archive, ArchiveCheckpoint checkpoint, Path directory)
+  private static List<CatalogChange> listAccessChanges(
+      Archive archive, RestorePlan plan, StorageEngine engine, Path directory)
+      throws IOException, InterruptedException {
+    var changesByTime = new TreeMap<Long, CatalogChange>();
+    ArchiveCheckpoint later = plan.checkpointAfterGap();
+    if (later != null) {
+      Path laterDirectory = Files.createTempDirectory(directory, "later-");
+      downloadFiles(
+          archive,
+          later.getFilesList().stream()
+              .filter(file -> file.getStoreId() == Replica.CATALOG_ID)
+              .toList(),
+          laterDirectory);
+      try (Store catalog =
+          new StoreDirectory(laterDirectory, engine).openStore(Replica.CATALOG_ID)) {
+        changesByTime.putAll(Credentials.readChangesAfter(catalog, plan.systemTime()));
+      }
+      StoreDirectory.deleteRecursively(laterDirectory);
+    }
+    changesByTime.putAll(plan.laterAccessChanges());
+    return List.copyOf(changesByTime.values());
+  }
+
+  private static void downloadFiles(
+      Archive archive, List<ArchiveCheckpoint.StoreFile> files, Path directory)
       throws IOException, InterruptedException {
     try (ExecutorService threads = Executors.newFixedThreadPool(DOWNLOAD_THREAD_COUNT)) {
       try {
         for (Future<Path> download :
-            checkpoint.getFilesList().stream()
+            files.stream()
                 .map(file -> threads.submit(() -> downloadFile(archive, file, directory)))
                 .toList()) {
           download.get();

@@ -11,13 +11,18 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore to one system time reads from an archive.
  *
  * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
  * @param laterAccessChanges the archived changes of credentials and signing keys after {@code
- *     systemTime}, oldest first
+ *     systemTime}, by their time
+ * @param checkpointAfterGap if a gap follows {@code systemTime}, the latest checkpoint, which has
+ *     the access changes of the gaps before it
+ * @param gapEndTime the end of a later gap that no checkpoint follows, or zero
  * @param replacedFingerprints those of the cluster secrets that were replaced, also after that time
  */
 public record RestorePlan(
@@ -25,7 +30,9 @@ public record RestorePlan(
     ArchiveCheckpoint checkpoint,
     List<String> segmentNames,
     long systemTime,
-    List<CatalogChange> laterAccessChanges,
+    SortedMap<Long, CatalogChange> laterAccessChanges,
+    @Nullable ArchiveCheckpoint checkpointAfterGap,
+    long gapEndTime,
     List<Long> replacedFingerprints) {
   /**
    * Reads and so verifies the segments between the checkpoints around {@code until}, which defaults
@@ -65,12 +72,19 @@ public record RestorePlan(
                   .formatted(
                       Transactions.formatTime(systemTime), Transactions.formatTime(endTime)));
         }
+        ArchiveHead.Checkpoint latest = head.getCheckpointsList().getLast();
         return new RestorePlan(
             head.getHistoryId(),
             checkpoint,
             List.copyOf(names),
             systemTime,
             AccessChanges.readChangesAfter(archive, head, systemTime),
+            Math.min(head.getGapEndTime(), latest.getSystemTime()) > systemTime
+                ? archive.readSegment(latest.getSegmentName()).getCheckpoint()
+                : null,
+            head.getGapEndTime() > Math.max(systemTime, latest.getSystemTime())
+                ? head.getGapEndTime()
+                : 0,
             head.getReplacedFingerprintsList());
       }
       name = segment.getPreviousName();

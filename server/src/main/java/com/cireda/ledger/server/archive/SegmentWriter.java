@@ -33,6 +33,9 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
             .setSegmentName(name)
             .setLastIndex(last.getIndex())
             .setLastSystemTime(last.getSystemTime());
+    if (head.getLastIndex() != 0 && head.getLastIndex() != entries.getFirst().getIndex()) {
+      next.setGapEndTime(entries.getFirst().getSystemTime());
+    }
     Generations.addSegment(next, generation, entries.getFirst().getIndex());
     for (long systemTime :
         AccessChanges.extractChanges(entries).tailMap(head.getLastSystemTime() + 1).keySet()) {
