@@ -109,8 +109,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (Archive archive = options.openArchive(oldDefinitionFile)) {
       RestorePlan plan = options.readPlan(archive);
       if (keepsTokens && oldDefinitionFile != null) {
-        plan.requireCurrentSecret(
-            PrivateFiles.readJson(oldDefinitionFile, ClusterDefinition.class).clusterSecret());
+        checkDefinition(oldDefinitionFile, plan);
       }
       Path target = path.toAbsolutePath().normalize();
       Path backup =
@@ -138,6 +137,22 @@ final class RestoreCommand implements Callable<Integer> {
         StoreDirectory.deleteRecursively(backup);
       }
     }
+  }
+
+  private static void checkDefinition(Path file, RestorePlan plan) throws IOException {
+    ClusterDefinition definition = PrivateFiles.readJson(file, ClusterDefinition.class);
+    String historyId =
+        definition
+            .toNodeConfig(definition.initialNodes().getFirst())
+            .resolveHistoryId()
+            .getOriginal()
+            .value();
+    if (!historyId.equals(plan.historyId())) {
+      throw new IOException(
+          "%s has historyId %s, and the archive has %s; --keep-tokens needs the archived cluster's definition"
+              .formatted(file, historyId, plan.historyId()));
+    }
+    plan.requireCurrentSecret(definition.clusterSecret());
   }
 
   private void requireNoCluster(ClusterDirectory directory) throws IOException {

@@ -108,6 +108,19 @@ class ArchiveTest {
               () -> new AdminClient(restored.getTransport(), revokedToken).get("/v1/sources"))
           .hasMessageContaining("401");
     }
+    assertThat(
+            runCommand(
+                    "cluster",
+                    "restore",
+                    "--archive",
+                    url,
+                    "--keep-tokens",
+                    "--definition",
+                    directory.resolve("restored/definition.json"),
+                    "--dir",
+                    directory.resolve("refused"))
+                .errorOutput())
+        .contains("needs the archived cluster's definition");
     assertDamageIsRefused(archive);
   }
 
