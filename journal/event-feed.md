@@ -14,3 +14,23 @@ an `asOf` that is more than 10 minutes old. Its latency on a large population is
 **Checks, one run each.** The npm package `standardwebhooks` verified all 122 deliveries while the leader was killed, and
 they matched the feed. HAPI FHIR's validator accepted two Tasks with warnings only, and rejected an invalid control.
 The `visits` scenario (a kill, a restart and a wipe) had no violation in 1,963 charts, 884 findings and 16,166 events.
+
+## What it cost without a consumer
+
+The leader's `outbound` thread took 293 µs per sync at 1,800 syncs/s, and 1.5 ms in `storm`. In a profile, 476 of 580 µs were the gauge of the oldest undelivered alert, and 378 of those were seeks.
+
+**Wrong guess.** The running totals of decisions looked like the cause, since they read every action. They were 78 µs.
+
+| Cause | Change |
+|---|---|
+| A scan read 8 rows from each of 64 partitions, and kept those below the lowest last key. One entry fills a long run in one partition, so it made 8 seeks per row. | `MergedScan` buffers each partition and reads each row once. |
+| The gauge walked all delivered alerts again every 10 s, since keys are pruned only after 10 minutes. | It resumes at the last first item. That needs "undelivered" never to come back, so a decided version now counts as delivered. The default first page of the worklist resumes likewise. |
+| Counting and pruning ran at any load. | Each takes 1% of a thread while the process uses over a third of its cores. That still counts over 100 million actions a day, by the 3 µs per action of a local profile. |
+
+Counting in apply was rejected without a measurement: it adds a write per partition to every sync.
+
+## The reference model
+
+`SimulationTest` now has findings with their disputes, and a consumer that reads pages of random size through random gateways under faults. The first attempt left the disputes out, and failed:
+a disputed pulse makes every rule that reads results `cannotAssess` for the other person, because its marker names only the type. That is safe but broad, and the model now has it.
+One seed of 130 reaches a split that restores a record between ids that their source had merged. The model lacks that, and checks such a run only up to the split.

@@ -20,8 +20,10 @@ import com.cireda.ledger.core.simulation.MemberModel.IssuedPackage;
 import com.cireda.ledger.core.simulation.MemberModel.SavedAction;
 import com.cireda.ledger.core.simulation.MemberModel.Version;
 import com.cireda.ledger.core.simulation.ReferenceModel.SyncRecord;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.FactView;
 import com.cireda.ledger.core.view.HeldPackage;
@@ -170,7 +172,7 @@ record AnswerChecks(Coverage coverage) {
             ? model.facts.listRevisions(identifiers)
             : model.facts.listEffective(identifiers);
     assertThat(views)
-        .filteredOn(view -> view.fact().getStatus() != Fact.Status.REASSIGNED)
+        .filteredOn(view -> isFromSource(view.fact()))
         .map(view -> new FactView(removeCodeName(view.fact()), view.contradicted()))
         .containsExactlyInAnyOrderElementsOf(
             facts.stream()
@@ -229,14 +231,11 @@ record AnswerChecks(Coverage coverage) {
     for (PackageView view : reply.packages()) {
       assertThat(view.chart() != null).isEqualTo(request.includeCharts());
       if (request.includeCharts()) {
-        ChartSummary chart = view.chart().summary();
-        new ChartModel(model.bundle, reply.systemTime())
-            .checkChart(
-                chart,
-                model.facts.listEffective(
-                    model.members.get(view.advice().member().getMemberId()).identifiers));
-        coverage.recordSituation(
-            chart.validity().asOf() < reply.systemTime() ? "cached chart" : "new chart");
+        checkChart(
+            model,
+            view.advice().member().getMemberId(),
+            view.chart().summary(),
+            reply.systemTime());
       }
     }
     assertThat(reply.recalls())
@@ -250,6 +249,45 @@ record AnswerChecks(Coverage coverage) {
     reply.recalls().forEach(_ -> coverage.recordSituation("recall"));
   }
 
+  /** Only findings are vital signs here. */
+  private void checkChart(ReferenceModel model, String memberId, ChartSummary chart, long time) {
+    new ChartModel(model.bundle, time)
+        .checkChart(
+            chart,
+            model.facts.listEffective(model.members.get(memberId).identifiers),
+            EnumSet.complementOf(EnumSet.of(ChartSection.VITALS)));
+    List<SavedAction> findings = model.findings.listFindings(memberId);
+    assertThat(chart.sections().get(ChartSection.VITALS).items())
+        .as("findings of %s at %d", memberId, time)
+        .map(item -> {
+          Fact fact = ChartModel.parseItem(item);
+          return tuple(fact.getCode(), fact.getAuthor(), fact.getSystemTime(), item.isDisputed());
+        })
+        .containsExactlyInAnyOrderElementsOf(
+            findings.stream()
+                .map(saved ->
+                    tuple(
+                        saved.action().getObservation().getCode(),
+                        model.cliniciansByDevice.get(saved.deviceId()),
+                        saved.time(),
+                        model.findings.disputed.contains(saved)))
+                .toList());
+    if (model.findings.streamMarkers(memberId).findAny().isPresent()) {
+      coverage.recordSituation("disputed finding");
+      assertThat(chart.sections().get(ChartSection.VITALS).isIncomplete()).isTrue();
+    }
+    coverage.recordSituation(chart.validity().asOf() < time ? "cached chart" : "new chart");
+    findings.forEach(saved ->
+        coverage.recordSituation(
+            saved.action().getMemberId().equals(memberId) ? "finding" : "merged finding"));
+  }
+
+  /** The model has findings apart from the sources' facts. */
+  private static boolean isFromSource(Fact fact) {
+    return fact.getStatus() != Fact.Status.REASSIGNED
+        && !fact.getSourceId().equals(Findings.SOURCE_ID);
+  }
+
   void checkActions(List<ActionView> actual, List<SavedAction> expected) {
     assertThat(actual)
         .map(AnswerChecks::convertAction)
@@ -260,7 +298,7 @@ record AnswerChecks(Coverage coverage) {
     ReferenceModel.LinkChange change = model.changes.get(trace.change().getChangeId());
     assertThat(trace.change().getSystemTime()).isEqualTo(change.time());
     assertThat(trace.facts())
-        .filteredOn(fact -> fact.getStatus() != Fact.Status.REASSIGNED)
+        .filteredOn(AnswerChecks::isFromSource)
         .map(AnswerChecks::removeCodeName)
         .containsExactlyInAnyOrderElementsOf(change.facts());
     assertThat(change.versionsByMember().keySet())
@@ -303,7 +341,7 @@ record AnswerChecks(Coverage coverage) {
             listActions(model, saved -> CONFLICTS.contains(saved.reason())));
     assertThat(listReviewed(reviews, ReviewItem.Cause.SPLIT))
         .containsExactlyInAnyOrderElementsOf(
-            model.actionsUnderminedBySplit.stream()
+            Stream.concat(model.actionsUnderminedBySplit.stream(), model.findings.disputed.stream())
                 .map(AnswerChecks::convertAction)
                 .distinct()
                 .toList());
@@ -337,6 +375,7 @@ record AnswerChecks(Coverage coverage) {
 
   private static boolean isAppliedOn(SavedAction saved, Predicate<Fact> supportingFilter) {
     return saved.reason() == Reason.APPLIED
+        && !saved.action().hasObservation()
         && saved.version().content().supporting().stream().anyMatch(supportingFilter);
   }
 
@@ -445,11 +484,18 @@ record AnswerChecks(Coverage coverage) {
   }
 
   private static Tuple convertAction(ActionView view) {
-    return tuple(
-        view.deviceId(),
-        view.systemTime(),
-        view.action().toBuilder().setMemberId(view.getMemberId()).build(),
-        view.verdict().getReason());
+    Action.Builder action = view.action().toBuilder().setMemberId(view.getMemberId());
+    if (action.hasObservation()) {
+      // The review of a split shows the stored fact.
+      Fact fact = action.getObservation();
+      action.setObservation(
+          Fact.newBuilder()
+              .setType(fact.getType())
+              .setSystem(fact.getSystem())
+              .setCode(fact.getCode())
+              .setValue(fact.getValue()));
+    }
+    return tuple(view.deviceId(), view.systemTime(), action.build(), view.verdict().getReason());
   }
 
   private static Tuple convertAction(SavedAction saved) {

@@ -18,6 +18,7 @@ import com.cireda.ledger.core.summary.ChartDerivation;
 import com.cireda.ledger.core.summary.CheckpointRead;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.ChartSummary.ItemEncoder;
 import com.cireda.ledger.core.view.SyncReply;
@@ -25,6 +26,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -99,7 +101,8 @@ class ChartHistoryTest {
                     "m",
                     chart ->
                         Timeline.of(chart, snapshot.asOf(), 4)
-                            .listEffective(Timeline::isObservation)));
+                            .listEffective(Timeline::isObservation)),
+                EnumSet.allOf(ChartSection.class));
       }
     }
 

@@ -24,8 +24,8 @@ record ChartModel(RuleBundle rules, long time) {
   private static final long YEAR = 365 * FactNotation.DAY;
   private static final long MONTH = 30 * FactNotation.DAY;
 
-  void checkChart(ChartSummary actual, List<Fact> effective) {
-    for (ChartSection section : ChartSection.values()) {
+  void checkChart(ChartSummary actual, List<Fact> effective, Set<ChartSection> sections) {
+    for (ChartSection section : sections) {
       Collection<List<Fact>> groups =
           effective.stream()
               .filter(fact -> getSection(fact) == section)

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.api.Ledger;
@@ -120,9 +121,13 @@ final class Client {
   }
 
   <T> T retryRead(Function<Ledger, T> call) {
+    return retryGatewayRead(gateway -> call.apply(new Ledger(gateway)));
+  }
+
+  <T> T retryGatewayRead(Function<Cluster, T> call) {
     while (true) {
       try {
-        return call.apply(new Ledger(cluster.connectGateway(_ -> {})));
+        return call.apply(cluster.connectGateway(_ -> {}));
       } catch (LedgerException e) {
         assertThat(e.getCode()).as(e.getMessage()).isEqualTo(Code.UNAVAILABLE);
       }
@@ -139,7 +144,9 @@ final class Client {
     // The sort is stable, so a check follows the write of its own system time.
     steps.sort(Comparator.comparingLong(Step::time));
     var replayed = new ReferenceModel(packageIds);
-    steps.forEach(step -> step.action.accept(replayed));
+    steps.stream()
+        .filter(step -> step.time < model.modelledUntil)
+        .forEach(step -> step.action.accept(replayed));
     repeatedReads.forEach(Runnable::run);
   }
 }

@@ -162,6 +162,10 @@ final class FactModel {
         .toList();
   }
 
+  boolean hasSameRevisions(Fact first, Fact second) {
+    return getRevisionKey(first).equals(getRevisionKey(second));
+  }
+
   boolean isReplaced(Fact fact) {
     return fact.getRevision() < highestRevisions.get(getRevisionKey(fact))
         || isCovered(fact)

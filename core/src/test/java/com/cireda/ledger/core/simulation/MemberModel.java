@@ -11,6 +11,7 @@ import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,9 +65,11 @@ final class MemberModel {
 
   private final FactModel facts;
   private final PatientModel patients;
+  private final FindingModel findings;
   private EvaluationInput lastInput;
 
-  MemberModel(String memberId, FactModel facts, PatientModel patients) {
+  MemberModel(String memberId, FactModel facts, PatientModel patients, FindingModel findings) {
+    this.findings = findings;
     this.patients = patients;
     this.memberId = memberId;
     this.facts = facts;
@@ -113,7 +116,7 @@ final class MemberModel {
             .toList();
     return !lastInput.replacedFacts.equals(listReplacedFacts())
         && allActions.stream()
-            .filter(saved -> saved.reason == Verdict.Reason.APPLIED)
+            .filter(saved -> saved.reason == Verdict.Reason.APPLIED && saved.version != null)
             .flatMap(saved -> saved.version.content.supporting.stream())
             .map(FactModel::getRecordKey)
             .anyMatch(unreadKeys::contains);
@@ -131,7 +134,7 @@ final class MemberModel {
 
   List<SavedAction> listApplied(Version version) {
     return actions.stream()
-        .filter(saved -> saved.reason == Verdict.Reason.APPLIED && saved.version.equals(version))
+        .filter(saved -> saved.reason == Verdict.Reason.APPLIED && version.equals(saved.version))
         .toList();
   }
 
@@ -306,8 +309,9 @@ final class MemberModel {
   }
 
   private List<Fact> listRelevantFacts(RuleBundle bundle) {
-    return Stream.concat(
+    return Streams.concat(
             facts.listEffective(identifiers).stream().filter(bundle::isRelevant),
+            findings.streamMarkers(memberId),
             facts
                 .disputes
                 .streamMarkers(identifiers)

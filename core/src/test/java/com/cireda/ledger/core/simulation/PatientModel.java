@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.model.Identifier;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.graph.Traverser;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,12 +27,17 @@ final class PatientModel {
    */
   void reverseDeath(Identifier identifier, Set<Identifier> linked) {
     if (deceasedIdentifiers.contains(identifier)) {
-      Traverser.<Identifier>forGraph(id ->
-              linked.stream()
-                  .filter(other -> !other.equals(id) && mergedPairs.contains(Set.of(id, other)))
-                  .toList())
-          .breadthFirst(identifier)
-          .forEach(deceasedIdentifiers::remove);
+      deceasedIdentifiers.removeAll(listMerged(identifier, linked));
     }
+  }
+
+  /** Lists {@code identifier} and those {@code linked} ids that the source merged with it. */
+  Set<Identifier> listMerged(Identifier identifier, Set<Identifier> linked) {
+    return ImmutableSet.copyOf(
+        Traverser.<Identifier>forGraph(id ->
+                linked.stream()
+                    .filter(other -> !other.equals(id) && mergedPairs.contains(Set.of(id, other)))
+                    .toList())
+            .breadthFirst(identifier));
   }
 }

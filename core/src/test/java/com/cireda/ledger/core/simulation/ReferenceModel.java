@@ -46,6 +46,7 @@ final class ReferenceModel {
   final FactModel facts = new FactModel();
   final PatientModel patients = new PatientModel();
   final Map<String, MemberModel> members = new TreeMap<>();
+  final FindingModel findings = new FindingModel(members);
   final Map<String, Visit> visits = new HashMap<>();
   final Map<String, String> cliniciansByDevice = new HashMap<>();
   final Map<String, LinkChange> changes = new HashMap<>();
@@ -54,6 +55,12 @@ final class ReferenceModel {
   final List<SavedAction> actionsUnderminedBySplit = new ArrayList<>();
   RuleBundle bundle;
   long rulesActivatedAt;
+
+  /**
+   * The time of the first split that restores a record, which only {@link RestoredRecordTest}
+   * covers.
+   */
+  long modelledUntil = Long.MAX_VALUE;
 
   private final Map<List<Object>, String> packageIds;
 
@@ -104,7 +111,8 @@ final class ReferenceModel {
 
   void enrollMember(Member request, long time) {
     MemberModel member =
-        members.computeIfAbsent(request.getMemberId(), id -> new MemberModel(id, facts, patients));
+        members.computeIfAbsent(
+            request.getMemberId(), id -> new MemberModel(id, facts, patients, findings));
     if (member.identifiers.addAll(request.getIdentifiersList())
         || !request.getDemographics().equals(member.demographics)) {
       member.identityVersion = Math.max(1, member.identityVersion);
@@ -150,10 +158,13 @@ final class ReferenceModel {
     MemberModel from = members.get(request.getFromMemberId());
     if (!isMerge) {
       facts.separateRecords(request.getIdentifiersList(), from.identifiers);
+      if (undoesPatientCorrection(request.getIdentifiersList(), from.identifiers)) {
+        modelledUntil = Math.min(modelledUntil, time);
+      }
     }
     MemberModel into =
         members.computeIfAbsent(
-            request.getIntoMemberId(), id -> new MemberModel(id, facts, patients));
+            request.getIntoMemberId(), id -> new MemberModel(id, facts, patients, findings));
     if (into.demographics == null) {
       into.demographics = findOrigin(from, request.getIdentifiersList()).demographics;
       creations.put(
@@ -167,6 +178,7 @@ final class ReferenceModel {
         new LinkChange(
             request, time, facts.listRevisions(moved), new TreeMap<>(), new ArrayList<>());
     changes.put(request.getChangeId(), change);
+    Runnable disputeFindings = isMerge ? () -> {} : findings.prepareSplit(from, into, moved, time);
     var parentIds = new HashMap<MemberModel, String>();
     for (MemberModel member : members.values()) {
       List<MemberModel> mergeChain = listMergeChain(member);
@@ -231,8 +243,28 @@ final class ReferenceModel {
     into.identifiers.addAll(moved);
     from.mergedInto = isMerge ? into.memberId : "";
     into.mergedInto = "";
+    disputeFindings.run();
     from.evaluateMember(bundle, time);
     into.evaluateMember(bundle, time);
+  }
+
+  /** Whether a record passed between two separated ids that their source had merged. */
+  private boolean undoesPatientCorrection(List<Identifier> moved, Set<Identifier> linked) {
+    List<Fact> revisions = facts.listRevisions(linked);
+    for (Fact replaced : revisions) {
+      Identifier owner = FactModel.getIdentifier(replaced);
+      Set<Identifier> mergedIds = patients.listMerged(owner, linked);
+      if (replaced.getStatus() == Fact.Status.ACTIVE
+          && revisions.stream()
+              .anyMatch(other ->
+                  facts.hasSameRevisions(replaced, other)
+                      && other.getRevision() > replaced.getRevision()
+                      && mergedIds.contains(FactModel.getIdentifier(other))
+                      && moved.contains(owner) != moved.contains(FactModel.getIdentifier(other)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasUnassignableVisit(MemberModel merged, List<Identifier> moved, long time) {
@@ -375,6 +407,9 @@ final class ReferenceModel {
         new SavedAction(
             deviceId, time, action, decideReason(action, cited, version), cited, version);
     actions.add(saved);
+    if (saved.reason() == Reason.APPLIED && action.hasObservation()) {
+      findings.applyAction(saved);
+    }
     Stream.ofNullable(members.get(action.getMemberId()))
         .forEach(member -> member.actions.add(saved));
   }
@@ -383,12 +418,15 @@ final class ReferenceModel {
     if (!action.getInvalidCause().isEmpty()) {
       return Reason.INVALID;
     }
-    if (version == null) {
+    if (cited == null || (version == null && !action.hasObservation())) {
       return cited == null ? Reason.UNKNOWN_PACKAGE : Reason.UNKNOWN_RECOMMENDATION;
     }
     MemberModel member = members.get(action.getMemberId());
     if (member.identityVersion != cited.identityVersion()) {
       return Reason.IDENTITY_CHANGED;
+    }
+    if (action.hasObservation()) {
+      return Reason.APPLIED;
     }
     Version current = member.standing.get(version.ruleId());
     if (!version.equals(current)) {

@@ -3,8 +3,10 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.HeldPackage;
@@ -17,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** A tablet that acts on old and new packages, resends, and sometimes breaks the protocol. */
 final class SimulatedDevice {
@@ -51,6 +54,11 @@ final class SimulatedDevice {
             random.nextInt(6) > 0
                 ? view
                 : packagesOfAllDevices.get(random.nextInt(packagesOfAllDevices.size())));
+      }
+    }
+    for (PackageView view : heldByMember.values()) {
+      if (random.nextInt(8) == 0) {
+        queueFinding(view);
       }
     }
     List<HeldPackage> held =
@@ -126,6 +134,36 @@ final class SimulatedDevice {
 
   private static Map<ChartSection, ChartSummary.Section> listSections(PackageView view) {
     return view.chart() == null ? Map.of() : view.chart().summary().sections();
+  }
+
+  /** A retraction cites its finding's package, so a later split makes it a conflict. */
+  private void queueFinding(PackageView view) {
+    Action last = actions.isEmpty() ? Action.getDefaultInstance() : actions.getLast();
+    var action = Action.newBuilder();
+    if (last.getKind() == Action.Kind.OBSERVE && random.nextBoolean()) {
+      action.mergeFrom(last).setKind(Action.Kind.RETRACT);
+    } else {
+      action
+          .setKind(Action.Kind.OBSERVE)
+          .setMemberId(view.advice().member().getMemberId())
+          .setPackageId(view.issued().getPackageId())
+          .setOccurredAt(view.getSystemTime())
+          .getObservationBuilder()
+          .setType(Fact.Type.VITAL)
+          .setSystem(Code.LOINC)
+          .setCode(createLoinc("9" + principal.id().substring(1) + (1000 + actions.size())))
+          .setValue(1);
+    }
+    actions.add(action.setSequence(actions.size() + 1).build());
+  }
+
+  /** A rule cannot rule out that a result with an invalid code is one that it reads. */
+  private static String createLoinc(String number) {
+    return IntStream.range(0, 10)
+        .mapToObj(checkDigit -> number + "-" + checkDigit)
+        .filter(code -> new Code(Code.LOINC, code).isValidLoinc())
+        .findAny()
+        .orElseThrow();
   }
 
   private void queueAction(PackageView view) {

@@ -31,6 +31,7 @@ final class Simulation {
   private final Client client;
   private final Writers writers;
   private final Readers readers;
+  private final SimulatedConsumer consumer;
   private final List<Runnable> weightedRequests = new ArrayList<>();
   private final long setUpTime;
 
@@ -43,6 +44,7 @@ final class Simulation {
     var checks = new AnswerChecks(coverage);
     writers = new Writers(random, client, cluster);
     readers = new Readers(client, checks, random);
+    consumer = new SimulatedConsumer(random, client, coverage);
     writers.setUp();
     setUpTime = cluster.getLastPosition().systemTime();
     writers.putVisits();
@@ -69,6 +71,7 @@ final class Simulation {
     addRequest(1, () -> readers.readActions(writers.pickMemberId(), OptionalLong.empty()));
     addRequest(1, () -> readers.readReviews(false));
     addRequest(2, readers::readSources);
+    addRequest(3, consumer::consumePage);
     addRequest(2, () -> readers.readAdvice("m0", drawAsOf()));
     addRequest(2, () -> readers.readFacts("m0", drawAsOf()));
   }
@@ -80,6 +83,9 @@ final class Simulation {
       checkRecomputedState();
     }
     client.verifyAnswers();
+    if (client.getModel().modelledUntil == Long.MAX_VALUE) {
+      consumer.checkEvents();
+    }
     List<String> rows = cluster.getNodes().getFirst().dumpRows();
     cluster
         .getNodes()

@@ -64,6 +64,13 @@ class SimulationTest {
             "recall",
             "cached chart",
             "new chart",
+            "finding",
+            "merged finding",
+            "disputed finding",
+            "event ACTION_CONFLICT",
+            "event ACTION_UNDERMINED",
+            "event RECOMMENDATION_WITHDRAWN",
+            "event IDENTITY_CHANGED",
             "traced action");
   }
 
