@@ -168,10 +168,6 @@ public final class OutboundTasks implements AutoCloseable {
         return;
       }
       boolean hasWork = step.getAsBoolean();
-      // Half of each interval at most, so that the task alone leaves the node quiet.
-      while (hasWork && isQuiet && System.nanoTime() - startNanos < INTERVAL.toNanos() / 2) {
-        hasWork = step.getAsBoolean();
-      }
       long endNanos = System.nanoTime();
       restUntilNanos = endNanos + BUSY_REST_FACTOR * (endNanos - startNanos);
       idleUntilNanos = hasWork ? endNanos : endNanos + idleInterval.minus(INTERVAL).toNanos();
