@@ -54,3 +54,8 @@ The checker therefore accepts a 202 below the last sequence, but only for a rese
 After a full outage a gateway accepts syncs with actions as soon as its catalog serves, if no node is ready. On five nodes sharing 4 CPUs with a build, an action was acknowledged with 202
 after 18.8 s and had its verdict after 22.7 s. That cluster had almost nothing to replay; the gain under load is not measured.
 The entry still records its packages. Omitting them would save little, since the actions load mostly the same members.
+
+## Planted exceptions on three processes
+
+Zones 15, 55 and 70 ms apart, four partitions, and three tablets of 20 members that synced in a loop; one run on shared CPUs. The worst wait was 0.7 s without a fault,
+1.0 s with an exception in one member's sync, and 0.9 s with one in another's append. Every sync got status 200. After a restart without the defects, both members had their advice again.

@@ -62,3 +62,14 @@ compactions, are both possible; 60743526 is the only change to the store between
 The simulation required a changed input of the rules for each `pendingRecompute`. Since [H6](bugs/H6-retraction-after-rule-removal.md), any replaced fact
 also sets it while an applied action cites a record that no rule reads. Seed 119 showed that after a change of scheduling. The model now accepts
 that case, and the manual states it. Narrowing the flag would need the cited records in each member's state. An outdated answer without the flag still fails.
+
+## Three tests that failed once under load
+
+| Test | Cause | Reproduced by | Fix |
+|---|---|---|---|
+| `NetworkFaultTest.entryInFlightCommitsOnce…` | The test. It discarded both followers' traffic before submitting, so a slow submission found no leader and was never in flight | A 1.5 s sleep before the submission, with the same message | The proxies start to discard at the entry itself |
+| `TwoRolledBackDisksTest.replyThatPredates…` | The test. Its entry can commit only in the leader's term, and a pause ended that | Pausing the JVM for 0.7 s of every 1.5 s, with the same message | It starts over if the term ends during its setup |
+| `TwoNodeStatusTest.currentSecretServes…` | The product. One failed poll made a starting node count as stopped, and the sole voter put its wrong secret in force | `ReportDecisionsTest`, from the status in the failure | A node without a report counts against a change for 30 s |
+
+The second test first got an election timeout of 2 s. That passed under the pauses, and two models read it as equally strict, but it also passed without the rule that it checks.
+Only running the mutant showed that.

@@ -29,3 +29,16 @@ Single runs on 4 CPUs that builds shared, at a load average near 30. The changes
 | `sites-small` at `scale` 0.01 and 10 syncs/s | | No violation with 3,073 writes dropped. Worst waits 0.8 s for the zone and 8.2 s for the restart |
 
 Not measured: the gain of pipelined chunks when only a remote source exists, and that of pipelined barriers.
+
+## A zone that is destroyed
+
+Seven nodes in 3+2+2 zones, `deadNodeTimeoutSeconds` 20, one run on shared CPUs. After each step, 200 as-of reads of facts and recommendations were equal to those before.
+
+| Step | Result |
+|---|---|
+| A zone with two voters is killed, and its disks deleted | A sync after 1.1 s; 2+2 voters and all replicas after 23 s |
+| All other nodes are killed and started | A sync after 25 s, of which 10 s are the wait for dead nodes; no operator |
+| Two empty nodes start in that zone | Settled after 12 s, with five voters; each zone can be lost |
+| The two other zones are killed | 503 in 5 ms: "4 of 5 are unreachable, in the zones [a, c]". A sync 16 s after their start |
+
+The three `sites-*` checks that found the problems pass: a sync 8.8 s after a SIGTERM during a zone's loss, copies at 61 to 85 MiB/s, and 2,048 KiB of credit in all three conditions.
