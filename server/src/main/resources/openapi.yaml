@@ -1931,6 +1931,7 @@ components:
         statedAt: {$ref: "#/components/schemas/TimeOrDate", description: "Orders a patient's statements; by default their arrival does."}
         localTime: {type: boolean, description: "Whether statedAt was read in the source's time zone, so that it keeps its order if that changes."}
         version: {type: integer, minimum: 0, description: "If not 0, rises with each statement, and orders two unless both have statedAt."}
+        middleName: {type: string, description: "Further given names that name omits. They only tell relatives apart in matching."}
         medicareNumber: {type: string}
         socialSecurityNumber: {type: string}
     PatientBatch:

@@ -104,13 +104,14 @@ public final class MatchingBenchmark implements Callable<Integer> {
   private static boolean printReport(MatchReport report) {
     report.falseLinks().stream().limit(10).forEach(System.out::println);
     System.out.printf(
-        "%d patients, %d links, %d false; %.2f%% of %d intact linked; of %d others %.2f%% offered, %d probable;"
+        "%d patients, %d links, %d false; %.2f%% of %d intact linked (%.2f%% with shared numbers); of %d others %.2f%% offered, %d probable;"
             + " false candidates: %d probable, %d possible%n",
         report.patientCount(),
         report.linkCount(),
         report.falseLinks().size(),
         100 * report.getLinkedShare(),
         report.intactCount(),
+        100 * report.getLinkedShareWithShared(),
         report.otherCount(),
         100 * report.getOfferedShare(),
         report.otherFlaggedCount(),

@@ -36,6 +36,7 @@ class MatchConsoleTest {
       m-ruth,Ruth,Okafor,1941-11-23,F,4HX2-KM7-WP19,
       m-ruthie,Ruthie,Okafor,1941-11-23,F,4HX2KM7WP19,521-48-7730
       m-ida,Ida,Voss,1938-03-04,F,,604-19-2285
+      m-eva,Eva A,Cole,1944-06-15,F,,613-40-2291
       m-al,Albert,Bauer,1950-02-03,M,,
       """;
 
@@ -60,6 +61,7 @@ class MatchConsoleTest {
           "results.hl7",
           RESULT.formatted("L-1", day, "OKAFRO^RUTH||19411123|F")
               + RESULT.formatted("L-2", day, "VOSS^IDA||19380304|F|||||||||||604192285")
+              + RESULT.formatted("L-5", day, "COLE^EVA^B||19440615|F|||||||||||613402291")
               + RESULT.formatted("L-3", day, "BAUER^AL||19500203|M")
               + RESULT.formatted("L-4", day, "SMITH^BERT||19500302|M"));
       Path mapping = Files.writeString(directory.resolve("roster.yaml"), ROSTER_MAPPING);
@@ -69,10 +71,12 @@ class MatchConsoleTest {
       var steward =
           new MatchClient(cluster.getTransport(), cluster.getAdmin().registerUser("s", "steward"));
       assertThat(steward.listCounts())
-          .contains(new MatchCounts("lab", 3, 2, 0, 1), new MatchCounts("clinic", 0, 0, 0, 1));
+          .contains(new MatchCounts("lab", 4, 3, 0, 1), new MatchCounts("clinic", 0, 0, 0, 1));
       var patients = List.of(new Identifier("lab", "L-2"), new Identifier("clinic", "c-1"));
       assertThat(cluster.getAdmin().lookUpLinks(patients))
           .isEqualTo(Map.of(patients.get(0), "m-ida", patients.get(1), "m-ruthie"));
+
+      cluster.getAdmin().distinguishPatient("m-eva", new Identifier("lab", "L-5"), "Her twin");
 
       BrowserRunner.runFile(
           "matching-browser",

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     death
  * @param localTime whether {@code statedAt} was read in the source's time zone
  * @param version rises with each statement, and orders two unless both have {@code statedAt}
+ * @param middleName further given names that {@code name} omits, which tell twins apart
  */
 public record PatientStatement(
     String patientId,
@@ -26,7 +27,42 @@ public record PatientStatement(
     @Nullable String medicareNumber,
     @Nullable String socialSecurityNumber,
     @Nullable Boolean localTime,
-    @Nullable Long version) {
+    @Nullable Long version,
+    @Nullable String middleName) {
+  /** Creates a statement whose {@code name} has all known given names. */
+  public PatientStatement(
+      String patientId,
+      @Nullable String authority,
+      @Nullable List<PatientNumber> otherIds,
+      @Nullable String purpose,
+      @Nullable String name,
+      @Nullable String birthDate,
+      @Nullable String sex,
+      @Nullable String vitalStatus,
+      @Nullable String deceasedAt,
+      @Nullable String statedAt,
+      @Nullable String medicareNumber,
+      @Nullable String socialSecurityNumber,
+      @Nullable Boolean localTime,
+      @Nullable Long version) {
+    this(
+        patientId,
+        authority,
+        otherIds,
+        purpose,
+        name,
+        birthDate,
+        sex,
+        vitalStatus,
+        deceasedAt,
+        statedAt,
+        medicareNumber,
+        socialSecurityNumber,
+        localTime,
+        version,
+        null);
+  }
+
   /** Creates a statement that only {@code statedAt} orders. */
   public PatientStatement(
       String patientId,

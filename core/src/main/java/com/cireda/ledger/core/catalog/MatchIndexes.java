@@ -124,6 +124,8 @@ public final class MatchIndexes {
         newLinks.put(identifier, link.getMemberId());
         if (link.hasRule()) {
           gradeEditor.addAutomaticLink(link);
+          // From now on a new member may put a link in doubt.
+          patients.markUsed(writer);
         }
         boolean hasUnlinked =
             hasUnlinkedBySource.computeIfAbsent(

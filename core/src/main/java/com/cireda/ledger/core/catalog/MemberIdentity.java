@@ -1,6 +1,8 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.matching.Comparison;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
 import com.cireda.ledger.core.patient.matching.Person;
@@ -29,15 +31,25 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
                 .toList();
     var strongIds = new LinkedHashSet<String>();
     mergeTree.forEach(merged -> strongIds.addAll(merged.getStrongIdsList()));
-    directory
-        .getSourcePatients()
-        .listStored(member.getIdentifiersList(), asOf)
-        .forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
+    List<SourcePatient> patients =
+        directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf);
+    patients.forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
+    // A member who was enrolled from HL7 has no middle name of its own.
+    String middleName =
+        patients.stream()
+            .filter(patient ->
+                !patient.getMiddleName().isEmpty()
+                    && patient.getMatchedMemberId().isEmpty()
+                    && DemographicMatch.hasEqualNames(
+                        patient.getCurrent(), member.getDemographics()))
+            .map(SourcePatient::getMiddleName)
+            .findFirst()
+            .orElse("");
     return new MemberIdentity(
         member,
         mergeTree.stream().map(Member::getMemberId).toList(),
         mergeTree.stream()
-            .map(merged -> Person.of(merged.getDemographics(), strongIds))
+            .map(merged -> Person.of(merged.getDemographics(), strongIds).addMiddleName(middleName))
             .distinct()
             .toList());
   }

@@ -75,14 +75,13 @@ public final class MemberIndex {
         Arrays.compareUnsigned(start, after) > 0 ? start : after, Keys.getPrefixEnd(start));
   }
 
-  /** Returns whether a member but {@code exceptIds} has the given name. It examines only a few. */
-  public boolean hasGivenName(String word, List<String> exceptIds, long asOf) {
+  /** Streams a few of the names that have {@code word}, other than those of {@code exceptIds}. */
+  public Stream<PersonName> streamNames(String word, List<String> exceptIds, long asOf) {
     return Streams.stream(scanPostings(BlockingKeys.formatWordPrefix(word), new Posting("", "")))
         .filter(posting -> !exceptIds.contains(posting.memberId))
         .limit(MAX_NAMESAKE_COUNT)
         .flatMap(posting -> Stream.ofNullable(directory.readMember(posting.memberId, asOf)))
-        .anyMatch(member ->
-            PersonName.parse(member.getDemographics().getName()).words().indexOf(word) == 0);
+        .map(member -> PersonName.parse(member.getDemographics().getName()));
   }
 
   private Iterable<Posting> scanRange(byte[] from, byte[] to) {

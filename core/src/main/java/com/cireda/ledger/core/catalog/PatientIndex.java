@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public final class PatientIndex {
   private static final byte[] NO_VALUE = new byte[0];
 
-  /** Has a row once any patient was added, also one without a blocking key. */
+  /** Has a row once any patient was added or linked automatically. */
   private static final byte[] USED_KEY = Keys.encode("");
 
   private final KeyValueReader reader;
@@ -53,16 +53,20 @@ public final class PatientIndex {
     return Streams.stream(rows).map(row -> Messages.parse(Identifier.parser(), row.value()));
   }
 
+  void markUsed(KeyValueWriter writer) {
+    if (isEmpty) {
+      isEmpty = false;
+      writer.put(Table.MATCH_CANDIDATES, USED_KEY, NO_VALUE);
+    }
+  }
+
   void addPatient(
       Identifier identifier,
       Person person,
       List<String> indexedKeys,
       long systemTime,
       KeyValueWriter writer) {
-    if (isEmpty) {
-      isEmpty = false;
-      writer.put(Table.MATCH_CANDIDATES, USED_KEY, NO_VALUE);
-    }
+    markUsed(writer);
     for (String blockingKey : BlockingKeys.listKeys(person)) {
       if (!indexedKeys.contains(blockingKey)) {
         writer.put(Table.MATCH_CANDIDATES, Keys.encode(blockingKey), NO_VALUE);

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * What one record of a source says about its patient.
@@ -19,6 +21,7 @@ import java.util.TreeMap;
  *     them
  * @param isLocalTime whether {@code statedAt} was read in the source's time zone
  * @param version if not 0, orders two statements unless both have {@code statedAt}
+ * @param middleName further given names that the name omits, or empty
  */
 public record PatientStatement(
     List<Id> identifiers,
@@ -28,7 +31,11 @@ public record PatientStatement(
     OptionalLong statedAt,
     List<String> strongIds,
     boolean isLocalTime,
-    long version) {
+    long version,
+    String middleName) {
+  /** These are never issued, and usually mask or replace a number. */
+  private static final Pattern UNISSUED_SSN = Pattern.compile("(000|99999)\\d+|\\d{5}0000");
+
   /** A placeholder states nothing. */
   public PatientStatement {
     demographics = Placeholders.removePlaceholders(demographics);
@@ -42,7 +49,15 @@ public record PatientStatement(
       VitalStatus vitalStatus,
       OptionalLong statedAt,
       List<String> strongIds) {
-    this(identifiers, purpose, demographics, vitalStatus, statedAt, strongIds, false, 0);
+    this(identifiers, purpose, demographics, vitalStatus, statedAt, strongIds, false, 0, "");
+  }
+
+  /** Returns the patient's middle name after this statement. */
+  public String mergeMiddleName(SourcePatient known) {
+    boolean keepsName =
+        demographics.getName().isEmpty()
+            || DemographicMatch.hasEqualNames(demographics, known.getCurrent());
+    return middleName.isEmpty() && keepsName ? known.getMiddleName() : middleName;
   }
 
   /** A patient number with its assigning authority, which may be empty. */
@@ -89,7 +104,8 @@ public record PatientStatement(
         || normalized.chars().distinct().count() == 1
         || normalized.chars().noneMatch(Character::isDigit)
         || normalized.startsWith("XXX")
-        || value.contains("E+")) {
+        || value.contains("E+")
+        || (type.equals("socialSecurityNumber") && UNISSUED_SSN.matcher(normalized).matches())) {
       return Optional.empty();
     }
     return Optional.of(type + ':' + Keys.computeDigest(normalized));

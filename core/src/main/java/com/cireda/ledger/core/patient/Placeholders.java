@@ -40,6 +40,8 @@ public final class Placeholders {
   private static final Set<String> NUMBER_DIGESTS =
       Stream.of(
               "012345678",
+              "111223333",
+              "123121234",
               "123456789",
               "987654321",
               "1234567890",

@@ -12,13 +12,16 @@ import com.cireda.ledger.core.model.MatchCounts;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
+import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.view.MemberEdit;
 import com.google.common.collect.Collections2;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +160,82 @@ class AutomaticLinkTest {
     assertThat(match.findMemberId("p")).isEqualTo(memberId);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Mary Jean Smith, Mary Joan Smith, 1941-11-23",
+    "OKAFOR CHIDI, OKAFOR NGOZI, 1941-11-23",
+    "Nguyen Thi Lan, Nguyen Thi Mai, 1941-11-23",
+    "Nguyen Thi Lan, Nguyen Thi Lam, 1941-11-23",
+    "THOMAS RUTH, THOMAS NGOZI, 1941-11-23",
+    "Maria Garcia, Maria Lopez, 1941-01-01"
+  })
+  void aNameThatMayBeAnotherPersonsDoesNotLink(String name, String other, String birthDate) {
+    match.putMember("m", name + "; " + birthDate + "; female; " + NUMBER);
+    match.sendPatient("p", other + "; " + birthDate + "; female; " + NUMBER);
+    assertThat(match.findMemberId("p")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void anOmittedMiddleNameDoesNotLinkIfATwinHasNone(int otherCount) {
+    match.putMember("m", "Mary Ann Fox; 1941-11-23; female; " + NUMBER);
+    match.putMember("twin", "Mary Fox; 1941-11-23; female; 7TR4NA2CD58");
+    match.putMember("single", "Rosa Ann Diaz; 1950-02-03; female; 9GH5PQ3JK72");
+    match.runMatcher();
+    Stream<PatientStatement> statements =
+        Stream.concat(
+            Stream.of(
+                parseStatement("p", "Mary Fox; 1941-11-23; female; " + NUMBER),
+                parseStatement("q", "Rosa Diaz; 1950-02-03; female; 9GH5PQ3JK72")),
+            IntStream.range(0, otherCount)
+                .mapToObj(index -> parseStatement("o" + index, ";;;4HX2KM7W" + index)));
+    match.sendStatements("lab", false, statements.toArray(PatientStatement[]::new));
+
+    assertThat(match.findMemberId("p")).isEmpty();
+    assertThat(match.findMemberId("q")).isEqualTo("single");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', Wanda Okafor; 1941-11-23, CONTRADICTED",
+    "'', Peggy Okafor; 1941-11-23, LINKED",
+    "Margaret Okafor, Margaret Brandt; 1941-11-23; ; 7TR4NA2CD58, CONTRADICTED",
+    "Margaret Okafor, Margaret Okafor; 1969-07-21, CONTRADICTED",
+    "Margaret Okafor, Margaret Brandt; 1941-11-23, LINKED",
+    "Margaret Okafor, Margaret Ann Okafor; 1941, LINKED"
+  })
+  void aStatementThatWithdrawsTheEvidenceNeedsASteward(String name, String later, Status status) {
+    match.putMember("m", MARGARET);
+    match.sendPatient("p", name + "; 1941-11-23; female; " + NUMBER);
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+
+    assertThat(match.sendPatient("p", later)).isEqualTo(status);
+    List<PatientStatement> statements = List.of(parseStatement("p", later));
+    match
+        .ledger
+        .getPatients()
+        .registerPatients(ROOT, "lab", statements, new PatientService.Options(false, true));
+    assertThat(match.sendPatient("p", later)).isEqualTo(Status.LINKED);
+  }
+
+  @Test
+  void aTwinWhoIsEnrolledAfterTheLinkFlagsBothMembers() {
+    match.scenario.enrollMember("m");
+    match.putMember("m", "Doris Quill; 1941-11-23; female; " + NUMBER);
+    match.sendPatient("p", "Dorit Quill; 1941-11-23; female; " + NUMBER);
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+    assertThat(match.scenario.readAdvice("m").cannotAssess()).isEmpty();
+
+    match.scenario.enrollMember("twin");
+    match.putMember("twin", "Dorit Quill; 1941-11-23; female; 7TR4NA2CD58");
+    match.runMatcher();
+
+    var _ = match.scenario.createAcceptances("tablet");
+    for (String memberId : List.of("m", "twin")) {
+      assertThat(match.scenario.readAdvice(memberId).cannotAssess()).isNotEmpty();
+    }
+  }
+
   @Test
   void aDistinctionPreventsALaterLink() {
     match.putMember("m", MARGARET);
@@ -239,11 +318,13 @@ class AutomaticLinkTest {
     match.sendStatements("clinic", true, parseStatement("m", MARGARET));
     assertThat(match.sendPatient("p", MARGARET)).isEqualTo(Status.UNLINKED);
     match.sendPatient("q", "Peggy Okafor; 1941-11-23");
+    // The number may be a masked one, which that release stored too.
+    match.sendPatient("r", "Margaret Brandt; 1941-11-23; female; " + NUMBER);
 
     BundleUpgradeTest.upgradeCluster(match.scenario);
 
     assertThat(match.findMemberId("p")).isEqualTo("m");
-    assertThat(match.listCandidates()).containsExactly("PROBABLE m q");
+    assertThat(match.listCandidates()).containsExactly("PROBABLE m q", "PROBABLE m r");
   }
 
   private MemberEdit readLastEdit(String memberId) {

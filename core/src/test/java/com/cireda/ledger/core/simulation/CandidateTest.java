@@ -115,6 +115,16 @@ class CandidateTest {
   }
 
   @Test
+  void aCrosswalkRowThatHasLostLeadingZerosIsRefused() {
+    match.putMember("m", RUTH);
+    match.scenario.ingestFacts("00417", "r lab loinc:33914-3 1 value=24 source=lab");
+
+    assertThat(linkPatients(false, toLink("m", "417"), toLink("m", "418")))
+        .map(LinkOutcome::status)
+        .containsExactly(Status.REFUSED, Status.LINKED);
+  }
+
+  @Test
   void aPreviewHasTheAlertThatTheLinkOrMergeThenIssues() {
     for (String memberId : List.of("m", "duplicate")) {
       match.scenario.enrollMember(memberId);

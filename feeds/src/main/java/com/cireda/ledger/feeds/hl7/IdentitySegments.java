@@ -168,7 +168,8 @@ final class IdentitySegments {
                 statedAt != null
                     && !Times.isPartialDate(statedAt)
                     && context.createRecordedClock().isLocal(),
-                null)));
+                null,
+                toNullable(patient.getText(5, 3)))));
   }
 
   /** Links pair two PID segments. Merges and changes pair each PID with the MRG that follows it. */

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /** The true people. Those with the indexes 2n and 2n + 1 are one household. */
 record Households(long seed) {
   private static final LocalDate LAST_BIRTH_DATE = LocalDate.of(2008, 12, 31);
-  private static final long NUMBER_COUNT = 1_000_000_000;
+  private static final long NUMBER_COUNT = 800_000_000;
 
   /** Relatives sometimes present each other's numbers. */
   enum Kind {
@@ -29,8 +29,7 @@ record Households(long seed) {
       boolean isFemale) {
     /** A bijection, in which relatives are not neighbours. */
     String formatNumber() {
-      return Long.toString(NUMBER_COUNT + (index * 387_420_489L + 521_487_730) % NUMBER_COUNT)
-          .substring(1);
+      return Long.toString(100_000_000 + (index * 387_420_489L + 421_487_730) % NUMBER_COUNT);
     }
   }
 

@@ -60,17 +60,22 @@ public record MatchPopulation(long seed, int memberCount, int patientCount) {
         && Seeds.createRandom(seed, "isPatient", index).nextInt(countPeople()) < patientCount;
   }
 
-  /** Returns whether the patient has the member's birth date and number, which no relative uses. */
+  /** Returns whether the patient and the member have the person's own number and birth date. */
   boolean isIntact(int index) {
     PatientStatement patient = getPatient(index);
     Member member = getMember(index);
     String number = getNumber(index);
-    int relative = index ^ 1;
     return number.equals(patient.socialSecurityNumber())
         && number.equals(member.socialSecurityNumber())
-        && member.birthDate().equals(patient.birthDate())
-        && !(isPatient(relative) && number.equals(getPatient(relative).socialSecurityNumber()))
-        && !(isMember(relative) && number.equals(getMember(relative).socialSecurityNumber()));
+        && member.birthDate().equals(patient.birthDate());
+  }
+
+  /** Returns whether a relative presents the person's number, in the roster or the feed. */
+  boolean isNumberShared(int index) {
+    String number = getNumber(index);
+    int relative = index ^ 1;
+    return (isPatient(relative) && number.equals(getPatient(relative).socialSecurityNumber()))
+        || (isMember(relative) && number.equals(getMember(relative).socialSecurityNumber()));
   }
 
   /** Nine in ten have a number. One wife in a hundred has her husband's. */
@@ -81,7 +86,7 @@ public record MatchPopulation(long seed, int memberCount, int patientCount) {
         person.household() == Kind.SPOUSES && person.isFemale() && random.nextDouble() < 0.01;
     return new Member(
         formatMemberId(index),
-        joinWords(person.givenNames().getFirst(), person.middleName(), person.familyName()),
+        formatName(index, person.givenNames().getFirst(), person.middleName(), person.familyName()),
         person.birthDate().toString(),
         formatSex(person.isFemale()),
         null,
@@ -115,7 +120,7 @@ public record MatchPopulation(long seed, int memberCount, int patientCount) {
         number);
   }
 
-  private static String drawName(RandomGenerator random, Person person) {
+  private String drawName(RandomGenerator random, Person person) {
     List<String> givenNames = person.givenNames();
     String given =
         givenNames.size() > 1 && random.nextDouble() < 0.1
@@ -136,6 +141,13 @@ public record MatchPopulation(long seed, int memberCount, int patientCount) {
         middle.substring(0, Math.min(middle.length(), List.of(0, 0, 1, 99).get(random.nextInt(4))));
     return random.nextDouble() < 0.3
         ? joinWords(family + ',', given, middle).toUpperCase(Locale.ROOT)
+        : formatName(person.index(), given, middle, family);
+  }
+
+  /** Three households in a hundred write the family name first, without a comma. */
+  private String formatName(int index, String given, String middle, String family) {
+    return Seeds.createRandom(seed, "order", index / 2).nextDouble() < 0.03
+        ? joinWords(family, given, middle)
         : joinWords(given, middle, family);
   }
 
@@ -162,9 +174,15 @@ public record MatchPopulation(long seed, int memberCount, int patientCount) {
       return typed.toString();
     }
     if (draw < 0.02) {
+      String lastDigits = person.formatNumber().substring(5);
       // The last is no known placeholder, but one clerk's habit.
-      return List.of("999-99-9999", "123-45-6789", "XXX-XX-1234", "100-20-3000")
-          .get(random.nextInt(4));
+      return List.of(
+              "999-99-9999",
+              "123-45-6789",
+              "XXX-XX-" + lastDigits,
+              "000-00-" + lastDigits,
+              "100-20-3004")
+          .get(random.nextInt(5));
     }
     return draw < 0.4 ? null : person.formatNumber();
   }

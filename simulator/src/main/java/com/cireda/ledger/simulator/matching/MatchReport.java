@@ -6,6 +6,7 @@ import java.util.List;
  * The ledger's links and candidates, against the truth.
  *
  * @param intactCount the members' patients with their own, unshared number and their birth date
+ * @param sharedCount those of the others that are intact, except that a relative has their number
  * @param otherCount the members' further patients
  * @param falseFlagCount the probable candidates who are two people
  * @param falsePossibleCount likewise for the possible ones
@@ -16,6 +17,8 @@ public record MatchReport(
     List<String> falseLinks,
     int intactCount,
     int intactLinkedCount,
+    int sharedCount,
+    int sharedLinkedCount,
     int otherCount,
     int otherOfferedCount,
     int otherFlaggedCount,
@@ -24,6 +27,10 @@ public record MatchReport(
 
   public double getLinkedShare() {
     return (double) intactLinkedCount / intactCount;
+  }
+
+  public double getLinkedShareWithShared() {
+    return (double) (intactLinkedCount + sharedLinkedCount) / (intactCount + sharedCount);
   }
 
   public double getOfferedShare() {

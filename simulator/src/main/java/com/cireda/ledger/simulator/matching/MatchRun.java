@@ -129,6 +129,7 @@ public final class MatchRun {
     var candidates = new Candidates();
     var falseLinks = new ArrayList<String>();
     var intact = new BitSet();
+    var shared = new BitSet();
     var others = new BitSet();
     var linked = new BitSet();
     int[] patients = population.streamPatients().toArray();
@@ -141,7 +142,9 @@ public final class MatchRun {
             population.getPatient(index) + " is linked to " + admin.get("/v1/members/" + memberId));
       }
       if (population.isMember(index)) {
-        (population.isIntact(index) ? intact : others).set(index);
+        boolean isIntact = population.isIntact(index);
+        shared.set(index, isIntact && population.isNumberShared(index));
+        (isIntact && !shared.get(index) ? intact : others).set(index);
       }
     }
     return new MatchReport(
@@ -150,6 +153,8 @@ public final class MatchRun {
         falseLinks,
         intact.cardinality(),
         countCommon(intact, linked),
+        shared.cardinality(),
+        countCommon(shared, linked),
         others.cardinality(),
         countCommon(others, candidates.offered, linked),
         countCommon(others, candidates.flagged, linked),

@@ -46,7 +46,8 @@ final class Names {
       parseGroups(
           """
           Jean/Joan Mary/Marie Anna/Hanna Dora/Cora Tamika/Tanika Sharon/Karen Lena/Lina Donald/Ronald Larry/Harry \
-          Terry/Jerry Darnell/Darrell Jayden/Kayden Paul/Paula Mario/Maria Francis/Frances Daniel/Danielle\
+          Terry/Jerry Darnell/Darrell Jayden/Kayden Paul/Paula Mario/Maria Francis/Frances Daniel/Danielle \
+          Mary_Jean/Mary_Joan Ji_Woo/Ji_Soo Xiao_Ling/Xiao_Ming Ana_Maria/Ana_Marta Anna_Maria/Maria_Anna Chidi/Ngozi\
           """);
 
   private static final List<String> SYLLABLES =
@@ -63,7 +64,7 @@ final class Names {
 
   private static List<List<String>> parseGroups(String text) {
     return List.of(text.split(" ", -1)).stream()
-        .map(group -> List.of(group.split("/", -1)))
+        .map(group -> List.of(group.replace('_', ' ').split("/", -1)))
         .toList();
   }
 

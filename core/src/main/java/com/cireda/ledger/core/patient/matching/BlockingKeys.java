@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.codec.language.Soundex;
 
 /**
@@ -54,9 +55,21 @@ public final class BlockingKeys {
     String prefix = formatDatePrefix(person.birthDate());
     var keys = new LinkedHashSet<String>();
     for (String word : words) {
-      keys.add(prefix + (LATIN_LETTER.matchesAllOf(word) ? Soundex.US_ENGLISH.encode(word) : word));
+      keys.add(prefix + encodeSound(word));
     }
     return List.copyOf(keys);
+  }
+
+  /** Returns the key that the person's twin has too, if the name and birth date are known. */
+  public static Optional<String> findFamilyKey(Person person) {
+    List<String> words = person.name().listFullWords();
+    return words.isEmpty() || person.birthDate().length() != DateAgreement.DATE_LENGTH
+        ? Optional.empty()
+        : Optional.of(formatDatePrefix(person.birthDate()) + encodeSound(words.getLast()));
+  }
+
+  private static String encodeSound(String word) {
+    return LATIN_LETTER.matchesAllOf(word) ? Soundex.US_ENGLISH.encode(word) : word;
   }
 
   /** A date and its swapped form have the same prefix. */

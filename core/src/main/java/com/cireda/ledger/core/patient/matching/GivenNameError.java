@@ -1,29 +1,32 @@
 package com.cireda.ledger.core.patient.matching;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.commons.text.similarity.HammingDistance;
 
 /** A patient's spelling that is one typing error from a member's given name. */
 public record GivenNameError(String name, String spelling) {
-  public static Optional<GivenNameError> find(PersonName member, PersonName patient) {
-    if (member.words().isEmpty() || patient.words().contains(member.words().getFirst())) {
-      return Optional.empty();
+  /** Unless the member's name is surely in the usual order, any word may be the given name. */
+  public static List<GivenNameError> listErrors(PersonName member, PersonName patient) {
+    List<String> names = member.hasUsualOrder() ? member.words().subList(0, 1) : member.words();
+    var errors = new ArrayList<GivenNameError>();
+    for (String name : names) {
+      for (String word : patient.words()) {
+        if (!patient.words().contains(name)
+            && !GivenNames.areEquivalent(name, word)
+            && WordAgreement.compareFamilyNames(name, word) == WordAgreement.VARIANT) {
+          errors.add(new GivenNameError(name, word));
+        }
+      }
     }
-    String name = member.words().getFirst();
-    List<String> words = patient.words();
-    return words.stream()
-        .filter(word -> !GivenNames.areEquivalent(name, word))
-        .filter(word -> WordAgreement.compareFamilyNames(name, word) == WordAgreement.VARIANT)
-        .findFirst()
-        .map(word -> new GivenNameError(name, word));
+    return errors;
   }
 
   /**
    * Returns whether the spelling may be a twin's own name.
    *
-   * @param isUsed whether another member has a given name
+   * @param isUsed whether another member's name has a word
    */
   public boolean mayBeOtherName(Predicate<String> isUsed) {
     Predicate<String> isEstablished = isUsed.or(GivenNames::isListed);

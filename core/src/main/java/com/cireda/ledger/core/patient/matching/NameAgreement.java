@@ -9,7 +9,7 @@ import java.util.List;
 public enum NameAgreement {
   /** Apart from word order, and middle names that one side omits or abbreviates. */
   SAME,
-  /** Apart from a nickname, spacing, or one typing error per word. */
+  /** Apart from a nickname, spacing, or one typing error each in the given and the family name. */
   VARIANT,
   /** One person's or a relative's: close given names, or other middle names or suffixes. */
   SIMILAR,
@@ -49,6 +49,10 @@ public enum NameAgreement {
     if (first.size() == 1 || second.size() == 1) {
       return isSubset ? UNKNOWN : DIFFERENT;
     }
+    if (first.getFirst().equals(second.getFirst()) && startsWithFamilyName(first, second)) {
+      NameAgreement rotated = compareInOrder(rotateWords(first), rotateWords(second));
+      return isSubset ? Comparators.min(rotated, SIMILAR) : rotated;
+    }
     return Collections.min(
         List.of(
             compareInOrder(first, second),
@@ -59,13 +63,16 @@ public enum NameAgreement {
 
   /** Reads the first word of {@code words} as the family name. */
   private static NameAgreement compareRotated(List<String> words, List<String> other) {
-    if (findBestAgreement(words.getFirst(), other.subList(1, other.size()))
-        == WordAgreement.DIFFERENT) {
+    if (findBestAgreement(words.getFirst(), List.of(other.getLast())) == WordAgreement.DIFFERENT) {
       return DIFFERENT;
     }
+    return compareInOrder(rotateWords(words), other);
+  }
+
+  private static List<String> rotateWords(List<String> words) {
     var rotated = new ArrayList<>(words);
     Collections.rotate(rotated, -1);
-    return compareInOrder(rotated, other);
+    return rotated;
   }
 
   private static NameAgreement compareInOrder(List<String> first, List<String> second) {
@@ -85,7 +92,10 @@ public enum NameAgreement {
     int unmatchedCount =
         Math.min(countUnmatched(firstRest, secondRest), countUnmatched(secondRest, firstRest));
     if (family != WordAgreement.DIFFERENT) {
-      return unmatchedCount > 0 ? SIMILAR : toNameAgreement(Comparators.max(given, family));
+      // Only the family name may have a typing error: Mary Jean and Mary Joan are twins.
+      return unmatchedCount > (family == WordAgreement.SAME ? 0 : 1)
+          ? SIMILAR
+          : toNameAgreement(Comparators.max(given, family));
     }
     return given.isAtLeast(WordAgreement.VARIANT)
             && unmatchedCount <= 1
@@ -129,7 +139,7 @@ public enum NameAgreement {
     if (PersonName.isInitial(first) || PersonName.isInitial(second)) {
       return first.charAt(0) == second.charAt(0);
     }
-    return WordAgreement.compareFamilyNames(first, second).isAtLeast(WordAgreement.VARIANT);
+    return first.equals(second);
   }
 
   private static NameAgreement toNameAgreement(WordAgreement weakest) {

@@ -9,7 +9,12 @@ import java.util.List;
 /** The fields that matching compares, without placeholders. */
 public record Person(PersonName name, String birthDate, String sex, List<String> strongIds) {
   public static Person of(SourcePatient patient) {
-    return of(patient.getCurrent(), patient.getStrongIdsList());
+    return of(patient.getCurrent(), patient.getStrongIdsList())
+        .addMiddleName(patient.getMiddleName());
+  }
+
+  public Person addMiddleName(String middleName) {
+    return new Person(name.addMiddleName(middleName), birthDate, sex, strongIds);
   }
 
   public static Person of(Demographics stated, Collection<String> strongIds) {

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.patient.DemographicMatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A name without case, accents, punctuation and title.
@@ -14,6 +15,7 @@ import java.util.Set;
 public record PersonName(List<String> words, String suffix) {
   private static final int MAX_WORD_COUNT = 6;
   private static final Set<String> TITLES = Set.of("mr", "mrs", "ms", "miss", "dr", "rev");
+  private static final Set<String> NO_MIDDLE_NAME = Set.of("nmn", "nmi", "none", "unknown");
   private static final Set<String> SUFFIXES = Set.of("jr", "sr", "ii", "iii", "iv");
 
   /** The text before a comma is the family name. */
@@ -45,10 +47,48 @@ public record PersonName(List<String> words, String suffix) {
     return words.stream().filter(word -> !isInitial(word)).toList();
   }
 
+  /** Adds the words of {@code middleName} that a name of two or more words lacks. */
+  PersonName addMiddleName(String middleName) {
+    if (middleName.isEmpty() || words.size() < 2) {
+      return this;
+    }
+    var extended = new ArrayList<>(words);
+    extended.addAll(
+        words.size() - 1,
+        DemographicMatch.listWords(middleName).stream()
+            .filter(word -> !words.contains(word) && !NO_MIDDLE_NAME.contains(word))
+            .limit(MAX_WORD_COUNT - words.size())
+            .toList());
+    return new PersonName(List.copyOf(extended), suffix);
+  }
+
   /** Returns whether both names end in the same word. */
   public boolean hasSameFamilyName(PersonName other) {
     return !words.isEmpty()
         && !other.words.isEmpty()
         && words.getLast().equals(other.words.getLast());
+  }
+
+  /** Returns whether only the first of its outer words is a common given name. */
+  public boolean hasUsualOrder() {
+    return words.size() > 1
+        && GivenNames.isListed(words.getFirst())
+        && !GivenNames.isListed(words.getLast());
+  }
+
+  /**
+   * Returns whether both end in a family name. Otherwise they may be siblings' names with the
+   * family name first.
+   *
+   * @param isFamilyName whether a word ends another member's name in the usual order
+   */
+  public boolean endWithFamilyNames(PersonName other, Predicate<String> isFamilyName) {
+    if (words.size() < 2 || other.words.size() < 2) {
+      return false;
+    }
+    return (hasUsualOrder() && !GivenNames.isListed(other.words.getLast()))
+        || (isFamilyName.test(words.getLast())
+            && isFamilyName.test(other.words.getLast())
+            && !isFamilyName.test(words.getFirst()));
   }
 }

@@ -18,15 +18,19 @@ import com.cireda.ledger.core.patient.matching.GivenNameError;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
 import com.cireda.ledger.core.patient.matching.NameAgreement;
 import com.cireda.ledger.core.patient.matching.Person;
+import com.cireda.ledger.core.patient.matching.PersonName;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds the one member to whom an unlinked patient may be linked without a steward. */
 public final class AutomaticLinks {
@@ -49,17 +53,16 @@ public final class AutomaticLinks {
     directory = snapshot.catalog().getDirectory();
   }
 
-  /** The snapshot must include the patient's statement, and the member index must be complete. */
+  /**
+   * No claim guards the names of other members. So the snapshot must have every write that was
+   * acknowledged before the patient's statement, and the member index must be complete.
+   */
   public Optional<Decision> findLink(SourcePatient patient) {
-    return findLink(patient, NameAgreement.UNKNOWN);
+    return findLink(patient, true);
   }
 
-  /** Needs no other member's name, which no claim guards against a lagging snapshot. */
-  Optional<Decision> findLinkWithSameName(SourcePatient patient) {
-    return findLink(patient, NameAgreement.SAME);
-  }
-
-  private Optional<Decision> findLink(SourcePatient patient, NameAgreement weakestName) {
+  /** Without {@code mayReadOtherMembers}, only a name with the member's very words links. */
+  Optional<Decision> findLink(SourcePatient patient, boolean mayReadOtherMembers) {
     if (patient.getStrongIdsCount() == 0) {
       return Optional.empty();
     }
@@ -81,11 +84,12 @@ public final class AutomaticLinks {
       MemberIdentity identity = readIdentity(memberId);
       Comparison comparison = identity.compareWith(person);
       if (MatchPolicy.permitsLink(comparison)
-          && comparison.name().isAtLeast(weakestName)
+          && (comparison.name().isAtLeast(NameAgreement.VARIANT) || !mayBeMasked(holders, patient))
           && !isDistinct(identity, patient.getIdentifier())
           && !isShared(holders, identity, patient.getIdentifier())
           && !hasOtherOwner(allMemberIds, memberId, person)
-          && (comparison.name() == NameAgreement.SAME || isUnambiguous(identity, person))) {
+          && (hasSameWords(identity, person)
+              || (mayReadOtherMembers && isUnambiguous(identity, person)))) {
         var rule =
             LinkRule.newBuilder()
                 .setIdentifierType(PatientStatement.getStrongIdType(holders.getStrongId()))
@@ -99,6 +103,16 @@ public final class AutomaticLinks {
       }
     }
     return Optional.empty();
+  }
+
+  /** Releases before 0.4.0 stored the digests of values such as XXX-XX-1234 too. */
+  private boolean mayBeMasked(StrongIdHolders holders, SourcePatient patient) {
+    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    return directory
+        .getStrongIds()
+        .getHolders(holders.getStrongId(), upgradedAt - 1)
+        .getIdentifiersList()
+        .contains(patient.getIdentifier());
   }
 
   /** Returns whether another unlinked patient has the number and is not this member. */
@@ -121,38 +135,91 @@ public final class AutomaticLinks {
                 && readIdentity(id).compareWith(person).birthDate() != DateAgreement.DIFFERENT);
   }
 
+  private static boolean hasSameWords(MemberIdentity identity, Person person) {
+    return !person.name().words().isEmpty()
+        && identity.persons().stream().anyMatch(own -> own.name().equals(person.name()));
+  }
+
   /** A twin may have been registered with this member's number. */
   private boolean isUnambiguous(MemberIdentity identity, Person person) {
     Person own = identity.persons().getFirst();
     NameAgreement ownName = identity.compareWith(person).name();
-    if (ownName == NameAgreement.UNKNOWN && Placeholders.isPossibleBirthDate(person.birthDate())) {
+    // January 1 is also the birth date of those who do not know theirs.
+    if (!ownName.isAtLeast(NameAgreement.VARIANT)
+        && (Placeholders.isPossibleBirthDate(person.birthDate())
+            || person.birthDate().endsWith("-01-01"))) {
       return false;
     }
     MemberIndex members = snapshot.catalog().getMatchIndexes().getMembers();
-    Predicate<String> isUsed =
-        word -> members.hasGivenName(word, identity.memberIds(), snapshot.asOf());
+    Function<String, Stream<PersonName>> streamNames =
+        word -> members.streamNames(word, identity.memberIds(), snapshot.asOf());
+    Predicate<String> isUsed = word -> streamNames.apply(word).findAny().isPresent();
+    Predicate<String> isFamilyName =
+        word ->
+            streamNames
+                .apply(word)
+                .anyMatch(name -> name.hasUsualOrder() && name.words().getLast().equals(word));
+    if (ownName == NameAgreement.OTHER_FAMILY_NAME
+        && !own.name().endWithFamilyNames(person.name(), isFamilyName)) {
+      return false;
+    }
     if (identity.persons().stream()
-        .flatMap(known -> GivenNameError.find(known.name(), person.name()).stream())
+        .flatMap(known -> GivenNameError.listErrors(known.name(), person.name()).stream())
         .anyMatch(error -> error.mayBeOtherName(isUsed))) {
       return false;
     }
-    var blockingKeys = new LinkedHashSet<>(BlockingKeys.listDateKeys(own));
-    blockingKeys.addAll(BlockingKeys.listDateKeys(person));
-    for (Member member : members.listMembers(blockingKeys, snapshot.asOf())) {
-      if (identity.memberIds().contains(member.getMemberId())
-          || !member.getDemographics().getBirthDate().equals(person.birthDate())) {
+    return listNamesakes(own, person).stream().noneMatch(other -> isRival(other, identity, person));
+  }
+
+  /** Lists the automatic links that {@code rival} would have prevented. */
+  public List<Link> listDoubtedLinks(Member rival) {
+    var links = new ArrayList<Link>();
+    for (Member member : listNamesakes(Person.of(rival.getDemographics(), List.of()))) {
+      if (member.getMemberId().equals(rival.getMemberId()) || !rival.getMergedInto().isEmpty()) {
         continue;
       }
-      Person other = Person.of(member.getDemographics(), List.of());
-      NameAgreement otherName = NameAgreement.compareNames(other.name(), person.name());
-      boolean isRelative = other.name().hasSameFamilyName(own.name());
-      if (otherName.isAtLeast(ownName)
-          && (otherName.isAtLeast(NameAgreement.VARIANT)
-              || (isRelative && lacksOwnNumber(member, person)))) {
-        return false;
+      for (SourcePatient patient :
+          directory.getSourcePatients().listStored(member.getIdentifiersList(), snapshot.asOf())) {
+        if (AutomaticLinkCheck.isUnconfirmed(snapshot, patient, member)) {
+          MemberIdentity identity = readIdentity(member.getMemberId());
+          Person person = Person.of(patient);
+          if (!hasSameWords(identity, person) && isRival(rival, identity, person)) {
+            links.add(
+                Link.newBuilder()
+                    .setIdentifier(patient.getIdentifier())
+                    .setMemberId(member.getMemberId())
+                    .build());
+          }
+        }
       }
     }
-    return true;
+    return links;
+  }
+
+  /**
+   * Lists the members whose birth date and family name resemble those of one of {@code persons}.
+   */
+  private Collection<Member> listNamesakes(Person... persons) {
+    List<String> keys =
+        Stream.of(persons)
+            .flatMap(person -> BlockingKeys.findFamilyKey(person).stream())
+            .distinct()
+            .toList();
+    return snapshot.catalog().getMatchIndexes().getMembers().listMembers(keys, snapshot.asOf());
+  }
+
+  /** Returns whether {@code member} fits the patient as well as {@code identity} does. */
+  private boolean isRival(Member member, MemberIdentity identity, Person person) {
+    if (identity.memberIds().contains(member.getMemberId())
+        || !member.getDemographics().getBirthDate().equals(person.birthDate())) {
+      return false;
+    }
+    PersonName name = Person.of(member.getDemographics(), List.of()).name();
+    NameAgreement agreement = NameAgreement.compareNames(name, person.name());
+    return agreement.isAtLeast(identity.compareWith(person).name())
+        && (agreement.isAtLeast(NameAgreement.VARIANT)
+            || (name.hasSameFamilyName(identity.persons().getFirst().name())
+                && lacksOwnNumber(member, person)));
   }
 
   private boolean lacksOwnNumber(Member member, Person person) {

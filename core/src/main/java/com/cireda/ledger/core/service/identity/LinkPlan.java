@@ -44,7 +44,7 @@ public final class LinkPlan {
               .getSourcePatients()
               .getVersion(link.getIdentifier(), snapshot.asOf());
       if (patient.hasCurrent()) {
-        proposal.editCatalog().addSourcePatients(acceptDescription(patient, link.getMemberId()));
+        proposal.editCatalog().addSourcePatients(acceptDescription(patient, link));
       }
     }
     addRules(links, proposal);
@@ -53,9 +53,10 @@ public final class LinkPlan {
   }
 
   /** Otherwise the source's next record, with the same typing error, would be quarantined. */
-  static SourcePatient acceptDescription(SourcePatient patient, String memberId) {
+  static SourcePatient acceptDescription(SourcePatient patient, Link link) {
     return patient.toBuilder()
-        .setMemberId(memberId)
+        .setMemberId(link.getMemberId())
+        .setMatchedMemberId(link.hasRule() ? link.getMemberId() : "")
         .clearAccepted()
         .addAccepted(patient.getCurrent().toBuilder().clearDeceasedAt())
         .clearCorrections()

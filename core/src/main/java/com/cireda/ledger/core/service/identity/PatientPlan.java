@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
@@ -147,13 +148,19 @@ final class PatientPlan {
    * Links the request's plain cases at once, so that their facts need not move later, and returns
    * their patient ids. The matcher decides the others.
    */
-  Set<String> linkMatchingPatients() {
+  Set<String> linkMatchingPatients(boolean isSnapshotCurrent) {
     if (snapshot.getEnvironment().engineVersion() < 4) {
       return Set.of();
     }
     Multiset<String> strongIds = HashMultiset.create();
     changedPatients.values().forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
     var finder = new AutomaticLinks(snapshot);
+    boolean mayReadOtherMembers =
+        isSnapshotCurrent
+            && snapshot
+                .catalog()
+                .getIndexBuilds()
+                .isComplete(IndexBuild.Index.MEMBERS, snapshot.asOf());
     var linkedIds = new HashSet<String>();
     for (SourcePatient patient : List.copyOf(changedPatients.values())) {
       Identifier identifier = patient.getIdentifier();
@@ -163,10 +170,9 @@ final class PatientPlan {
           && patient.getStrongIdsList().stream().allMatch(id -> strongIds.count(id) == 1)
           && findLinkedMember(identifier.getPatientId()) == null
           && !snapshot.catalog().getProbableMatches().hasFacts(identifier, snapshot.asOf())
-          && finder.findLinkWithSameName(patient).filter(this::addLink).isPresent()) {
+          && finder.findLink(patient, mayReadOtherMembers).filter(this::addLink).isPresent()) {
         changedPatients.put(
-            identifier,
-            LinkPlan.acceptDescription(patient, automaticLinks.getLast().link().getMemberId()));
+            identifier, LinkPlan.acceptDescription(patient, automaticLinks.getLast().link()));
         linkedIds.add(identifier.getPatientId());
       }
     }
@@ -323,6 +329,7 @@ final class PatientPlan {
           Status.CONTRADICTED,
           "patient '" + patientId + "': statedAt is more than a day in the future");
     }
+    SourcePatient previous = known.build();
     if (member != null) {
       if (known.getMemberId().isEmpty()
           || !snapshot
@@ -379,6 +386,21 @@ final class PatientPlan {
       new UpdateTimes(known, statement.statedAt()).lowerLaterTimes();
     }
     boolean isOutdated = reconciliation.isOutdated();
+    if (options.confirm()) {
+      known.clearMatchedMemberId();
+    } else if (member != null
+        && !isOutdated
+        && AutomaticLinkCheck.withdrawsEvidence(snapshot, previous, sent, member)) {
+      return new PatientOutcome(
+          patientId,
+          Status.CONTRADICTED,
+          "patient '"
+              + patientId
+              + "' was linked automatically, by a number, name and birth date that this record no longer has; a steward must confirm the person or split the member");
+    }
+    if (!isOutdated && snapshot.getEnvironment().engineVersion() >= 4) {
+      known.setMiddleName(sent.mergeMiddleName(previous));
+    }
     if (reconciliation.hasLatestVitalStatus()
         && statement.withdrawsDeath()
         && known.getCurrent().hasDeceasedAt()) {

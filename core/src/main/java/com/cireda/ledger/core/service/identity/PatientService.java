@@ -60,6 +60,9 @@ public final class PatientService {
   /** A source's deletion of a record, which it stated at {@code occurredAt}. */
   public record Deletion(String recordId, long revision, long occurredAt) {}
 
+  /** From this many numbers on, a round trip to the log costs less than the matcher's links. */
+  private static final int MIN_BARRIER_STATEMENT_COUNT = 20;
+
   private final Transactions transactions;
   private final RevisionTimes revisionTimes;
   private final BiConsumer<IdentityPlan, Proposal> splitEffects;
@@ -81,6 +84,12 @@ public final class PatientService {
   /** Returns one outcome per statement. */
   public Committed<List<PatientOutcome>> registerPatients(
       Principal principal, String sourceId, List<PatientStatement> statements, Options options) {
+    boolean isSnapshotCurrent =
+        statements.stream().filter(statement -> !statement.strongIds().isEmpty()).count()
+            >= MIN_BARRIER_STATEMENT_COUNT;
+    if (isSnapshotCurrent) {
+      var _ = transactions.beginRead(principal, OptionalLong.empty());
+    }
     var outcomes = new ArrayList<PatientOutcome>();
     var enrolments = new EnrolmentPlan(/* isStewardEdit= */ false);
     Position position =
@@ -90,7 +99,7 @@ public final class PatientService {
               var plan = new PatientPlan(snapshot, sourceId, options);
               outcomes.clear();
               statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
-              Set<String> linkedIds = plan.linkMatchingPatients();
+              Set<String> linkedIds = plan.linkMatchingPatients(isSnapshotCurrent);
               outcomes.replaceAll(outcome ->
                   outcome.status() == PatientOutcome.Status.UNLINKED
                           && linkedIds.contains(outcome.patientId())

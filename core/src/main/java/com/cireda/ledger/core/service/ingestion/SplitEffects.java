@@ -52,6 +52,12 @@ public final class SplitEffects {
     }
   }
 
+  /** Opens items that are about no record, by source id. */
+  public static void addItems(
+      Snapshot snapshot, ListMultimap<String, QuarantineItem> items, Proposal proposal) {
+    addSeparations(snapshot, List.of(), items, proposal);
+  }
+
   private static void addSeparations(
       Snapshot snapshot,
       List<SplitSides> splits,

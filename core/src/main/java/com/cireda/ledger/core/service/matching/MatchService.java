@@ -19,15 +19,22 @@ import com.cireda.ledger.core.service.identity.PatientService.Committed;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.view.LinkOutcome;
 import com.cireda.ledger.core.view.LinkOutcome.Status;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A steward's decisions about who is who. */
 public final class MatchService {
+  private static final int MAX_PADDED_LENGTH = 16;
+
   private final Transactions transactions;
 
   public MatchService(Transactions transactions) {
@@ -130,6 +137,13 @@ public final class MatchService {
           : createRefusal("the patient belongs to member '" + ownerId + "'");
     }
     if (!confirm) {
+      Optional<String> paddedId = findPaddedId(snapshot, identifier);
+      if (paddedId.isPresent()) {
+        return createRefusal(
+            "the source has no such patient, but has '"
+                + paddedId.get()
+                + "'; leading zeros may be lost");
+      }
       var finder = new CandidateFinder(snapshot);
       MemberIdentity identity = finder.readIdentity(memberId);
       SourcePatient patient = finder.getPatient(identifier);
@@ -149,6 +163,22 @@ public final class MatchService {
     }
     accepted.put(identifier, link.toBuilder().setMemberId(memberId).build());
     return new LinkOutcome(Status.LINKED, "");
+  }
+
+  /** A spreadsheet turns 00417 into 417, which may later be another patient's id. */
+  private static Optional<String> findPaddedId(Snapshot snapshot, Identifier identifier) {
+    String patientId = identifier.getPatientId();
+    Predicate<Identifier> isKnown =
+        id ->
+            snapshot.catalog().getDirectory().getLinkedMemberId(id, snapshot.asOf()) != null
+                || snapshot.catalog().getMatchIndexes().getGrades().findGrade(id) != null;
+    if (!CharMatcher.inRange('0', '9').matchesAllOf(patientId) || isKnown.test(identifier)) {
+      return Optional.empty();
+    }
+    return IntStream.rangeClosed(patientId.length() + 1, MAX_PADDED_LENGTH)
+        .mapToObj(length -> Strings.padStart(patientId, length, '0'))
+        .filter(paddedId -> isKnown.test(identifier.toBuilder().setPatientId(paddedId).build()))
+        .findFirst();
   }
 
   private static LinkOutcome createRefusal(String cause) {

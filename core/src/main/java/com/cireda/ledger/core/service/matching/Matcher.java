@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.MatchProgress;
 import com.cireda.ledger.core.model.MatchTask;
 import com.cireda.ledger.core.model.PatientGrade;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
@@ -25,6 +26,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.MatchCandidate;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,12 +72,14 @@ public final class Matcher {
     return snapshot.catalog().getMatchIndexes().getQueue().listTasks(snapshot.asOf(), limit);
   }
 
-  /** Takes several entries if it has too many links, or if one of them is refused. */
+  /** Takes several entries if it opens items, has too many links, or one of them is refused. */
   private final class Batch {
     private final int taskCount;
     private final Set<Identifier> refusedPatients = new HashSet<>();
     private int maxLinkCount = MAX_LINK_COUNT;
     private List<Link> links = List.of();
+    private boolean opensItems;
+    private boolean hasOpenedItems;
     private boolean isComplete;
 
     Batch(int taskCount) {
@@ -88,6 +92,7 @@ public final class Matcher {
         transactions.awaitSnapshot(
             transactions.commitExclusive(
                 Principal.ROOT, REGISTER, snapshot -> createProposal(snapshot, plan)));
+        hasOpenedItems |= opensItems;
       } catch (LedgerException e) {
         if (links.isEmpty()
             || e.getCode() == Code.UNAVAILABLE
@@ -107,6 +112,18 @@ public final class Matcher {
 
     private Proposal createProposal(Snapshot snapshot, LinkPlan plan) {
       List<Row> tasks = listTasks(snapshot, taskCount);
+      if (!hasOpenedItems) {
+        ListMultimap<String, QuarantineItem> items =
+            DoubtedLinks.listItems(snapshot, listMemberIds(tasks));
+        opensItems = !items.isEmpty();
+        if (opensItems) {
+          links = List.of();
+          isComplete = false;
+          var proposal = new Proposal();
+          SplitEffects.addItems(snapshot, items, proposal);
+          return proposal;
+        }
+      }
       var finder = new CandidateFinder(snapshot);
       var automaticLinks = new AutomaticLinks(snapshot);
       var decisions = new ArrayList<Decision>();
@@ -149,6 +166,12 @@ public final class Matcher {
       proposal.editCatalog().setMatchProgress(progress);
       return links.isEmpty() ? proposal : addAudit(snapshot, proposal);
     }
+  }
+
+  private static List<String> listMemberIds(List<Row> tasks) {
+    return Messages.parseAll(MatchTask.parser(), tasks).stream()
+        .flatMap(task -> task.getMemberIdsList().stream())
+        .toList();
   }
 
   private static Set<Identifier> listPatients(

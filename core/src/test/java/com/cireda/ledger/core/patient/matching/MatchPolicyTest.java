@@ -30,6 +30,9 @@ class MatchPolicyTest {
           Tashira Okafor      | Nashira Okafor      | SIMILAR
           Beth Okafor         | Lisa Okafor         | SIMILAR
           Maria Elena Garcia  | Maria Isabel Garcia | SIMILAR
+          Mary Jean Smith     | Mary Joan Smith     | SIMILAR
+          Anna Maria Roth     | Maria Anna Roth     | SIMILAR
+          Ruth Ann Okafor     | Ruth Ann Okafro     | VARIANT
           Ruth A Okafor       | Ruth B Okafor       | SIMILAR
           Ruth Ann Okafor     | Ann Okafor          | SIMILAR
           Ruth Okafor         | R Okafor            | SIMILAR
@@ -44,6 +47,8 @@ class MatchPolicyTest {
           Okafor Ruth         | Okafor Rose         | DIFFERENT
           Okafor Ruth A       | Okafor Rose A       | DIFFERENT
           Tashira Ann Okafor  | Tashira Miller      | OTHER_FAMILY_NAME
+          Okafor Jean         | Okafor Joan         | SIMILAR
+          Okafor William Lee  | Okafor Bill L       | VARIANT
           Thomas James        | James Brown         | DIFFERENT
           Maria Elena Garcia  | Maria Isabel Lopez  | DIFFERENT
           """)
@@ -99,6 +104,9 @@ class MatchPolicyTest {
     "XXX-XX-7730",
     "***-**-7730",
     "NOT PROVIDED",
+    "000-00-1234",
+    "999-99-1234",
+    "111-22-3333",
     "5.21488E+08"
   })
   void aPlaceholderIsNoStrongIdentifier(String number) {

@@ -56,7 +56,8 @@ public final class PatientJson {
             .orElseGet(OptionalLong::empty),
         readStrongIds(fields),
         fields.getFlag("localTime"),
-        fields.findLong("version", 0, Long.MAX_VALUE).orElse(0L));
+        fields.findLong("version", 0, Long.MAX_VALUE).orElse(0L),
+        fields.find("middleName", Texts::checkLabel).orElse(""));
   }
 
   public static IdentityEvent readEvent(JsonFields fields) {
