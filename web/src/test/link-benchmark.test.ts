@@ -62,13 +62,14 @@ async function timeSync(tablet: Page) {
   const requests = await tablet.evaluate(() =>
     (performance.getEntriesByType("resource") as PerformanceResourceTiming[])
       .filter(({ name }) => !name.endsWith("/news"))
-      .map(({ duration, encodedBodySize }) => ({ duration, encodedBodySize })),
+      .map(({ duration, encodedBodySize, nextHopProtocol }) => ({ duration, encodedBodySize, nextHopProtocol })),
   );
   return {
     shownMs,
     networkMs: requests.reduce((sum, { duration }) => sum + duration, 0),
     replyBytes: requests.reduce((sum, { encodedBodySize }) => sum + encodedBodySize, 0),
     requestCount: requests.length,
+    protocol: requests[0]?.nextHopProtocol,
   };
 }
 
@@ -83,11 +84,17 @@ describe("median and range of a sync in Chromium", { concurrency: true }, () => 
       continue;
     }
     test(name, async (context) => {
+      const host = `198.18.0.${index + 1}`;
+      // Chromium follows Alt-Svc only with a public certificate authority.
+      const options =
+        process.env.CIREDA_HTTP3 === "true"
+          ? [...LAUNCH_OPTIONS.args.filter((option) => option !== "--disable-quic"), `--origin-to-force-quic-on=${host}:${TABLET_URL.port}`]
+          : LAUNCH_OPTIONS.args;
       const browser = await chromium.launch({
         ...LAUNCH_OPTIONS,
-        args: [...LAUNCH_OPTIONS.args, "--enable-benchmarking", "--enable-net-benchmarking"],
+        args: [...options, "--enable-benchmarking", "--enable-net-benchmarking"],
       });
-      const { tablet, others } = await openTablet(context, browser, `198.18.0.${index + 1}`);
+      const { tablet, others } = await openTablet(context, browser, host);
       context.after(() => browser.close());
       const syncs = [];
       while (syncs.length < SYNC_COUNT) {
@@ -96,6 +103,7 @@ describe("median and range of a sync in Chromium", { concurrency: true }, () => 
         await queueActions(tablet);
         syncs.push(await timeSync(tablet));
       }
+      context.diagnostic(`${name} protocol: ${[...new Set(syncs.map((sync) => sync.protocol))]}`);
       for (const field of ["networkMs", "shownMs", "replyBytes", "requestCount"] as const) {
         context.diagnostic(`${name} ${field}: ${formatRange(syncs.map((sync) => sync[field]))}`);
       }
