@@ -231,9 +231,6 @@ final class Connection {
       abortIfFailed(connecting);
       if (!isClosed) {
         long roundTripMillis = measureRoundTripMillis(connecting.channel(), startNanos);
-        if (roundTripMillis >= ReceiveWindowLimiter.MIN_ROUND_TRIP_MILLIS) {
-          connecting.channel().pipeline().addFirst(new ReceiveWindowLimiter(roundTripMillis));
-        }
         scheduleFallback(roundTripMillis);
         reportRoundTrip(roundTripMillis);
       }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.gateway.http;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import io.netty.buffer.ByteBuf;
@@ -54,6 +53,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Three packets. A record can be decrypted only as a whole. */
   private static final int INCREMENTAL_RECORD_BYTES = 4000;
+
+  /**
+   * The kernel doubles it. Without this bound, a long download fills a slow link's queue, all of
+   * which a lost connection wastes. It allows about 7 Mbit/s at a round trip of 50 ms.
+   */
+  private static final int INCREMENTAL_SEND_BUFFER_BYTES = 24 << 10;
 
   /** One read of the socket can hold ten thousand chunks. */
   private static final int MAX_PIPELINED_MESSAGE_COUNT = 256;
@@ -284,9 +289,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     var _ = channel.write(createHead(encoded));
     ByteBuf body = omitsBody ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(encoded.body());
     boolean isIncremental = encoded.reply().body() instanceof Reply.IncrementalBody;
-    SendBufferLimiter sendBuffer =
-        isIncremental && body.readableBytes() > 2 * SendBufferLimiter.MAX_BUFFER_BYTES && channel instanceof EpollSocketChannel socket
-            ? new SendBufferLimiter(socket) : null;
+    if (isIncremental && body.readableBytes() > 4 * INCREMENTAL_SEND_BUFFER_BYTES) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, INCREMENTAL_SEND_BUFFER_BYTES);
+    }
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       // One flush for all records: a short packet takes as much of the initial window as a full
@@ -296,7 +301,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (body.readableBytes() > TLS_RECORD_BYTES) {
       channel
           .write(new DefaultHttpContent(body.readRetainedSlice(TLS_RECORD_BYTES)))
-          .addListener(_ -> { onProgress.run(); if (sendBuffer != null) { sendBuffer.adjustBuffer(); } });
+          .addListener(_ -> onProgress.run());
     }
     // HTTP/3's codec ignores a buffer's reader index, so this is a slice too.
     channel.writeAndFlush(new DefaultLastHttpContent(body.slice())).addListener(_ -> finishReply());
