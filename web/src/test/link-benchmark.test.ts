@@ -62,7 +62,11 @@ async function timeSync(tablet: Page) {
   const requests = await tablet.evaluate(() =>
     (performance.getEntriesByType("resource") as PerformanceResourceTiming[])
       .filter(({ name }) => !name.endsWith("/news"))
-      .map(({ duration, encodedBodySize, nextHopProtocol }) => ({ duration, encodedBodySize, nextHopProtocol })),
+      .map(({ duration, encodedBodySize, nextHopProtocol }) => ({
+        duration,
+        encodedBodySize,
+        nextHopProtocol,
+      })),
   );
   return {
     shownMs,
@@ -88,7 +92,10 @@ describe("median and range of a sync in Chromium", { concurrency: true }, () => 
       // Chromium follows Alt-Svc only with a public certificate authority.
       const options =
         process.env.CIREDA_HTTP3 === "true"
-          ? [...LAUNCH_OPTIONS.args.filter((option) => option !== "--disable-quic"), `--origin-to-force-quic-on=${host}:${TABLET_URL.port}`]
+          ? [
+              ...LAUNCH_OPTIONS.args.filter((option) => option !== "--disable-quic"),
+              `--origin-to-force-quic-on=${host}:${TABLET_URL.port}`,
+            ]
           : LAUNCH_OPTIONS.args;
       const browser = await chromium.launch({
         ...LAUNCH_OPTIONS,

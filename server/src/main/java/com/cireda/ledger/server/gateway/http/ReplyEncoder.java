@@ -23,6 +23,11 @@ final class ReplyEncoder {
 
   private static final int MAX_POOLED_BYTES = 1 << 20;
 
+  /**
+   * A fifth fewer bytes than level 1, for three times its CPU time (journal/incremental-sync.md).
+   */
+  private static final int LARGE_DOWNLOAD_LEVEL = 7;
+
   /** A reply with its final body. */
   @SuppressWarnings("ArrayRecordComponent") // The array is passed to the socket without a copy.
   record Encoded(Reply reply, ContentCoding coding, byte[] body) {}
@@ -83,6 +88,10 @@ final class ReplyEncoder {
     }
 
     private byte[] compressZstdBlocks() {
+      if (plain.size() > MAX_POOLED_BYTES) {
+        // This workspace is not used again.
+        zstd.setLevel(LARGE_DOWNLOAD_LEVEL).setMinMatch(0);
+      }
       var output = new OutputBuffer(plain.size() / 4);
       for (int offset = 0; offset < plain.size(); offset += INCREMENTAL_BLOCK_BYTES) {
         int length = Math.min(INCREMENTAL_BLOCK_BYTES, plain.size() - offset);

@@ -22,4 +22,27 @@ class ConnectionLimiterTest {
     channels.forEach(EmbeddedChannel::runPendingTasks);
     assertThat(channels).map(EmbeddedChannel::isOpen).containsExactly(true, false, true, true);
   }
+
+  @Test
+  void aConnectionIsBusyUntilItsLastRequestEnds() {
+    var limiter = new ConnectionLimiter(1);
+    List<EmbeddedChannel> channels =
+        Stream.generate(() -> new EmbeddedChannel(new ChannelInboundHandlerAdapter()))
+            .limit(3)
+            .toList();
+    EmbeddedChannel shared = channels.getFirst();
+    limiter.addConnection(shared);
+    limiter.markBusy(shared);
+    limiter.markBusy(shared);
+
+    limiter.markIdle(shared);
+    limiter.addConnection(channels.get(1));
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+    assertThat(channels).map(EmbeddedChannel::isOpen).containsExactly(true, false, true);
+
+    limiter.markIdle(shared);
+    limiter.addConnection(channels.get(2));
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+    assertThat(channels).map(EmbeddedChannel::isOpen).containsExactly(false, false, true);
+  }
 }

@@ -1,0 +1,54 @@
+package com.cireda.ledger.client;
+
+import static com.cireda.ledger.client.StubGateways.sendJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.client.transport.TransportOptions;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NewsPollTest {
+  @Test
+  void onePollThatFailsDelaysNewsByLessThanHalfOfTheLongestBackOff(@TempDir Path directory)
+      throws Exception {
+    Set<String> failedPaths = ConcurrentHashMap.newKeySet();
+    try (var stubs = new StubGateways(directory)) {
+      URI gateway =
+          stubs.startGateway((request, _) -> {
+            if (failedPaths.add(request.path())) {
+              var _ = request.connection().close();
+            } else {
+              sendJson(request, 200, Map.of("news", true));
+            }
+          });
+      try (var transport =
+              new Transport(
+                  TransportOptions.of(List.of(gateway), stubs.caFile).withConnections(false, 1));
+          var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        List<Callable<Boolean>> polls =
+            IntStream.range(0, 20)
+                .<Callable<Boolean>>mapToObj(index ->
+                    () ->
+                        new DeviceClient(transport, "d-" + index, "token")
+                            .awaitNews(Instant.EPOCH, Duration.ofSeconds(15)))
+                .toList();
+
+        assertThat(threads.invokeAll(polls)).map(Future::resultNow).containsOnly(true);
+      }
+    }
+    assertThat(failedPaths).hasSize(20);
+  }
+}
