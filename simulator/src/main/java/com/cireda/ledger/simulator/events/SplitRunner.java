@@ -61,16 +61,15 @@ final class SplitRunner implements EventRunner {
                 memberId + "-target",
                 "Different people"));
     recordDuration("correctedMs", startNanos, meter);
-    JsonNode trace = context.admin().get(tracePath);
+    List<JsonNode> trace = readPages(tracePath);
     recordDuration("correctedAndTracedMs", startNanos, meter);
-    expectCount("factCount", settings.factCount(), trace.path("facts").size(), meter);
+    expectCount("factCount", settings.factCount(), countItems(trace, "facts"), meter);
     expectCount(
         "versionCount",
         settings.versionCount(),
-        trace.path("recommendationVersions").size(),
+        countItems(trace, "recommendationVersions"),
         meter);
-    expectCount(
-        "deviceCount", settings.deviceCount(), trace.path("uncorrectedDevices").size(), meter);
+    expectCount("deviceCount", settings.deviceCount(), countUncorrectedDevices(trace), meter);
 
     Measurement reconnection = syncDevices();
     expectCount(
@@ -80,13 +79,29 @@ final class SplitRunner implements EventRunner {
         meter);
     expectCount("recallCount", devices.size(), reconnection.getCount("sync.recalls"), meter);
     syncDevices(); // Confirms the recalls.
-    expectCount(
-        "uncorrectedDeviceCount",
-        0,
-        context.admin().get(tracePath).path("uncorrectedDevices").size(),
-        meter);
+    expectCount("uncorrectedDeviceCount", 0, countUncorrectedDevices(readPages(tracePath)), meter);
     MemberReader.readMember(context.admin(), memberId);
     MemberReader.readMember(context.admin(), memberId + "-target");
+  }
+
+  private List<JsonNode> readPages(String firstPath) {
+    var pages = new ArrayList<JsonNode>();
+    for (String path = firstPath; path != null; path = pages.getLast().path("next").textValue()) {
+      pages.add(context.admin().get(path));
+    }
+    return pages;
+  }
+
+  private static long countItems(List<JsonNode> pages, String field) {
+    return pages.stream().mapToLong(page -> page.path(field).size()).sum();
+  }
+
+  /** A device is listed on each page that has one of its packages. */
+  private static long countUncorrectedDevices(List<JsonNode> pages) {
+    return pages.stream()
+        .flatMap(page -> page.path("uncorrectedDevices").valueStream())
+        .distinct()
+        .count();
   }
 
   private Measurement syncDevices() throws IOException, InterruptedException {
