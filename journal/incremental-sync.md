@@ -61,9 +61,51 @@ The first sync after a change stores its lists.
 | **A long poll with a cursor; each gateway scans an index twice a second** | Any gateway can answer, and a reconnection needs no sync. |
 
 In a second reduced `online` run with merges and splits, 29 critical alerts reached their tablets a median of 140 ms after their newest fact, and the checker found no violation.
-The slowest took 25 s. I did not find why. A merge or split makes a new version from older facts, which this measure would count as delay; a failed poll also waits up to 30 s.
+The slowest took 25 s. There were two candidates: a merge or split makes a new version from older facts, which this measure counted as delay, and a failed poll waited up to 30 s.
 
-HTTP/3 was not built.
+A third run, with three merges a second, logged each alert that took over 5 s. All belonged to a member that had just been merged or split, or was new to the tablet. The other 271 had a p99 of 2.7 s
+on a saturated machine. The 25 s run left no such log, so this is the likely cause, not a proven one. The measure now omits those members. The first retry of a poll now waits up to 4 s, since
+the 30 s could break the goal too.
+
+`online` with 40,000 tablets on four nodes and 32 CPUs, 150 s, 20M facts, no violation: idle bodies of 567 and 354 bytes, 44 bytes stored, and 68 alerts with a p99 of 863 ms. The syncs' median was 6.8 ms
+and their p90 2 s, with the generator as late. All tablets had connected at the start of the timed part, so the scenario now has a warm-up.
+
+[HTTP/3](http3.md) has its own entry.
+
+## The fourth round trip
+
+With charts, the median was 1.16 to 1.3 times the minimum. A packet trace showed why: each TLS record of 4,000 bytes was flushed by itself, so a reply of 12.5 KB took 11 packets, and TCP's initial window
+counts 10 packets of any size. One flush fills them. The real server and client with a stub route, 300 syncs per class, medians in ms:
+
+| Class | Minimum | Before | After |
+|---|---|---|---|
+| `lte` | 173 | 231 | 180 |
+| `weak` | 569 | 695 | 587 |
+| `rural` | 1,664 | 1,931 | 1,726 |
+| `edge` | 6,550 | 6,966 | 6,847 |
+
+A reply of over about 13.7 KB still needs the fourth round trip. So does the varied population's, at 21 KB, which no zstd level brought below 20.6 KB.
+
+A first full run of `field` showed 1.56 times the minimum on `edge`. It ran at a fifth of the scale and the full rate, so each tablet was due every 5.3 s, and its syncs of 6.2 s waited for each other.
+
+## The on-call download
+
+250 members with charts on `edge`; 43 tablets without a drop and 53 with one every 30 s; one run each. Packet bytes are those of both directions, with headers and lost packets.
+
+| Build | Body, KB | Packets, no drop | Packets with drops | Against the body | Median with drops, s |
+|---|---|---|---|---|---|
+| A send buffer of 48 KiB | 334 | 384 | 468 | 1.40 | 60 |
+| The send buffer follows the link (7a3b45fa), at 1.5 or 2 round trips | 334 | 383, 385 | 463, 463 | 1.39 | 59 |
+| The client's receive buffer follows it (the same commit), at 1.1 or 1.5 | 335 | 420, 427 | 510, 510 | 1.52 | 84 |
+| **zstd level 7 above 1 MiB** | 304 | 349 | 440 | 1.45 | 56 |
+
+The goal of 1.3 is met for the bodies (1.07) and against an undropped download (1.26), but not for packets against the body. Headers, acknowledgements and losses make that 1.15 before any drop.
+A drop costs about 45 KB in flight, 20 KB of repeated content and lost compression context, and 11 KB for the handshake and the request.
+
+I expected a smaller buffer to remove most of the 45 KB. I assume that the send buffer failed because the kernel checks it only between segments of up to 64 KB, and the receive buffer because the kernel drops what it
+has already advertised room for; neither was traced. Even with only one round trip in flight, the ratio would be about 1.32.
+
+On the varied population, level 7 shrank a download from 613 to 496 KB for 35 ms instead of 13. Level 9 gave 481 KB for 40 ms, and level 3 554 KB for 13 ms. A normal reply stays at level 1: level 7 saved 8% for 1.1 ms.
 
 ## What failed
 
