@@ -1,6 +1,7 @@
 package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Table;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +44,19 @@ final class RecordKeys {
 
   /** Requires the commit lock, from before this call until {@code writes} are committed. */
   void addKeys(List<Write> writes) {
-    addKeys(writes, complete);
-    addKeys(writes, incomplete);
+    var keys = new ArrayList<byte[]>();
+    for (Write write : writes) {
+      if (write.key()[0] == Table.RECORDS.getId()) {
+        keys.add(write.key());
+      }
+    }
+    addKeys(keys, complete);
+    addKeys(keys, incomplete);
   }
 
-  private static void addKeys(List<Write> writes, @Nullable KeyFilter filter) {
-    for (int index = 0; filter != null && index < writes.size(); index++) {
-      byte[] key = writes.get(index).key();
-      if (key[0] == Table.RECORDS.getId()) {
-        filter.addKey(key);
-      }
+  private static void addKeys(List<byte[]> keys, @Nullable KeyFilter filter) {
+    if (filter != null && !keys.isEmpty()) {
+      filter.addKeys(keys);
     }
   }
 

@@ -31,6 +31,7 @@ final class WriteRing {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int BYTES_PER_BUCKET = 128;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int TABLE_COUNT = Byte.MAX_VALUE + 1;
 
   private final byte[] data;
@@ -40,6 +41,10 @@ final class WriteRing {
 
   /** Where the writes ended before the latest wrap-around. */
   private volatile int wrapIndex;
+
+  /** Stored so that the compiler keeps the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   /** The offsets from {@code start} up to, but without, {@code end}. */
   record Range(long start, long end) {}
@@ -57,14 +62,19 @@ final class WriteRing {
 
   /** Adds {@code writes}, for which there must be space, at {@code end}; returns the new end. */
   long addWrites(long end, List<Write> writes) {
-    long offset = findContiguousOffset(end, measureBytes(writes));
+    long byteCount = measureBytes(writes);
+    long offset = findContiguousOffset(end, byteCount);
     int index = toIndex(offset);
     if (index == 0) {
       wrapIndex = toIndex(end - 1) + 1;
     }
-    for (Write write : writes) {
+    int[] buckets = new int[writes.size()];
+    Arrays.setAll(buckets, number -> findBucket(writes.get(number).key()));
+    prefetchTargets(buckets, index, index + (int) byteCount);
+    for (int number = 0; number < buckets.length; number++) {
+      Write write = writes.get(number);
       byte[] key = write.key();
-      int bucket = findBucket(key);
+      int bucket = buckets[number];
       WriteRecords.putWrite(data, index, write);
       LONGS.set(data, index + PREVIOUS_IN_BUCKET, lastByBucket.getPlain(bucket));
       LONGS.set(data, index + PREVIOUS_IN_TABLE, lastByTable.getPlain(key[0]));
@@ -74,6 +84,18 @@ final class WriteRing {
       index += WriteRecords.measureBytes(write);
     }
     return offset;
+  }
+
+  /** These loads overlap, whereas each write would wait for its own. */
+  private void prefetchTargets(int[] buckets, int startIndex, int endIndex) {
+    long sum = 0;
+    for (int bucket : buckets) {
+      sum += lastByBucket.getPlain(bucket);
+    }
+    for (int index = startIndex; index < endIndex; index += CACHE_LINE_BYTES) {
+      sum += data[index];
+    }
+    prefetchedSum = sum;
   }
 
   /** Lets later writes overwrite those before {@code offset}. */

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -48,6 +49,10 @@ final class Dependencies {
 
   private int entryCount;
   private byte[] unreadKey = Keys.FIRST;
+
+  /** Stored so that the compiler keeps the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   Dependencies(KeyValueReader reader, long maxBytes) {
     this.reader = reader;
@@ -100,6 +105,16 @@ final class Dependencies {
       }
     }
     return false;
+  }
+
+  /** Loads the entries of {@code groups} into the CPU's cache, with overlapping misses. */
+  void prefetchEntries(List<HolderFacts> groups) {
+    int[] firstProbes = new int[groups.size()];
+    Arrays.setAll(
+        firstProbes, index -> findFirstProbe(hashMemberId(groups.get(index).getHolder())));
+    for (int first : firstProbes) {
+      prefetchedSum += entries[first] + entries[(first + 2 * ENTRY_LENGTH) % entries.length];
+    }
   }
 
   private boolean mayBeRelevant(String memberId, long relevantBits, int idHash) {
@@ -195,7 +210,7 @@ final class Dependencies {
 
   /** Returns the index of the entry with {@code hash}, of an empty one, or of one to evict. */
   private int findEntry(long hash) {
-    int first = Keys.getSlot(Long.hashCode(hash), entries.length / ENTRY_LENGTH) * ENTRY_LENGTH;
+    int first = findFirstProbe(hash);
     for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
       int entry = (first + probe * ENTRY_LENGTH) % entries.length;
       if (entries[entry] == hash || entries[entry] == 0) {
@@ -203,6 +218,10 @@ final class Dependencies {
       }
     }
     return first;
+  }
+
+  private int findFirstProbe(long hash) {
+    return Keys.getSlot(Long.hashCode(hash), entries.length / ENTRY_LENGTH) * ENTRY_LENGTH;
   }
 
   /** Never zero. Two of a partition's 40,000 members collide with a probability of 1e-10. */

@@ -73,6 +73,7 @@ public final class Partition {
       KeyValueWriter transaction) {
     var writer = new RecentRowLoader(reader, transaction, store.getHeads(), recentRows);
     ApplyContext context = createContext(catalog, systemTime, writer);
+    pending.prefetchDependencies(slice.getFactsList());
     charts.applyFacts(catalog, slice, context);
     MessageArchive.addMessages(slice.getArchivedList(), reader, context);
     DependencyRows.applySlice(slice, writer);

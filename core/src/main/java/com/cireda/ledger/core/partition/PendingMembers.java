@@ -77,6 +77,11 @@ public final class PendingMembers {
     return false;
   }
 
+  /** Speeds up {@link #recordFacts} for {@code groups}. */
+  void prefetchDependencies(List<HolderFacts> groups) {
+    dependencies.prefetchEntries(groups);
+  }
+
   void recordEvaluation(String memberId, Evaluation evaluation) {
     dependencies.recordEvaluation(memberId, evaluation);
   }
