@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 
 /**
  * Builds a write batch in RocksDB's serialized form, which is also the record format of its
@@ -21,26 +20,35 @@ final class BatchEncoder {
 
   private static final int MAX_VARINT_BYTES = 5;
 
+  /** A tag, a column family and two lengths. */
+  private static final int MAX_WRITE_OVERHEAD_BYTES = 1 + 3 * MAX_VARINT_BYTES;
+
   private BatchEncoder() {}
 
   /**
-   * Returns a batch with the effect of {@code data}, which holds {@link WriteRecords}: one write
-   * per key, in key order.
+   * Returns a batch with the effect of {@code records}: one write per key, in key order. Reorders
+   * their indexes.
    */
-  static byte[] encodeBatch(byte[] data, StoreState state, int factsFamilyId) {
-    int[] writes =
-        IntStream.iterate(
-                0,
-                index -> index < data.length,
-                index ->
-                    WriteRecords.getValueStart(data, index)
-                        + WriteRecords.getValueLength(data, index))
-            .toArray();
+  static byte[] encodeBatch(WriteRecords records, StoreState state, int factsFamilyId) {
+    byte[] data = records.data();
+    int[] writes = records.indexes();
+    int byteCount = 0;
+    for (int write : writes) {
+      byteCount +=
+          MAX_WRITE_OVERHEAD_BYTES
+              + WriteRecords.getKeyLength(data, write)
+              + WriteRecords.getValueLength(data, write);
+    }
     KeySorter.sortByKey(data, writes);
     byte[] encodedState = state.encode();
-    // A record's header is longer than its encoding in the batch.
+    // The remainder is for the state's write and the padding.
     byte[] batch =
-        new byte[HEADER_BYTES + WriteRecords.HEADER_BYTES + encodedState.length + data.length];
+        new byte
+            [HEADER_BYTES
+                + byteCount
+                + 2 * MAX_WRITE_OVERHEAD_BYTES
+                + StoreKeys.STATE.length
+                + encodedState.length];
     var output = CodedOutputStream.newInstance(batch, HEADER_BYTES, batch.length - HEADER_BYTES);
     int keyCount = 1;
     try {

@@ -32,12 +32,12 @@ final class CompactionThreads implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("store-merge-", 0).daemon().factory());
 
-  CompactionThreads(int lateThreadCount, BackgroundRunner background) {
+  CompactionThreads(int lateThreadCount, Runnable priorityLowerer) {
     var urgencies = new ArrayList<>(List.of(Urgency.OVERDUE, Urgency.DUE));
     urgencies.addAll(Collections.nCopies(lateThreadCount, Urgency.LATE));
     for (Urgency minUrgency : urgencies) {
       threads.execute(() -> {
-        background.lowerThreadPriority();
+        priorityLowerer.run();
         runMerges(minUrgency);
       });
     }

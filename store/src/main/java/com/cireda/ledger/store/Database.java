@@ -276,8 +276,8 @@ final class Database implements AutoCloseable {
     });
   }
 
-  /** Encodes {@link WriteRecords}, and the state after them, for {@link #writeBatch}. */
-  byte[] encodeBatch(byte[] records, StoreState state) {
+  /** Encodes {@code records}, and the state after them, for {@link #writeBatch}. */
+  byte[] encodeBatch(WriteRecords records, StoreState state) {
     return BatchEncoder.encodeBatch(records, state, factsFamilyId);
   }
 

@@ -64,7 +64,6 @@ public final class StorageEngine implements AutoCloseable {
 
   private final int ringBytes;
   private final ExecutorService drainThreads;
-  private final BackgroundRunner background;
   private final long memoryBudgetBytes;
   private final Cache blockCache;
   private final Cache bufferCharges;
@@ -79,19 +78,17 @@ public final class StorageEngine implements AutoCloseable {
    * memory in the arena of the thread that loaded it (journal/storage-layout.md).
    *
    * @param maxStoreCount the open stores among which a share of the heap is divided
-   * @param background runs the drains of commits to RocksDB. The threads that compact inherit the
-   *     scheduling policy of its first task.
+   * @param priorityLowerer runs first on each thread that drains, flushes or merges
    * @param libraryDirectory receives the native library, of which a killed process would otherwise
    *     leave one copy per start in the temporary directory
    */
   public StorageEngine(
-      long memoryBudgetBytes, int maxStoreCount, BackgroundRunner background, Path libraryDirectory)
+      long memoryBudgetBytes, int maxStoreCount, Runnable priorityLowerer, Path libraryDirectory)
       throws IOException {
     NativeLibraryLoader.getInstance()
         .loadLibrary(Files.createDirectories(libraryDirectory).toString());
     RocksDB.loadLibrary();
     this.memoryBudgetBytes = memoryBudgetBytes;
-    this.background = background;
     blockCache = new HyperClockCache(memoryBudgetBytes / 4, 0, -1, false);
     // The Java API requires a cache to charge the buffers to. This one holds only those charges.
     bufferCharges = new LRUCache(memoryBudgetBytes / 2);
@@ -116,7 +113,7 @@ public final class StorageEngine implements AutoCloseable {
             threadCount,
             task ->
                 factory.newThread(() -> {
-                  background.lowerThreadPriority();
+                  priorityLowerer.run();
                   task.run();
                 }));
     // The threads that flush inherit the priority of the one that starts them.
@@ -124,7 +121,7 @@ public final class StorageEngine implements AutoCloseable {
             () -> Env.getDefault().setBackgroundThreads(Math.min(threadCount, 4), Priority.HIGH),
             drainThreads)
         .join();
-    compactionThreads = new CompactionThreads(threadCount, background);
+    compactionThreads = new CompactionThreads(threadCount, priorityLowerer);
   }
 
   /** Creates an empty store in {@code directory}, which must not contain one. */
@@ -178,13 +175,7 @@ public final class StorageEngine implements AutoCloseable {
       var compactor =
           new Compactor(opened, isCatalog ? CATALOG_MERGE_WIDTH : PARTITION_MERGE_WIDTH);
       var store =
-          new Store(
-              opened,
-              compactor,
-              compactionThreads.getAppendRate(),
-              ringBytes,
-              drainThreads,
-              background);
+          new Store(opened, compactor, compactionThreads.getAppendRate(), ringBytes, drainThreads);
       compactionThreads.addStore(store, compactor);
       return store;
     } catch (RocksDBException e) {

@@ -48,8 +48,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
       Compactor compactor,
       AppendRate appendRate,
       int bufferBytes,
-      Executor drainExecutor,
-      BackgroundRunner background) {
+      Executor drainExecutor) {
     this.database = database;
     this.compactor = compactor;
     this.appendRate = appendRate;
@@ -57,7 +56,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
       database.detectEdit();
       byte[] stored = database.get(StoreKeys.STATE);
       StoreState state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
-      buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor, background);
+      buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor);
       recordKeys = new RecordKeys(database, buffer, this, bufferBytes);
       openedCommitIndex = state.commitIndex();
       flushedIndex.set(state.position().index());

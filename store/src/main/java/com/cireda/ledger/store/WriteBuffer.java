@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * its writes to a ring. A background thread drains the ring in large sorted batches, which cost
  * RocksDB a fraction of small random ones and delay no sync (journal/storage-layout.md).
  *
- * <p>One thread at a time commits. Readers take no lock, and a drain sorts without one, because
- * either may run at low priority (journal/storage-engine.md).
+ * <p>One thread at a time commits. Readers take no lock, because they and the drains may run at low
+ * priority (journal/storage-engine.md).
  */
 final class WriteBuffer {
   /** The end of the latest commit in the ring, and the state after it. */
@@ -34,13 +34,8 @@ final class WriteBuffer {
    */
   private record Tail(long sequence, long start, long nextStart) {}
 
-  /** The writes from {@code from} to {@code to}; null if another batch has taken them. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Batch(Tail from, Head to, byte @Nullable [] writes) {}
-
   private final Database database;
   private final Executor drainExecutor;
-  private final BackgroundRunner background;
   private final WriteRing ring;
   private final long drainThresholdBytes;
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -48,15 +43,9 @@ final class WriteBuffer {
   private volatile Tail tail;
   private StoreState drainedState;
 
-  WriteBuffer(
-      Database database,
-      StoreState state,
-      int byteCount,
-      Executor drainExecutor,
-      BackgroundRunner background) {
+  WriteBuffer(Database database, StoreState state, int byteCount, Executor drainExecutor) {
     this.database = database;
     this.drainExecutor = drainExecutor;
-    this.background = background;
     ring = new WriteRing(byteCount);
     // Partitions fill at the same rate, so equal thresholds would drain them all at once.
     drainThresholdBytes = ThreadLocalRandom.current().nextLong(byteCount / 3, byteCount / 2);
@@ -91,19 +80,15 @@ final class WriteBuffer {
 
   /** Writes every completed commit to the database. */
   synchronized void drainToDatabase() {
-    if (head.end() > tail.start() || !head.state().equals(drainedState)) {
-      writeBatch(collectBatch());
+    Head last = head;
+    if (last.end() > tail.start() || !last.state().equals(drainedState)) {
+      writeBatch(ring.listRecords(new Range(tail.start(), last.end())), last);
     }
   }
 
-  /** Only the write holds the lock that a commit to a full ring needs. */
   private void drainInBackground() {
     try {
-      Batch batch = background.runTask(this::collectBatch);
-      // Beside writeThrough, an empty range can have the previous commit's state.
-      if (batch.to().end() > batch.from().start()) {
-        var _ = writeBatch(batch);
-      }
+      drainToDatabase();
       drainScheduled.set(false);
     } catch (StoreException _) {
       // The database has recorded the failure, and a commit that finds the ring full throws it.
@@ -113,30 +98,19 @@ final class WriteBuffer {
   /** Bypasses the ring, which is empty, for a commit that does not fit into it. */
   private synchronized void writeThrough(List<Write> writes, StoreState state) {
     var next = new Head(head.end(), state);
+    byte[] data = WriteRecords.encodeWrites(writes);
     writeBatch(
-        new Batch(tail, next, database.encodeBatch(WriteRecords.encodeWrites(writes), state)));
+        new WriteRecords(data, WriteRecords.streamIndexes(data, 0, data.length).toArray()), next);
     head = next;
   }
 
-  private Batch collectBatch() {
-    Tail from = tail;
-    Head to = head;
-    byte[] records = ring.copyRange(new Range(from.start(), to.end()));
-    return new Batch(from, to, records == null ? null : database.encodeBatch(records, to.state()));
-  }
-
-  /** Returns false, and writes nothing, if another batch was written after this one was begun. */
-  private synchronized boolean writeBatch(Batch batch) {
-    if (batch.writes() == null || batch.from().sequence() != tail.sequence()) {
-      return false;
-    }
-    long end = batch.to().end();
-    tail = new Tail(tail.sequence(), tail.start(), end);
-    database.writeBatch(batch.writes());
-    tail = new Tail(database.getSequence(), end, end);
-    drainedState = batch.to().state();
-    ring.releaseBefore(end);
-    return true;
+  private void writeBatch(WriteRecords records, Head last) {
+    byte[] batch = database.encodeBatch(records, last.state());
+    tail = new Tail(tail.sequence(), tail.start(), last.end());
+    database.writeBatch(batch);
+    tail = new Tail(database.getSequence(), last.end(), last.end());
+    drainedState = last.state();
+    ring.releaseBefore(last.end());
   }
 
   byte @Nullable [] get(byte[] key) {

@@ -5,9 +5,15 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** The layout of writes that follow each other in a byte array: a header, the key and the value. */
-final class WriteRecords {
+/**
+ * Writes in a byte array, each as a header, the key and the value.
+ *
+ * @param indexes where they start, in the order of their commits
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record WriteRecords(byte[] data, int[] indexes) {
   /** The header starts with the two links of a {@link WriteRing}. */
   static final int PREVIOUS_IN_BUCKET = 0;
 
@@ -20,7 +26,13 @@ final class WriteRecords {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private WriteRecords() {}
+  /** Returns the indexes of the adjacent writes from {@code start} up to {@code end}. */
+  static IntStream streamIndexes(byte[] data, int start, int end) {
+    return IntStream.iterate(
+        start,
+        index -> index < end,
+        index -> getValueStart(data, index) + getValueLength(data, index));
+  }
 
   static int measureBytes(Write write) {
     return HEADER_BYTES + write.key().length + write.value().length;

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Recent writes in one circular array, addressed by offsets that only grow. Each write links to the
@@ -135,19 +135,18 @@ final class WriteRing {
     return writes;
   }
 
-  /** Returns the range as {@link WriteRecords}, or null if it has been released. */
-  byte @Nullable [] copyRange(Range range) {
+  /** Returns a view of the writes in {@code range}, which is valid until that is released. */
+  WriteRecords listRecords(Range range) {
     int start = toIndex(range.start());
     long length = range.end() - range.start();
     int firstEnd = start + length > data.length ? wrapIndex : start + (int) length;
-    if (range.start() < releasedOffset) {
-      return null;
-    }
     int wrappedBytes = (int) Math.max(0, start + length - data.length);
-    byte[] copy = Arrays.copyOfRange(data, start, firstEnd + wrappedBytes);
-    System.arraycopy(data, 0, copy, firstEnd - start, wrappedBytes);
-    VarHandle.acquireFence();
-    return range.start() < releasedOffset ? null : copy;
+    return new WriteRecords(
+        data,
+        IntStream.concat(
+                WriteRecords.streamIndexes(data, start, firstEnd),
+                WriteRecords.streamIndexes(data, 0, wrappedBytes))
+            .toArray());
   }
 
   private interface Visitor {

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +24,7 @@ class RecentHistoryScanTest {
   void visitsEachIdFromItsLatestRowAcrossFlushesAndMerges(@TempDir Path directory)
       throws IOException {
     Path path = directory.resolve("store");
-    try (var engine = new StorageEngine(64 << 20, 1, Supplier::get, directory)) {
+    try (var engine = new StorageEngine(64 << 20, 1, () -> {}, directory)) {
       engine.createStore(path).close();
       for (int round = 0; round < 6; round++) {
         try (Store store = engine.openStore(path)) {

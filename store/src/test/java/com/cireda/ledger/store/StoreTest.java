@@ -23,10 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,7 +52,7 @@ class StoreTest {
   @BeforeEach
   void createStore() throws IOException {
     // With so many stores, each has the smallest ring.
-    engine = new StorageEngine(64 << 20, Integer.MAX_VALUE, Supplier::get, directory);
+    engine = new StorageEngine(64 << 20, Integer.MAX_VALUE, () -> {}, directory);
     store = engine.createStore(directory.resolve("store"));
   }
 
@@ -500,45 +497,6 @@ class StoreTest {
       }
     } while (!writer.isDone());
     writer.join();
-  }
-
-  @Test
-  void batchOfAStarvedDrainIsDiscardedAfterCommitsHaveDrainedTheRing() throws IOException {
-    var collected = new Semaphore(0);
-    var resumed = new Semaphore(0);
-    var taskCount = new AtomicInteger();
-    var starving =
-        new BackgroundRunner() {
-          @Override
-          public <T> T runTask(Supplier<T> task) {
-            T result = task.get();
-            // The first task starts the compaction threads.
-            if (taskCount.incrementAndGet() == 2) {
-              collected.release();
-              resumed.acquireUninterruptibly();
-            }
-            return result;
-          }
-        };
-    String value = "x".repeat(100);
-    var starvedEngine = new StorageEngine(64 << 20, Integer.MAX_VALUE, starving, directory);
-    try (starvedEngine;
-        Store starved = starvedEngine.createStore(directory.resolve("starved"))) {
-      int index = 0;
-      while (!collected.tryAcquire()) {
-        commitAppend(starved, ++index, value);
-      }
-      for (int count = 0; count < 1_000; count++) {
-        commitAppend(starved, ++index, value);
-      }
-      resumed.release();
-      // A later drain starts only after the starved one has ended.
-      while (taskCount.get() < 4) {
-        commitAppend(starved, ++index, value);
-      }
-
-      assertThat(starved.get(Table.CHARTS, KEY)).hasSize(index * value.length());
-    }
   }
 
   private static byte[] createKey(Random random) {

@@ -86,7 +86,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -167,7 +166,7 @@ final class FixtureCoverage {
   /** Returns the highest index that a store has applied. */
   long scanStores(Path directory) throws IOException {
     long appliedIndex = 0;
-    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, directory.resolve("lib"))) {
+    try (var engine = new StorageEngine(64 << 20, 64, () -> {}, directory.resolve("lib"))) {
       var stores = new StoreDirectory(directory, engine);
       for (int storeId = Replica.CATALOG_ID; storeId < Fixture.PARTITION_COUNT; storeId++) {
         try (Store store = stores.openStore(storeId)) {

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,7 +120,7 @@ class OperationsTest {
     cluster.stopNode("n1");
     StoreDirectory.deleteRecursively(storePath);
     Fixture.copyTree(earlierStore, storePath);
-    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, libraryDirectory);
+    try (var engine = new StorageEngine(64 << 20, 64, () -> {}, libraryDirectory);
         Store catalog = engine.openCatalogStore(getStorePath("n1", "catalog"));
         Store store = engine.openStore(storePath)) {
       var writes = new WriteSet();

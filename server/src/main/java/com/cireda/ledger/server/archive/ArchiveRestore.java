@@ -10,7 +10,7 @@ import com.cireda.ledger.server.replica.BackupReplay;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.server.scheduling.LowPriorityExecutor;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
@@ -50,7 +50,7 @@ public final class ArchiveRestore {
         new StorageEngine(
             MEMORY_BUDGET_BYTES,
             partitionCount,
-            new LowPriorityExecutor("store-sort-"),
+            PreemptibleThreads::lowerPriority,
             directory.resolve(DataDirectory.LIBRARY_DIRECTORY))) {
       tail =
           new ArchiveTail(

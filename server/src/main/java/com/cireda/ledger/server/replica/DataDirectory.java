@@ -3,7 +3,7 @@ package com.cireda.ledger.server.replica;
 import com.cireda.ledger.io.file.DirectoryLock;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.server.scheduling.LowPriorityExecutor;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +56,7 @@ public final class DataDirectory implements AutoCloseable {
     return new StorageEngine(
         (long) config.memoryBudgetMiB() << 20,
         config.partitionCount(),
-        new LowPriorityExecutor("store-sort-"),
+        PreemptibleThreads::lowerPriority,
         root.resolve(LIBRARY_DIRECTORY));
   }
 

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.scheduling;
 
-import com.cireda.ledger.store.BackgroundRunner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -11,7 +10,7 @@ import java.util.function.Supplier;
  * caller that must keep its own. Threads exist only while they are in use, so nothing needs
  * closing.
  */
-public final class LowPriorityExecutor implements BackgroundRunner {
+public final class LowPriorityExecutor {
   private final Executor threads;
 
   public LowPriorityExecutor(String threadNamePrefix) {
@@ -20,16 +19,10 @@ public final class LowPriorityExecutor implements BackgroundRunner {
             PreemptibleThreads.createLowPriorityFactory(threadNamePrefix));
   }
 
-  @Override
-  public void lowerThreadPriority() {
-    PreemptibleThreads.lowerPriority();
-  }
-
   /**
    * Returns the result of {@code task}, or throws what it threw. A virtual thread runs it itself,
    * because a thread of low priority must not wake one.
    */
-  @Override
   public <T> T runTask(Supplier<T> task) {
     return Thread.currentThread().isVirtual()
         ? task.get()

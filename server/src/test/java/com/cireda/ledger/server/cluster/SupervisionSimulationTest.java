@@ -35,7 +35,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -282,7 +281,7 @@ class SupervisionSimulationTest {
   }
 
   private void createTopology(int nodeCount) throws Exception {
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
+    engine = new StorageEngine(64 << 20, 64, () -> {}, directory);
     var topology =
         PlacementPlanner.planInitial(TestNodes.createAddresses(nodeCount, 3), Set.of(), 1);
     log.appendEntry(new byte[0], EntryControls.encode(topology.withVersion(1)));

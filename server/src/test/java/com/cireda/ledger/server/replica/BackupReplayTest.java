@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +34,7 @@ class BackupReplayTest {
 
   @Test
   void waitsForASlowImportAtTheHeadOfAFullQueue(@TempDir Path root) throws Exception {
-    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, root);
+    try (var engine = new StorageEngine(64 << 20, 64, () -> {}, root);
         ExecutorService applyThread = Executors.newSingleThreadExecutor()) {
       var directory = new StoreDirectory(root, engine);
       directory.openOrCreate(Replica.CATALOG_ID).close();

@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,7 @@ class PartialCopyTest {
 
   @BeforeEach
   void createDirectory(@TempDir Path root) throws IOException {
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, root);
+    engine = new StorageEngine(64 << 20, 64, () -> {}, root);
     directory = new StoreDirectory(root, engine);
   }
 

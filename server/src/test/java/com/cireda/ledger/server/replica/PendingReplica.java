@@ -11,7 +11,6 @@ import com.cireda.ledger.store.WriteSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** A replica of partition 0 that applies no entry, and in which one member is pending. */
 public final class PendingReplica implements AutoCloseable {
@@ -20,7 +19,7 @@ public final class PendingReplica implements AutoCloseable {
   private final PartitionReplica replica;
 
   public PendingReplica(Path root, String memberId) throws IOException {
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, root);
+    engine = new StorageEngine(64 << 20, 64, () -> {}, root);
     var directory = new StoreDirectory(root, engine);
     catalog = new CatalogReplica(directory.openOrCreate(-1), 1, RuleBundles::compile);
     Store store = directory.openOrCreate(0);

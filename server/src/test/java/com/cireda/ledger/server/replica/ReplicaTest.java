@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +47,7 @@ class ReplicaTest {
 
   @BeforeEach
   void openReplicas(@TempDir Path root) throws IOException {
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, root);
+    engine = new StorageEngine(64 << 20, 64, () -> {}, root);
     var directory = new StoreDirectory(root, engine);
     var context =
         new ApplyContext(

@@ -43,7 +43,7 @@ class ScrubberTest {
 
   @BeforeEach
   void createReplicas(@TempDir Path directory) throws IOException {
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
+    engine = new StorageEngine(64 << 20, 64, () -> {}, directory);
     for (int node = 0; node < NODE_COUNT; node++) {
       stores.add(engine.createStore(directory.resolve("n" + node)));
     }

@@ -44,7 +44,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -98,7 +97,7 @@ class HttpsServerTest {
           return Reply.ofJson(json -> json.put("text", text));
         };
     StoreException storeFailure;
-    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, directory)) {
+    try (var engine = new StorageEngine(64 << 20, 64, () -> {}, directory)) {
       storeFailure = assertThrows(StoreException.class, () -> engine.openStore(directory));
     }
     List<Route> routes =
