@@ -47,6 +47,19 @@ A fact took 57 bytes in one checked `storm` at 4% of the population, against a g
 They had become 1.3 times slower than in 0.3.0 (8.1 s against 6.2 for 15,000, one run each). Of 413 µs a patient, 21 were scans for the start of an engine version, which is now cached,
 and 42 a search of all undrained dependencies, which are now hashed by their target. A patient then took 309 µs and the import 6.9 s, against 293 µs in 0.3.0.
 
+## Cache misses in apply
+
+A slice of a backfill has 16 rows, and each missed the CPU's caches several times in a row. Apply now loads a slice's targets first, so that the misses overlap.
+One node switched between the variants every 250 ms during a backfill of a million rows; each has over 10,000 slices.
+
+| Loaded first | Median µs a slice |
+|---|---|
+| Nothing | 19 |
+| The members' dependencies | 17 |
+| The ring's buckets and free space | 16 |
+| The words of the directory's filter | 18 |
+| **All three** | 14 |
+
 ## Bytes per fact
 
 One partition's 149,000 facts, half of them claims, rewritten as one file. Each row adds to the one above.

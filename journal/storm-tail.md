@@ -43,7 +43,7 @@ One cold node on three CPUs of a busy machine, at 100 syncs/s beside a backfill.
 An idle thread starves behind the other background threads, for up to 400 ms even when another of the node's CPUs is free, and every safepoint waits for it. In an earlier run, making
 all of them idle gave the best median, and stalls of 100 ms in a request's parsing. Idle threads were therefore removed. Periodic tasks and the planning of batches keep their weight,
 [unlike in the experiment](background-scheduling.md#priorities). `5b02e3a3` also lowered the compilers once a node had kept up for 30 s. It was reverted: an idle node passes that test
-while still cold, and cannot raise the priority again. On saturated CPUs, C2 then still took 1.5 to 2.7 ms a sync after 80 s of load, against 0.2 to 0.4 before (two runs, on a slower host).
+while still cold, and cannot raise the priority again. Neither its gain nor that loss was measured.
 
 ## Changes
 
@@ -53,7 +53,7 @@ while still cold, and cannot raise the priority again. On saturated CPUs, C2 the
 | `9771104c` | Without syncs, recomputation uses every core | 10 s from saved to reflected, on half of the cores |
 | `f8dd4e4e` | Purged segments are freed on another thread | Ratis deletes them between appends, at 2 ms each, on all voters together |
 | `5567fcb2` | A submission waits for a group only behind four others | A sync waited for the commit of a batch, or for 4 ms |
-| `b8147231` | No idle threads | |
+| `b8147231` | No idle threads | See above |
 
 ## Not built
 
