@@ -51,3 +51,4 @@ standard population, on a busy machine. The period changed every 5 s within one 
 Ticks alone were not enough: the leader replicated the first entries of a round while the rest arrived, with about 120 wake-ups per round.
 It now holds the first entry for 2 ms, and readers wake once per commit. At 10 ms the same threads took 825 to 880 µs before these two changes,
 in a separate run at 1,300/s. Longer periods would use up the 100 ms limit. The threshold was 900 entries/s at first, which a storm's backfill reached.
+Rounds now start at 1,400 and end at 1,100, because by our estimate a faster backfill and its recomputation bring a storm to 1,100 in bursts. That was not measured.

@@ -14,6 +14,9 @@ public final class RoundClock {
   /** Below this rate of the whole log, waiting would cost more latency than it saves. */
   private static final int BUSY_ENTRIES_PER_SECOND = 1100;
 
+  /** Rounds start only at this rate, which the bursts of a backfill beside a storm stay below. */
+  private static final int START_ENTRIES_PER_SECOND = 1400;
+
   /** With more gateways, a round holds too few of each one's syncs to pay for its wait. */
   private static final int MAX_NODE_COUNT = 6;
 
@@ -37,7 +40,7 @@ public final class RoundClock {
       long entryCount = Math.max(0, committedIndex - sampleStartIndex);
       long rate = TimeUnit.SECONDS.toNanos(entryCount) / (nowNanos - sampleStartNanos);
       periodNanos =
-          nodeCount > MAX_NODE_COUNT
+          nodeCount > MAX_NODE_COUNT || (!isBusy() && rate < START_ENTRIES_PER_SECOND)
               ? 0
               : Math.min(
                   MIN_PERIOD_NANOS * Long.highestOneBit(rate / BUSY_ENTRIES_PER_SECOND),
