@@ -9,4 +9,7 @@ from finding it, and repeats in one order stored it twice. Two draws of one pati
 Two draws get separate ids when the first row or the scan reaches their number. A FHIR resource keeps its id, because rows without an instance could not find another, and the
 directory records that the two patients do not withdraw each other. The scan judges a withdrawn record by its first withdrawal.
 
+The scan had also ignored one patient's draws that were more than 14 hours apart, so a standing order of 0.2.0 kept only its last result until it was imported again.
+They are now restored too, without an item if there are three or more and none was changed.
+
 **Test:** `LossAfterUpgradeTest`, with every order of the scan, repeats, corrections and a deletion.

@@ -64,6 +64,36 @@ class LossAfterUpgradeTest {
   }
 
   @Test
+  void aDrawThatTheCorrectionOfAnEarlierOneReplacedIsRestored() {
+    ingestFacts(
+        createResult("OBX/1/", computeRevision(-3), 4.2, 0),
+        createResult("OBX/1/", computeRevision(-2), 6.8, 48),
+        createResult("OBX/1/", computeRevision(-1) + 1, 4.3, 0));
+
+    assertUpgradeResult(List.of(4.3, 6.8), "another time and value");
+  }
+
+  @Test
+  void theResultsOfAStandingOrderAreRestoredWithoutAnItem() {
+    for (int day = 0; day < 4; day++) {
+      ingestFacts(createResult("OBX/1/", computeRevision(day - 5), 70 + day % 2, 24 * day));
+    }
+    BundleUpgradeTest.upgradeCluster(scenario);
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var transactions = new Transactions(gateway, null);
+    var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+
+    new EarlierLosses(gateway).flagNextMembers();
+
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    assertThat(IdentityLedger.listEffective(snapshot, "a"))
+        .map(Fact::getValue)
+        .containsExactlyInAnyOrder(70.0, 71.0, 70.0, 71.0);
+    assertThat(snapshot.catalog().getQuarantine().listOpen("lab", "", snapshot.asOf(), 10))
+        .isEmpty();
+  }
+
+  @Test
   void aResourceWhoseIdAnotherPatientsReusedIsRestored() {
     ingestFacts(createResult("Observation/1", 5, 6.8, 0), createResult("Observation/2", 5, 5.0, 0));
     ingestFacts(
@@ -108,6 +138,7 @@ class LossAfterUpgradeTest {
   enum Reuse {
     RESULT_OF_OTHER_PATIENT("OBX/1/", "b", 96),
     RESULT_OF_OTHER_DRAW("OBX/1/", "a", 10),
+    RESULT_OF_OTHER_DAY("OBX/1/", "a", 96),
     POSTED_RESOURCE("Observation/1", "b", 96);
 
     final String recordId;

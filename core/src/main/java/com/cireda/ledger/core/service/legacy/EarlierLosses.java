@@ -240,8 +240,10 @@ public final class EarlierLosses implements ChartRepair {
             .restoreResult(loss.fact(), loss.latest())
             .ifPresent(copy -> {
               restorations.add(copy);
-              RecordConflicts.proposeItem(
-                  loss.createItem(copy.getRecordId(), copy.getRevision()), copy, proposal);
+              if (!loss.cause().isEmpty()) {
+                RecordConflicts.proposeItem(
+                    loss.createItem(copy.getRecordId(), copy.getRevision()), copy, proposal);
+              }
             });
       } else {
         RecordConflicts.proposeItem(

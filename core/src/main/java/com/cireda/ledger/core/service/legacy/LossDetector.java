@@ -87,14 +87,17 @@ final class LossDetector {
         loss = inspectEffective(versions, latest).or(() -> inspectOrder(history, latest));
       }
       loss.ifPresent(losses::add);
-      OverwrittenResults.listReplacedDraws(history.getRevisions(), upgradeTime)
-          .forEach(draw ->
-              losses.add(
-                  new SuspectedLoss(
-                      draw,
-                      latest,
-                      "was replaced by an unmarked report with another time and value, and is effective again",
-                      /* isSeparateResult= */ true)));
+      List<Fact> draws = OverwrittenResults.listReplacedDraws(history.getRevisions(), upgradeTime);
+      for (Fact draw : draws) {
+        losses.add(
+            new SuspectedLoss(
+                draw,
+                latest,
+                OverwrittenResults.isStandingResult(draw, draws, history.getRevisions())
+                    ? ""
+                    : "was replaced by an unmarked report with another time and value, and is effective again",
+                /* isSeparateResult= */ true));
+      }
     });
     return new Suspects(losses, movedRecords.listMoves(records.values()));
   }

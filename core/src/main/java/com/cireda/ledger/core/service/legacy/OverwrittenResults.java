@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -49,8 +50,8 @@ public final class OverwrittenResults {
   }
 
   /**
-   * Returns the final results among one record's {@code revisions} that an unmarked report with
-   * another time and value replaced before {@code upgradeTime}.
+   * Returns the latest version of each draw among one record's {@code revisions} that the report of
+   * another draw replaced before {@code upgradeTime}. A draw is a time with an unmarked final.
    */
   public static List<Fact> listReplacedDraws(List<Fact> revisions, long upgradeTime) {
     if (revisions.size() < 2 || !isResult(revisions.getFirst())) {
@@ -58,37 +59,51 @@ public final class OverwrittenResults {
     }
     List<Fact> earlier =
         revisions.stream()
-            .filter(stored -> stored.getSystemTime() < upgradeTime)
+            .filter(stored ->
+                stored.getSystemTime() < upgradeTime
+                    && stored.getStatus() != Fact.Status.REASSIGNED)
             .sorted(Comparator.comparingLong(Fact::getRevision))
             .toList();
-    List<Fact> draws = earlier.stream().filter(stored -> !ReusedNumbers.isChange(stored)).toList();
-    if (draws.isEmpty()) {
-      return List.of();
-    }
-    Fact last = draws.getLast();
-    // A later correction of another time, or a withdrawal, may be meant for any of the draws.
-    if (earlier.stream()
-        .anyMatch(stored ->
-            stored.getRevision() > last.getRevision()
-                && stored.getValidFrom() != last.getValidFrom())) {
-      return List.of();
-    }
+    List<Fact> versions = earlier.stream().filter(FactContents::isActive).toList();
     var latestByTime = new TreeMap<Long, Fact>();
-    earlier.stream()
-        .filter(FactContents::isActive)
-        .forEach(stored -> latestByTime.put(stored.getValidFrom(), stored));
-    return latestByTime.values().stream().filter(draw -> isOtherDraw(draw, last)).toList();
+    versions.forEach(stored -> latestByTime.put(stored.getValidFrom(), stored));
+    latestByTime
+        .keySet()
+        .retainAll(
+            versions.stream()
+                .filter(stored ->
+                    !ReusedNumbers.isChange(stored)
+                        && stored.getRevision() >= 2 * ReusedNumbers.TIER)
+                .map(Fact::getValidFrom)
+                .collect(Collectors.toSet()));
+    // A correction to yet another time may be meant for any of the draws.
+    if (versions.isEmpty() || !latestByTime.containsValue(versions.getLast())) {
+      return List.of();
+    }
+    Fact last = versions.getLast();
+    boolean isDeleted = !FactContents.isActive(earlier.getLast());
+    return latestByTime.values().stream()
+        .filter(draw ->
+            draw.getRevision() < last.getRevision()
+                && (isDistant(draw, last) || (!isDeleted && draw.getValue() != last.getValue())))
+        .toList();
   }
 
-  private static boolean isOtherDraw(Fact draw, Fact last) {
-    long distanceMicros = Math.abs(draw.getValidFrom() - last.getValidFrom());
-    return draw.getRevision() >= 2 * ReusedNumbers.TIER
-        && draw.getRevision() < last.getRevision()
-        && draw.getRevision() / ReusedNumbers.TIER == last.getRevision() / ReusedNumbers.TIER
-        && !ReusedNumbers.isChange(draw)
-        && draw.getValue() != last.getValue()
-        && distanceMicros > 0
-        && distanceMicros <= InstanceMatcher.TIME_TOLERANCE_MICROS;
+  /**
+   * Whether {@code draw} is one of a standing order's results, of which the source has changed
+   * none, so that no steward need confirm it.
+   */
+  static boolean isStandingResult(Fact draw, List<Fact> replacedDraws, List<Fact> revisions) {
+    return replacedDraws.size() > 1
+        && revisions.stream()
+            .allMatch(other ->
+                !ReusedNumbers.isChange(other)
+                    && (other.getValidFrom() == draw.getValidFrom() || isDistant(draw, other)));
+  }
+
+  private static boolean isDistant(Fact draw, Fact other) {
+    return Math.abs(draw.getValidFrom() - other.getValidFrom())
+        > InstanceMatcher.TIME_TOLERANCE_MICROS;
   }
 
   /**

@@ -14,7 +14,8 @@ import java.util.Optional;
  *
  * @param fact the version that was lost or is in doubt
  * @param latest the record's highest revision, which caused that
- * @param cause continues the sentence that starts with the record's id
+ * @param cause continues the sentence that starts with the record's id; empty if the loss is
+ *     certain, and its restoration needs no item
  * @param isSeparateResult whether {@code fact} is another result than {@code latest}, and so is
  *     restored as one of the {@link OverwrittenResults}
  */
