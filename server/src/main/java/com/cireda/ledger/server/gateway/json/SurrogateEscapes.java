@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.gateway.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.BitSet;
 import java.util.HexFormat;
 
@@ -16,6 +18,10 @@ public final class SurrogateEscapes {
    * name. The names stay distinct, and every offset is kept.
    */
   public static byte[] replaceInFieldNames(byte[] json) {
+    // String's search is vectorized, and few bodies have any Unicode escape.
+    if (!new String(json, ISO_8859_1).contains("\\u")) {
+      return json;
+    }
     byte[] replaced = json.clone();
     var offsetsInString = new BitSet();
     int stringStart = 0;
