@@ -11,7 +11,7 @@ From engine version 4, a page is empty only at the end of its list. An index onl
 
 | List | Index |
 |---|---|
-| A member's actions, reviews and audit trail; an actor's trail | Id and system time, in the row's partition |
+| A member's actions, reviews and audit trail; an actor's trail | Id and system time, in the row's partition. Of consecutive uploads, [only the first](sync-cpu.md#changes). |
 | Open reviews | The catalog's set of rows with an open item, and a log of the rows that left it. A read as of T takes the set and the log after T. |
 | Unlinked patients | The catalog's unlinked holders; those linked since are skipped locally |
 | Packages by clinician, traces, changes | None: they scan the member's events. An index would double the writes of every sync. |

@@ -8,9 +8,10 @@ Most of those changes had been smaller than the drift between two runs, so their
 ## Method
 
 Three nodes with 1 GiB heaps and the generator share 4 virtual CPUs of a busy Xeon machine, which has no hardware counters. Scenario `profile` runs at scale 0.06, with 320 syncs/s and 3,555 rows/s,
-after 100 s of warm-up. Three things make that comparable:
+after 60 to 100 s of warm-up. Each figure is one run. Three things make that comparable:
 
 - **Rounds of 50 ms and flushes every 40 s**, in a private build. A round and a file then hold as much as at five times the rate. Without this, the log took 1,290 µs per sync instead of 420.
+  At first we forgot that a store which has not flushed for 30 s merges eagerly, so the merges' row is unreliable.
 - **A different build or option on each node**, where all write the same rows. Equal nodes differ by under 2% in their event loops and apply loops, whereas two runs differ by up to 20%.
 - **Figures from different runs are scaled** so that the TLS handshake, which no change touches, takes 350 µs. That is about its cost on the benchmark machine.
 
@@ -34,6 +35,28 @@ after 100 s of warm-up. Three things make that comparable:
 | Periodic tasks, a fifth of this at 1,600/s | 361 | |
 | **Total** | **4,858** | **1,180 to 1,375** |
 
+## Changes
+
+| Change | Own gain, µs per sync | Evidence |
+|---|---|---|
+| An index key only for the first of a member's consecutive uploads (`ca8f3f0c`) | About 60 | Commit 93 to 74, drain 224 to 180. Both rows also have the next change's smaller values. Flushes and merges were too noisy to show a gain. |
+| Conflicts stored as the event's verdicts and packed actions (`c121f839`) | 67 | Conflicts 82 to 15; the review index, which now unpacks them, 54 to 53 |
+| Fewer scans in revalidation (`519d11ea`) | About 15 | Apply loop 161 on one node, against 156 and 155 |
+| Fewer fields parsed at the gateway (`f1dfd959`) | Under 20 | Event loops 554 and 548, against 545: within the noise |
+| Forced inlining of the readers, writers and spans | 20 to 30 | Apply loop 200 against 207 and 210; with two more classes, 174 against 183 and 187. Event loops gained 0 and 3%. |
+
+Together the apply loops fell from 532 to about 385, a quarter. A whole sync fell by about 5%.
+
+The index had a key per member and upload, 25 of a sync's 65 keys. A key per week would have saved more, but a page would then read a week of an online tablet's events.
+Runs keep a page's reads exact. They save a key only where a member's uploads follow each other, as in `capacity` or during a connected visit; a morning's download between two uploads ends the run.
+
+## The earlier designs, alone
+
+| Design | Result on the cluster |
+|---|---|
+| Heads of fixed layout (`bc292cca`), on one node | Apply loop 182 against 185 and 186; event loops 510 against 519 and 521. No gain. That commit needs `FlatState.findLastDecisionTime` back to compile. |
+| A record per sync (`50ec9286`), on all nodes | Total 5,234 against 5,083; apply loops 596 against 553; drain, flush and merge 1,036 against 1,044. No gain. On one node alone, the scrubber replaced its replicas. |
+
 ## Tried without a change of code
 
 | Option, on one node beside the default | Event loops | Apply loop | Decision |
@@ -45,3 +68,30 @@ after 100 s of warm-up. Three things make that comparable:
 
 We had guessed that steps cost twice their floor because each starts with cold caches, and that running several syncs' steps back to back would recover most of that. It recovered a tenth of the handshake.
 The rest is probably the other hardware thread of each core.
+
+## Other clients
+
+Scaled as above. Signing is more expensive on this machine than on the benchmark machine.
+
+| Client or population | Event loops, µs | Largest steps |
+|---|---|---|
+| Compact, every version | 1,400 | |
+| Incremental, without held versions | 1,370 | |
+| Varied population | 1,620 | zstd 226; 72 more, and 85 on the apply loops, because an entry with notes is compressed |
+| Plain JSON | 3,040 | 20 signatures 950; parsing 384; rendering 340; zstd 247 |
+
+The JSON reader copied and scanned each body for escaped surrogates, which took 40 µs. It now searches for an escape first; that gain was not measured.
+
+## The rest of the gap
+
+No Java method takes more than 25 µs of a sync, and fixed heads, forced inlining and batching each moved their step by a tenth at most. What remains above the floor:
+
+| Part | µs above the floor | What would remove it |
+|---|---|---|
+| TLS, sockets and zstd | 400 | A TLS library with vectorized ML-KEM, or our own in place of Netty's handlers. Kept-alive connections save about 600, but change the method. |
+| Parse, plan, assemble and render | 390 | A second path from request bytes to reply bytes for the compact form, beside the one that all forms share |
+| Apply and storage on three replicas | 800 | Fewer, larger stores: a sync touches 21 of them, and a live batch of the feed 60. Eight partitions saved 3 to 14% in all, but limit a cluster to few nodes. |
+| The log | 150 | One Raft entry per round instead of per sync |
+| The feed | 240 | Larger slices, by the same means as apply |
+
+Three times PostgreSQL needs nearly all of these together.
