@@ -1,10 +1,15 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Caseload;
+import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.CacheCounter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.WireReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +34,37 @@ final class CaseloadCache {
 
   /** Returns null unless the cached visits are those as of {@code asOf}. */
   @Nullable Caseload findCaseload(String clinicianId, long asOf) {
-    Caseload caseload =
-        Messages.parseNullable(Caseload.parser(), caseloads.get(Keys.encode(clinicianId), true));
-    boolean isHit =
-        caseload != null
-            && changeTimes.get(findSlot(clinicianId)) <= caseload.getSystemTime()
-            && caseload.getSystemTime() <= asOf
-            && asOf
-                <= caseload.getSystemTime()
-                    + (caseload.hasOmittedFrom() ? CUT_LIFETIME_MICROS : LIFETIME_MICROS);
+    return Messages.parseNullable(Caseload.parser(), findSerialized(clinicianId, asOf));
+  }
+
+  /** As {@link #findCaseload}, for only the member ids of its visits. */
+  @Nullable List<String> findMemberIds(String clinicianId, long asOf) {
+    byte[] caseload = findSerialized(clinicianId, asOf);
+    if (caseload == null) {
+      return null;
+    }
+    var memberIds = new ArrayList<String>(32);
+    for (var fields = new WireReader(ByteSpan.of(caseload));
+        fields.seekField(Caseload.VISITS_FIELD_NUMBER); ) {
+      memberIds.add(
+          WireReader.findBytes(fields.getBytes(), Visit.MEMBER_ID_FIELD_NUMBER).decodeText());
+    }
+    return memberIds;
+  }
+
+  private byte @Nullable [] findSerialized(String clinicianId, long asOf) {
+    byte[] caseload = caseloads.get(Keys.encode(clinicianId), true);
+    boolean isHit = caseload != null && isCurrent(clinicianId, ByteSpan.of(caseload), asOf);
     CacheCounter.CASELOADS.recordLookup(isHit);
     return isHit ? caseload : null;
+  }
+
+  private boolean isCurrent(String clinicianId, ByteSpan caseload, long asOf) {
+    long readAt = WireReader.findVarint(caseload, Caseload.SYSTEM_TIME_FIELD_NUMBER);
+    boolean isCut = new WireReader(caseload).seekField(Caseload.OMITTED_FROM_FIELD_NUMBER);
+    return changeTimes.get(findSlot(clinicianId)) <= readAt
+        && readAt <= asOf
+        && asOf <= readAt + (isCut ? CUT_LIFETIME_MICROS : LIFETIME_MICROS);
   }
 
   void putCaseload(String clinicianId, Caseload caseload) {

@@ -37,9 +37,13 @@ final class HistoryCache<V> {
 
   boolean containsAll(List<byte[]> keys) {
     histories.prefetchKeys(keys);
-    return keys.stream()
-        .map(key -> histories.get(key, true))
-        .allMatch(history -> history != null && history.length > 0);
+    for (byte[] key : keys) {
+      byte[] history = histories.get(key, true);
+      if (history == null || history.length == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void prefetchKeys(Collection<byte[]> keys) {

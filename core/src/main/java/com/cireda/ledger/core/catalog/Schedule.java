@@ -123,9 +123,8 @@ public final class Schedule {
 
   /** Whether the clinician's sync window and its members can be read without the store. */
   public boolean isCaseloadCached(String clinicianId, long asOf) {
-    Caseload cached = caseloads.findCaseload(clinicianId, asOf);
-    return cached != null
-        && directory.areMembersCached(Lists.transform(cached.getVisitsList(), Visit::getMemberId));
+    List<String> memberIds = caseloads.findMemberIds(clinicianId, asOf);
+    return memberIds != null && directory.areMembersCached(memberIds);
   }
 
   /** Makes {@link #isCaseloadCached} true. */

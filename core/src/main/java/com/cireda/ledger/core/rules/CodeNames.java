@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.rules;
 
-import java.util.List;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * The bundle's words for a fact whose source sent only a code.
@@ -12,19 +12,24 @@ import java.util.stream.Collectors;
 record CodeNames(Map<Integer, String> ingredientNames, Map<Integer, String> setTitles) {
   /** Returns the ingredients, or else the title of the first value set, or else empty text. */
   String findName(Classification classification) {
-    List<Integer> ingredients = classification.ingredients();
-    if (ingredients.stream().anyMatch(ingredientNames::containsKey)) {
-      String name =
-          ingredients.stream()
-              .map(rxcui -> ingredientNames.getOrDefault(rxcui, "another ingredient"))
-              .distinct()
-              .collect(Collectors.joining(" / "));
+    var names = new LinkedHashSet<String>();
+    boolean hasName = false;
+    for (Integer rxcui : classification.ingredients()) {
+      String name = ingredientNames.get(rxcui);
+      hasName |= name != null;
+      names.add(name == null ? "another ingredient" : name);
+    }
+    if (hasName) {
+      String name = String.join(" / ", names);
       return Character.toUpperCase(name.charAt(0)) + name.substring(1);
     }
-    return classification.sets().stream()
-        .filter(setTitles::containsKey)
-        .mapToObj(setTitles::get)
-        .findFirst()
-        .orElse("");
+    BitSet sets = classification.sets();
+    for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
+      String title = setTitles.get(index);
+      if (title != null) {
+        return title;
+      }
+    }
+    return "";
   }
 }

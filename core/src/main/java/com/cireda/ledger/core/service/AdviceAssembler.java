@@ -21,7 +21,6 @@ import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -163,13 +162,18 @@ public final class AdviceAssembler {
     Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
     // Equal flags become one object, which a reply renders once.
     var distinct = new HashMap<Staleness, Staleness>();
-    Function<Collection<Source.Kind>, Staleness> judgeKinds =
+    var byKinds = new HashMap<List<Source.Kind>, Staleness>();
+    Function<List<Source.Kind>, Staleness> judgeKinds =
         kinds ->
-            distinct.computeIfAbsent(Staleness.of(freshness, kinds, pending), Function.identity());
+            byKinds.computeIfAbsent(
+                kinds,
+                _ ->
+                    distinct.computeIfAbsent(
+                        Staleness.of(freshness, kinds, pending), Function.identity()));
     var byRule = new HashMap<String, Staleness>();
     for (Rule rule : environment.rules().getRules()) {
       byRule.put(rule.id(), judgeKinds.apply(rule.neededKinds()));
     }
-    return new RuleFlags(freshness, judgeKinds.apply(neededKinds), byRule);
+    return new RuleFlags(freshness, judgeKinds.apply(List.copyOf(neededKinds)), byRule);
   }
 }

@@ -15,7 +15,10 @@ public final class DigestHistory {
   private static final long INTERVAL_MICROS = 100_000;
   private static final int RETAINED_COUNT = 128;
 
-  private final TreeMap<Long, Long> intervalEnds = new TreeMap<>();
+  /** A ring of commit indexes in ascending order, each followed by its digest. */
+  private final long[] intervalEnds = new long[2 * RETAINED_COUNT];
+
+  private long intervalCount;
   private volatile StoreState latest;
   private volatile ServedDigest served = ServedDigest.getDefaultInstance();
 
@@ -50,10 +53,9 @@ public final class DigestHistory {
     }
     if (getInterval(state) != getInterval(latest)) {
       synchronized (this) {
-        intervalEnds.put(latest.commitIndex(), latest.digest());
-        if (intervalEnds.size() > RETAINED_COUNT) {
-          intervalEnds.pollFirstEntry();
-        }
+        int offset = getOffset(intervalCount++);
+        intervalEnds[offset] = latest.commitIndex();
+        intervalEnds[offset + 1] = latest.digest();
       }
     }
     latest = state;
@@ -62,8 +64,9 @@ public final class DigestHistory {
   /** Returns the current digest and that at the end of the previous interval. */
   public synchronized Map<Long, Long> getLatest() {
     var digests = new TreeMap<Long, Long>();
-    if (!intervalEnds.isEmpty()) {
-      digests.putAll(intervalEnds.tailMap(intervalEnds.lastKey()));
+    if (intervalCount > 0) {
+      int offset = getOffset(intervalCount - 1);
+      digests.put(intervalEnds[offset], intervalEnds[offset + 1]);
     }
     StoreState state = latest;
     digests.put(state.commitIndex(), state.digest());
@@ -77,9 +80,21 @@ public final class DigestHistory {
   /** Returns null unless {@code commitIndex} is the latest commit or ends a retained interval. */
   public synchronized @Nullable Long findDigest(long commitIndex) {
     StoreState state = latest;
-    return state.commitIndex() == commitIndex
-        ? Long.valueOf(state.digest())
-        : intervalEnds.get(commitIndex);
+    if (state.commitIndex() == commitIndex) {
+      return state.digest();
+    }
+    long oldest = Math.max(0, intervalCount - RETAINED_COUNT);
+    for (long interval = intervalCount - 1; interval >= oldest; interval--) {
+      int offset = getOffset(interval);
+      if (intervalEnds[offset] <= commitIndex) {
+        return intervalEnds[offset] == commitIndex ? Long.valueOf(intervalEnds[offset + 1]) : null;
+      }
+    }
+    return null;
+  }
+
+  private static int getOffset(long interval) {
+    return 2 * (int) (interval % RETAINED_COUNT);
   }
 
   private static long getInterval(StoreState state) {

@@ -6,8 +6,10 @@ import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ final class LogFollower implements AutoCloseable {
   private final String responderId;
   private final ArrayDeque<CommittedEntry> received = new ArrayDeque<>();
   private long index;
+  private EntryControl control = EntryControl.getDefaultInstance();
+  private @Nullable ByteBuffer encodedControl;
 
   /** {@code responderId} is as in {@link SliceRouter#addEntry}. */
   LogFollower(
@@ -61,7 +65,11 @@ final class LogFollower implements AutoCloseable {
   void routeEntries(long lastIndex) throws InterruptedException, InvalidProtocolBufferException {
     while (index < lastIndex && !received.isEmpty()) {
       CommittedEntry entry = received.remove();
-      EntryControl control = EntryControls.decode(entry);
+      // A gateway's consecutive syncs have equal controls.
+      if (!Objects.equals(entry.control(), encodedControl)) {
+        control = EntryControls.decode(entry);
+        encodedControl = entry.control();
+      }
       if (catalog != null) {
         catalog.applyEntry(entry, control);
       }

@@ -61,6 +61,19 @@ class DigestVotesTest {
     assertThat(addDigests(Map.of(10L, 7L), Map.of(10L, -10L))).isEqualTo(Finding.NO_DIFFERENCE);
   }
 
+  @Test
+  void historyRetainsOnlyTheEndsOfItsLatestIntervals() {
+    for (long index = 20; index <= 3000; index += 10) {
+      own.recordDigest(createState(index));
+    }
+
+    for (long index = 0; index <= 3010; index += 5) {
+      boolean isRetained = index % 10 == 0 && index >= 3000 - 128 * 10 && index <= 3000;
+      assertThat(own.findDigest(index)).isEqualTo(isRetained ? Long.valueOf(-index) : null);
+    }
+    assertThat(own.getLatest()).isEqualTo(Map.of(2990L, -2990L, 3000L, -3000L));
+  }
+
   private Finding addDigests(Map<Long, Long> second, Map<Long, Long> third) {
     return votes.addDigests(Map.of("n2", second, "n3", third), 2);
   }
