@@ -8,7 +8,7 @@ Most of those changes had been smaller than the drift between two runs, so their
 ## Method
 
 Three nodes with 1 GiB heaps and the generator share 4 virtual CPUs of a busy Xeon machine, which has no hardware counters. Scenario `profile` runs at scale 0.06, with 320 syncs/s and 3,555 rows/s,
-after 60 to 100 s of warm-up. Each figure is one run. Three things make that comparable:
+after 60 to 100 s of warm-up. Each figure is one run, and runs in which the host stalled the nodes were repeated. Three things make that comparable:
 
 - **Rounds of 50 ms and flushes every 40 s**, in a private build. A round and a file then hold as much as at five times the rate. Without this, the log took 1,290 µs per sync instead of 420.
   At first we forgot that a store which has not flushed for 30 s merges eagerly, so the merges' row is unreliable.
@@ -44,8 +44,9 @@ after 60 to 100 s of warm-up. Each figure is one run. Three things make that com
 | Fewer scans in revalidation (`519d11ea`) | About 15 | Apply loop 161 on one node, against 156 and 155 |
 | Fewer fields parsed at the gateway (`f1dfd959`) | Under 20 | Event loops 554 and 548, against 545: within the noise |
 | Forced inlining of the readers, writers and spans | 20 to 30 | Apply loop 200 against 207 and 210; with two more classes, 174 against 183 and 187. Event loops gained 0 and 3%. |
+| Digests in an array; one parse of a caseload and of equal control parts | Under 30 | Apply loop 108 and 107 against 112, event loops 389 and 384 against 395. The unchanged node was the leader, which may explain some of that. |
 
-Together the apply loops fell from 532 to about 385, a quarter. A whole sync fell by about 5%.
+Together the apply loops fell from 532 to about 385, a quarter. The own gains add up to about 200 µs, 4% of a sync. The history checker found no violation in a run with the first four changes.
 
 The index had a key per member and upload, 25 of a sync's 65 keys. A key per week would have saved more, but a page would then read a week of an online tablet's events.
 Runs keep a page's reads exact. They save a key only where a member's uploads follow each other, as in `capacity` or during a connected visit; a morning's download between two uploads ends the run.
@@ -54,6 +55,7 @@ Runs keep a page's reads exact. They save a key only where a member's uploads fo
 
 | Design | Result on the cluster |
 |---|---|
+| Recent rows (`6b250969`), switched off on one follower | Event loops, virtual threads and apply took 1,043 without them and 1,027 with them, while the compiler was still busy. They cost no CPU time, so they stay; the earlier rise of 1 to 8% was probably drift. Their gain in a storm is still unmeasured. |
 | Heads of fixed layout (`bc292cca`), on one node | Apply loop 182 against 185 and 186; event loops 510 against 519 and 521. No gain. That commit needs `FlatState.findLastDecisionTime` back to compile. |
 | A record per sync (`50ec9286`), on all nodes | Total 5,234 against 5,083; apply loops 596 against 553; drain, flush and merge 1,036 against 1,044. No gain. On one node alone, the scrubber replaced its replicas. |
 
@@ -76,6 +78,7 @@ Scaled as above. Signing is more expensive on this machine than on the benchmark
 | Client or population | Event loops, µs | Largest steps |
 |---|---|---|
 | Compact, every version | 1,400 | |
+| The same on kept-alive connections (`syncs.keepsConnections`) | 830 | Scaled by the apply loops, since it has no handshake |
 | Incremental, without held versions | 1,370 | |
 | Varied population | 1,620 | zstd 226; 72 more, and 85 on the apply loops, because an entry with notes is compressed |
 | Plain JSON | 3,040 | 20 signatures 950; parsing 384; rendering 340; zstd 247 |
@@ -88,7 +91,7 @@ No Java method takes more than 25 µs of a sync, and fixed heads, forced inlinin
 
 | Part | µs above the floor | What would remove it |
 |---|---|---|
-| TLS, sockets and zstd | 400 | A TLS library with vectorized ML-KEM, or our own in place of Netty's handlers. Kept-alive connections save about 600, but change the method. |
+| TLS, sockets and zstd | 400 | A TLS library with vectorized ML-KEM, or our own in place of Netty's handlers. Kept-alive connections save about 570, but change the method. |
 | Parse, plan, assemble and render | 390 | A second path from request bytes to reply bytes for the compact form, beside the one that all forms share |
 | Apply and storage on three replicas | 800 | Fewer, larger stores: a sync touches 21 of them, and a live batch of the feed 60. Eight partitions saved 3 to 14% in all, but limit a cluster to few nodes. |
 | The log | 150 | One Raft entry per round instead of per sync |
