@@ -1,6 +1,6 @@
 # Charts, findings and the event feed under node faults.
 extends: smoke
-syncs: {seconds: 60}
+syncs: {seconds: 60, chart: true}
 events:
   visits: {type: visits, atSeconds: 0, deviceCount: 4}
   consumer: {type: eventConsumer, atSeconds: 0, replays: true}

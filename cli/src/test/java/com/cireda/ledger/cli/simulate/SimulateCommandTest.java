@@ -76,6 +76,7 @@ aging: {dayCount: 14, checkpointDays: 7}
     JsonNode report = runScenario("visits");
 
     assertThat(report.path("faults")).isNotEmpty();
+    assertThat(report.at("/checks/charts").asInt()).isPositive();
     assertThat(report.at("/events/visits/chartCount").asInt()).isPositive();
     assertThat(report.at("/events/visits/findingCount").asInt()).isPositive();
     assertThat(report.at("/events/consumer/eventCount").asInt()).isPositive();

@@ -161,6 +161,14 @@ final class MemberReplay {
       findings.reportViolation(
           Violation.Kind.RECOMMENDATION_CONTENT, shown + " has two recommendations for one rule");
     }
+    ShownState.Chart chart = shown.chart();
+    if (chart != null) {
+      members
+          .findState(memberId, shown.time())
+          .ifPresent(member ->
+              new ChartCheck(shown, chart, findings)
+                  .checkChart(model.getFacts().listRecords(member.identifiers())));
+    }
     if (model.getSituation().charts().isEmpty()) {
       findings.countUndecided();
     }

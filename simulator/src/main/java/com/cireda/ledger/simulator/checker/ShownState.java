@@ -11,9 +11,11 @@ import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.PackageSummary;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,16 @@ record ShownState(
     boolean isComplete,
     boolean isPending,
     List<Version> versions,
-    List<String> unassessedRuleIds) {
+    List<String> unassessedRuleIds,
+    @Nullable Chart chart) {
+
+  /** A package's chart, as the {@link #hashItem} of each item. */
+  record Chart(Set<Long> itemHashes, boolean isShortened) {
+    /** With only 32 bits, two facts of some member would collide in a large run. */
+    static long hashItem(Fact fact) {
+      return ((long) fact.recordId().hashCode() << Integer.SIZE) + fact.hashContent();
+    }
+  }
 
   /** One recommendation; {@code content} is absent from a summary. */
   record Version(Rule rule, int number, @Nullable Content content) {
@@ -107,7 +118,16 @@ record ShownState(
       int identityVersion,
       List<Version> versions) {
     return new ShownState(
-        memberId, time, packageId, deviceId, identityVersion, false, false, versions, List.of());
+        memberId,
+        time,
+        packageId,
+        deviceId,
+        identityVersion,
+        false,
+        false,
+        versions,
+        List.of(),
+        null);
   }
 
   void writeTo(BinaryWriter output) {
@@ -166,7 +186,19 @@ record ShownState(
                     item.version(),
                     toContent(item, sources)))
             .toList(),
-        view.cannotAssess().stream().map(MemberView.CannotAssess::ruleId).toList());
+        view.cannotAssess().stream().map(MemberView.CannotAssess::ruleId).toList(),
+        view.chart() == null || view.chart().isEmpty()
+            ? null
+            : toChart(view.chart().values(), sources));
+  }
+
+  private static Chart toChart(Collection<MemberView.ChartSection> sections, Sources sources) {
+    return new Chart(
+        sections.stream()
+            .flatMap(section -> section.items().stream())
+            .map(item -> Chart.hashItem(sources.parseFact(item)))
+            .collect(Collectors.toSet()),
+        sections.stream().anyMatch(section -> section.omittedCount() > 0));
   }
 
   private static Content toContent(MemberView.Recommendation item, Sources sources) {

@@ -20,6 +20,7 @@ public record Violation(Kind kind, String detail) {
     PACKAGE_SIGNATURE,
     PACKAGE_BINDING,
     RECOMMENDATION_CONTENT,
+    CHART_CONTENT,
     CONCLUSION_FROM_ABSENCE,
     FRESHNESS,
     DISPOSITION,

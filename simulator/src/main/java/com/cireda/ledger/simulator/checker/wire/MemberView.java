@@ -19,7 +19,10 @@ public record MemberView(
     @Timestamp @Nullable Long staleAt,
     List<StaleReason> staleReasons,
     List<CannotAssess> cannotAssess,
-    List<Recommendation> recommendations) {
+    List<Recommendation> recommendations,
+    @Nullable Map<String, ChartSection> chart) {
+
+  public record ChartSection(List<Observation> items, int omittedCount) {}
 
   public record StaleReason(String reason, @Nullable String sourceId) {}
 
