@@ -19,12 +19,16 @@ import java.util.concurrent.TimeUnit;
  * no member is pending.
  */
 final class Simulation {
+  /** The situation of a run that left what the reference model covers. */
+  static final String PARTLY_CHECKED = "partly checked run";
+
   private static final long START_TIME =
       TimeUnit.SECONDS.toMicros(Instant.parse("2027-01-07T12:00:00Z").getEpochSecond());
   private static final int ROUND_COUNT = 4;
   private static final int REQUESTS_PER_ROUND = 70;
   private static final int DEVICE_COUNT = 4;
 
+  private final Coverage coverage;
   private final Random random;
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
@@ -36,6 +40,7 @@ final class Simulation {
   private final long setUpTime;
 
   Simulation(long seed, Coverage coverage) {
+    this.coverage = coverage;
     // Consecutive seeds of java.util.Random start with similar values.
     random = new Random(new Random(seed).nextLong());
     scheduler = new Scheduler(random);
@@ -85,6 +90,8 @@ final class Simulation {
     client.verifyAnswers();
     if (client.getModel().modelledUntil == Long.MAX_VALUE) {
       consumer.checkEvents();
+    } else {
+      coverage.recordSituation(PARTLY_CHECKED);
     }
     List<String> rows = cluster.getNodes().getFirst().dumpRows();
     cluster

@@ -22,6 +22,8 @@ class SimulationTest {
       runSimulation(seed, coverage);
     }
 
+    assertThat(coverage.getCounts().getOrDefault(Simulation.PARTLY_CHECKED, 0))
+        .isLessThanOrEqualTo(SEED_COUNT / 50);
     assertThat(coverage.getCounts())
         .containsKeys(
             "verdict APPLIED",
@@ -78,7 +80,14 @@ class SimulationTest {
   @Test
   @Tag("slow")
   void answersMatchOnFurtherSeeds() {
-    LongStream.range(30, 130).parallel().forEach(seed -> runSimulation(seed, new Coverage()));
+    assertThat(LongStream.range(30, 130).parallel().filter(SimulationTest::isPartlyChecked).count())
+        .isLessThanOrEqualTo(2);
+  }
+
+  private static boolean isPartlyChecked(long seed) {
+    var coverage = new Coverage();
+    runSimulation(seed, coverage);
+    return coverage.getCounts().containsKey(Simulation.PARTLY_CHECKED);
   }
 
   @Test
