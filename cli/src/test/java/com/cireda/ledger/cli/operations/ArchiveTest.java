@@ -23,6 +23,7 @@ import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.RestorePlan;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
@@ -171,8 +173,7 @@ class ArchiveTest {
           "a checkpoint follows the gap",
           () ->
               verifyArchive("--until", revokedAt).exitCode() != 0
-                  && readPlan().checkpoint().getSystemTime()
-                      > ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(revokedAt)));
+                  && readPlan().checkpoint().getSystemTime() > toMicros(revokedAt));
     }
 
     try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
@@ -202,6 +203,39 @@ class ArchiveTest {
       feed.sendBatch(ObservationBatch.of(rows, null));
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
     }
+  }
+
+  @Test
+  @KnownIssue("AH2")
+  void aWriteJustBeforeTheGrowthFromOneVoterIsRestorable() throws IOException {
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    url = archive.toString();
+    try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+      startOriginal(original, "n1");
+      original.configureCluster(3, "configure");
+      original.startNodes("n2", "n3");
+      // The outage keeps the write unarchived until the restart, as the last 5 s always are.
+      Files.move(archive, directory.resolve("unmounted"));
+      var admin = new AdminClient(original.getTransport(), original.readConfig("n1").adminToken());
+      String writeTime = writeHistory(original, admin);
+      CompletableFuture<CommandResult> adding =
+          GrowthTest.startGrowth(original.getDirectory(), "n2", "n3");
+      original.restartNodes("n1", "n2", "n3");
+      Files.move(directory.resolve("unmounted"), archive);
+      adding.thenApply(CommandResult::requireSuccess).join();
+      // A timeout here is not the known issue, so it must not be an AssertionError.
+      CompletableFuture.runAsync(() ->
+              POLLING.waitUntil(
+                  "the archive restores a time after the write",
+                  () -> readPlan().systemTime() > toMicros(writeTime)))
+          .join();
+
+      assertThat(verifyArchive("--until", writeTime).errorOutput()).isEmpty();
+    }
+  }
+
+  private static long toMicros(String time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time));
   }
 
   @Test

@@ -247,7 +247,7 @@ class GrowthTest {
   }
 
   /** Returns once the command waits for the restart. */
-  private static CompletableFuture<CommandResult> startGrowth(
+  static CompletableFuture<CommandResult> startGrowth(
       Path directory, String firstId, String lastId) {
     var adding =
         CompletableFuture.supplyAsync(
