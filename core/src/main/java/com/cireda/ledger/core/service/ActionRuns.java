@@ -6,6 +6,7 @@ import com.cireda.ledger.core.partition.ListIndex;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 record ActionRuns(Snapshot snapshot, String memberId) {
   private static final int RUNS_PER_BATCH = 64;
 
-  /** Most runs have one event, and the next one shows their end. */
-  private static final int FIRST_SCAN_ROW_COUNT = 2;
+  /** Covers the uploads of a connected visit. A longer run takes a further round trip. */
+  private static final ScanLimit FIRST_SCAN_LIMIT = new ScanLimit(8, 16 << 10);
 
   /** Iterates oldest first over the stored rows in {@code range}. */
   Iterator<Row> iterateEvents(TimeRange range) {
@@ -65,13 +66,13 @@ record ActionRuns(Snapshot snapshot, String memberId) {
         Table.EVENTS,
         Keys.encode(memberId, run.since()),
         Keys.encode(memberId, run.until() + 1),
-        FIRST_SCAN_ROW_COUNT,
+        FIRST_SCAN_LIMIT,
         false);
   }
 
   private Iterator<Row> continueRun(TimeRange run, List<Row> firstRows) {
     Iterator<Row> rows =
-        firstRows.size() < FIRST_SCAN_ROW_COUNT
+        !FIRST_SCAN_LIMIT.isReachedBy(firstRows)
             ? firstRows.iterator()
             : Iterators.concat(
                 firstRows.iterator(),

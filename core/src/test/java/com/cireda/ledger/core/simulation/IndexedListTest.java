@@ -104,7 +104,10 @@ class IndexedListTest {
       List<Action> acceptances = scenario.createAcceptances("first");
       for (int count = runIndex % 20 == 0 ? 40 : random.nextInt(4); count > 0; count--) {
         boolean isConflict = random.nextInt(6) == 0;
-        List<Action> actions = isConflict ? conflicting : acceptances;
+        String note = "n".repeat(random.nextInt(10) == 0 ? 40_000 : 0);
+        List<Action> actions =
+            (isConflict ? conflicting : acceptances)
+                .stream().map(action -> action.toBuilder().setNote(note).build()).toList();
         scenario.syncDevice(isConflict ? "second" : "first", actions, scenario.getTime());
         actionCount += actions.size();
       }
