@@ -26,7 +26,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,29 @@ class HaltedSyncTest {
           .containsExactly("applied");
       assertThat(device.getPackages()).hasSize(2).noneMatch(PackageView::isOutdated);
     }
+  }
+
+  @Test
+  void cdsCallForTheHaltedMemberIsAFailureAndNoUnknownPatient() throws Exception {
+    String deviceId =
+        Stream.of("cds-a", "cds-b", "cds-c", "cds-d")
+            .filter(id -> !isInHaltedPartition(id))
+            .findFirst()
+            .orElseThrow();
+    String token = node.putDevice(deviceId, served.memberId);
+    String uri = "/cds-services/cireda-recommendations";
+    String call =
+        "{'hook': 'patient-view', 'hookInstance': '%s', 'context': {'userId': 'Practitioner/1', 'patientId': '%s'}}";
+    haltPartition();
+
+    assertThat(
+            node.tryPost(uri, token, call.formatted(UUID.randomUUID(), halted.memberId)).status())
+        .isEqualTo(504);
+    assertThat(
+            node.post(uri, token, call.formatted(UUID.randomUUID(), served.memberId))
+                .json()
+                .get("cards"))
+        .isNotEmpty();
   }
 
   /** The member's device and sources are in partitions that serve. */

@@ -123,6 +123,10 @@ public final class CdsHooksRoutes {
     } catch (LedgerException e) {
       throw e.getCode() == LedgerException.Code.NOT_FOUND ? refusal : e;
     }
+    if (!reply.complete() && reply.packages().isEmpty()) {
+      throw new LedgerException(
+          LedgerException.Code.OUTCOME_UNKNOWN, "the member's partition has halted");
+    }
     PackageView issued = reply.packages().stream().findAny().orElseThrow(() -> refusal);
     Member member = issued.advice().member();
     PatientResolver.checkSameIdentity(
