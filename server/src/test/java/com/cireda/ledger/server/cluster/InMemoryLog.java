@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -45,9 +47,24 @@ final class InMemoryLog {
                       appendEntry(new byte[0], EntryControls.encodePlain()));
               case "readSystemTime" -> (long) arguments[0] * ENTRY_INTERVAL_MICROS;
               case "openTail" -> new Tail((long) arguments[0], sliceFilter);
+              case "getStatus" -> getStatus();
               case "isIdleAt" -> false;
               default -> throw new UnsupportedOperationException(method.getName());
             });
+  }
+
+  private synchronized LogStatus getStatus() {
+    return new LogStatus(
+        LogStatus.Role.NON_VOTER,
+        null,
+        1,
+        List.of(),
+        List.of(),
+        entries.size(),
+        1,
+        0,
+        Map.of(),
+        List.of());
   }
 
   private synchronized List<Entry> awaitEntries(int firstIndex, Duration timeout)
