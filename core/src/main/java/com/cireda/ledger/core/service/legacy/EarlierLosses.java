@@ -112,18 +112,23 @@ public final class EarlierLosses implements ChartRepair {
 
   /** Whether a member of an earlier release may have a loss that is not flagged yet. */
   public static boolean isScanPending(Snapshot snapshot) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
     return snapshot
             .catalog()
             .getAppliedRequests()
             .findSystemTime(REQUEST_ID, snapshot.asOf())
             .isEmpty()
-        && !snapshot
-            .catalog()
-            .getEnvironments()
-            .get(Math.min(upgradeTime - 1, snapshot.asOf()))
-            .sources()
-            .isEmpty();
+        && hasEarlierSource(snapshot);
+  }
+
+  /** Whether a release before 0.4.0 registered a source, without which it stored no fact. */
+  static boolean hasEarlierSource(Snapshot snapshot) {
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    return !snapshot
+        .catalog()
+        .getEnvironments()
+        .get(Math.min(upgradeTime - 1, snapshot.asOf()))
+        .sources()
+        .isEmpty();
   }
 
   /**

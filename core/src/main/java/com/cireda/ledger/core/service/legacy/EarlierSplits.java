@@ -53,6 +53,7 @@ public final class EarlierSplits {
             .getAppliedRequests()
             .findSystemTime(REQUEST_ID, snapshot.asOf())
             .isEmpty()
+        && EarlierLosses.hasEarlierSource(snapshot)
         && !repairPage(snapshot));
   }
 
@@ -69,7 +70,7 @@ public final class EarlierSplits {
           .forEach(this::repairOrFlagSource);
       lastChangeId = change.getChangeId();
     }
-    if (changes.isEmpty() && !lastChangeId.isEmpty()) {
+    if (changes.isEmpty()) {
       var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
     }
     return changes.isEmpty();
