@@ -3,28 +3,48 @@
 ## Problem
 
 A model ran five simulated years on 0.3.0. After 90 days at 60,000 visits a day, a restarted node spent 9 s scanning past visits, once per concurrent caller.
+On 24 machines the p99 of `national` was 185 ms.
 
 ## The `decade` scenario
 
-One run at commit 1d2e7e36, before the changes below: `scale=0.1`, one node with a 1 GiB heap, one watermark per phase, on four shared CPUs, in 20 minutes. All 215,194 verdicts and 80 as-of answers were read back unchanged.
-The stores reached 307 MiB, so they did not exceed the caches. Times are noisy; rows include about 40 for reading the metric.
+One run each with `scale=0.1`, one node with a 1 GiB heap and one watermark per phase, on four shared CPUs, in 23 to 28 minutes. Each read back about 215,000 verdicts and 80 as-of answers unchanged.
+The stores reach 325 MiB, so they barely exceed the caches. Times are noisy. Rows include those of reading the metric: 41 before, about 124 after.
 
-| Cost | Year 1 | Year 10 |
+| Cost, year 1; year 10 | Before (88ab51e7) | After (1cdfd6d4) |
 |---|---|---|
-| Sync: CPU, ms | 10 | 36 |
-| Sync: rows; reply bytes | 53; 7,542 | 95; 7,712 |
-| Restart: CPU, s; rows | 24.0; 85,618 | 24.3; 380,301 |
-| Live heap, MiB | 223 | 339 |
-| First page, rows: a member's actions; audit trail | 507; 507 | 517; 507 |
-| Open reviews | 419 | 754 |
-| A trace | 179 | 1,481 |
-| Unlinked patients | 1,583 | 45,065 |
+| Sync: CPU, ms | 10; 56 | 16; 10, and 10 to 18 between |
+| Sync: rows | 86; 136 | 144; 90 |
+| Restart: CPU, s | 19; 26 | 26; 21 |
+| Restart: rows | 78,374; 88,901 | 66,599; 105,383 |
+| Live heap, MiB | 254; 374 | 285; 402 |
+| A trace, rows | 172; 1,487 | 249; 193 |
+| Unlinked patients, rows | 1,437; 43,782 | 246; 500 |
+| Open reviews; a member's reviews, rows | 319; 696 and 83; 638 | 395; 828 and 159; 593 |
 
-The goal of 1.2 times is missed. Still open:
+| Cause | Change |
+|---|---|
+| 71% of the CPU in year six parsed whole charts for their summaries | See [charts](charts.md) |
+| The unlinked list read the chart of each patient that only a quarantine item named, and would have skipped every patient linked since | A set of the present ones with an observation, and a log of those that left it |
+| A trace read a member's events and versions from the first | It starts where the catalog shows that the member first had the ended identity version or a moved identifier. A split of an identifier that was held for ten years still reads ten years. |
+| Every start scanned all identity changes for those of an earlier release, unless it had once found one | It is skipped on a new cluster, and recorded as done on any other. Found after the run, by counting a start's rows by caller. |
 
-- **Chart summaries.** In year six, 71% of the CPU samples were in `ChartSummarizer`, which parses a whole chart. It needs to add only the new facts to a cached summary.
-- **Unlinked patients.** The cost was the same for a page of 1 and of 25, and mostly decoding charts. Probably these are the patients that only a quarantine item names: they are indexed, read and then left out.
-- **Traces** scan a member's events from the first.
+The goal of 1.2 times is met for a sync and a trace, and for a restart's CPU time. Counting rows by caller in year ten explained the rest:
+
+- The three lists fill their first batch, of 256 to 1,024 keys, and a page of unlinked patients fills its 25 items. `audit` and `changes` level off in the same way by year four. That these three will was read from the code, not seen.
+- A start reads the links into their index, up to a tenth of the heap, and each member's evaluation. Both follow the population, which grows here. An earlier run's 380,301 rows did not recur.
+- The heap's largest parts are byte arrays and 130,000 decoded facts of the chart cache. Each cache is bounded, but the heap had not levelled off by year ten.
+- A first page of `facts` parses the member's chart: 2 ms in year one and 21 in year ten of the first run; 3 to 14 ms in the second.
+
+## The catalog's history
+
+| Table, in year ten | KiB | At the target |
+|---|---|---|
+| The three visit tables, for about 270,000 visits | 21,753 | 41 GiB on every node |
+| `SOURCES`, for 584,000 watermarks | 10,520 | 1.2 GiB for 200 sources every 15 minutes |
+| `APPLIED_REQUESTS` | 802 | 1.5 GiB |
+| `NOTICES`; `ROUTED_FACTS` | 4; 0 | Negligible |
+
+The review proposed to expire or move all of these. Only the visits matter, and they have not been moved to the partitions: they cost disk and copy time, but no request or start reads past ones.
 
 ## Visited members
 
@@ -39,9 +59,28 @@ The filter is now built again daily, because it only ever gained members. Other 
 The first visit write after a restart took 2.3 s of process CPU time after one day, 2.0 s after 30 days, and 1.9 s for eight at once; one run, at a load average of 46 to 92.
 On 0.3.0, in other runs, it took 0.5 s after one day and 2.2 to 3.0 s after 30. The growth is gone; the higher cost on day one is not explained.
 
+## A large split
+
+`split` with 30,000 facts, on one node with four shared CPUs, one run each: at 10 syncs/s it took 0.6 s, and the run's slowest sync 111 ms. At 40 syncs/s beside a backfill and the archive it took 2.4 s, and the slowest sync 295 ms.
+No collection took over 100 ms. A sync that needs a worker in one of the two partitions still waits for the split, as for the scan of [K49](bugs/K49-action-scan-in-apply.md).
+
 ## Width
 
 The catalog's caches had fixed sizes, and every node loaded every device's members into them. They now take shares of the heap. If all members do not fit, a node loads only those of devices that have synced through it in four days.
-Loading only those in every case was rejected: after a failover, each first sync would miss. A sync whose caseload is not cached reads it on a worker. A credential that is not cached is still read on the event loop.
+Loading only those in every case was rejected: after a failover, each first sync would miss.
 
-No gain is measured, and the 185 ms of 24 machines was not reproduced on one. Two responders per partition were not tried.
+**Reads on the event loop.** An uncached caseload or credential is read on a worker. A build that logged each store read of an event loop then showed none in a `storm` after a restart. In 120 days of `decade` it showed
+the index of notices, since moved to a worker, and one read per start of the upgrade's marker.
+
+**The index of links.** In a `storm` after a restart, the thread that loads caches took 1.2 to 2.0 ms per sync. In a profile of a start with 600,000 members, 92% of that thread's samples filled the index of links, 1.8 s in all.
+The load paused while syncs waited, so the devices' preparation probably deferred it into the backfill. It now runs at once, on a low-priority thread.
+
+**Two responders** per remote partition are built in 1b241e95, and removed by the next commit.
+
+**The 185 ms was not reproduced on one machine.** Six nodes with the 1.8M visited members and 80,000 devices of `national` needed 8 minutes on 32 CPUs to load and recompute, and the run was ended before its timed part.
+
+## The question for 24 machines
+
+Is the p99 of `national` at most 100 ms now that a node caches only its own devices' members, and do 24 machines hold six times the rate of three? One machine has CPUs for six nodes, each of which holds half of the partitions.
+On 24, a node holds an eighth, a sync waits for six or seven other machines, and the leader feeds 23 followers. If the p99 is still high, the stages `rows` and `assemble` and the caches' hit shares tell a slow responder from a miss,
+and so whether to use two responders or to place members by care team.
