@@ -20,7 +20,7 @@ Each request stream is a `Connection` with one exchange, so routing, authenticat
 |---|---|
 | The last 82 bytes of a 3 MiB reply were the body's first 82, with the right length. The codec ignores a buffer's reader index. | Write slices. The test compares random bytes. |
 | The codec only logs a stream's reset, and ends a body before it checks `Content-Length`. | Both sides catch failures ahead of it, and check the length. |
-| A download stalled after a change of address, with CUBIC and with BBR, in Netty 4.2.20 and 4.2.21: 6 of 6 runs each for the last two. The library resent two packets per doubling timeout, and an upload never got its lost window update ([quiche issue 2452](https://github.com/cloudflare/quiche/issues/2452)). | Reset the streams that had data on the old path. So the transfers that would gain most from migration gain nothing. |
+| A download stalled after a change of address, also in 6 of 6 runs with BBR instead of CUBIC, and in 6 of 6 with Netty 4.2.21. The library resent two packets per doubling timeout, and an upload never got its lost window update ([quiche issue 2452](https://github.com/cloudflare/quiche/issues/2452)). | Reset the streams that had data on the old path. So the transfers that would gain most from migration gain nothing. |
 | Closing the connection instead did not reach the client. I assume that the full congestion window held the packet back. | A stream's reset is retransmitted. |
 | The first comparison saved no round trip. I suspected the limit on an unproven address, and sent a third packet, in vain. The server's qlog showed its flight complete: the client's codec reported the handshake only at the next packet. | The client passes its last packet to the codec again. On `rural`, the median fell from 1,737 to 1,333 ms. |
 

@@ -103,7 +103,7 @@ The goal of 1.3 is met for the bodies (1.07) and against an undropped download (
 A drop costs about 45 KB in flight, 20 KB of repeated content and lost compression context, and 11 KB for the handshake and the request.
 
 I expected a smaller buffer to remove most of the 45 KB. I assume that the send buffer failed because the kernel checks it only between segments of up to 64 KB, and the receive buffer because the kernel drops what it
-has already advertised room for; neither was traced. Even with only one round trip in flight, the ratio would be about 1.32.
+has already advertised room for; neither was traced. Even with only one round trip in flight, the ratio would be about 1.31.
 
 On the varied population, level 7 shrank a download from 613 to 496 KB for 35 ms instead of 13. Level 9 gave 481 KB for 40 ms, and level 3 554 KB for 13 ms. A normal reply stays at level 1: level 7 saved 8% for 1.1 ms.
 
@@ -111,3 +111,9 @@ On the varied population, level 7 shrank a download from 613 to 496 KB for 35 ms
 
 The app converted the 64-bit content tag as a time, which threw for about half of the tags. Each retry got the same tag, so those tablets never synced.
 The browser tests found it. They now block the long poll unless they test it, because most act on an outdated package.
+
+## The CPU time of a sync without news
+
+Three nodes on four shared CPUs, 200 syncs/s with charts on open connections, one run each, without the JIT compiler's time: 3.1 ms without news and 5.4 ms for a full sync. That is 58%, against a goal of 20%.
+The gateway's part falls from 1.65 to 0.55 ms and the apply loops' from 0.63 to 0.35. Replicating the entry costs 1.5 ms in both, because at this rate few entries share a round. A renewal must be recorded before it is
+released, so only batching can lower that part, at the cost of a delay. I have not built it.

@@ -54,12 +54,6 @@ final class Connection {
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
-  /** With half a round trip, how much later than TCP's the first QUIC packet may arrive. */
-  private static final long QUIC_ANSWER_DELAY_MILLIS = 250;
-
-  /** With three round trips, how long an answered QUIC handshake may then take. */
-  private static final long QUIC_HANDSHAKE_DELAY_MILLIS = 3000;
-
   /** Observes one exchange. */
   interface Listener {
     /** Called once, when the gateway's machine first answers. */
@@ -283,18 +277,18 @@ final class Connection {
 
   private void scheduleFallback(long roundTripMillis) {
     QuicSession session = quic;
-    if (session == null) {
+    Http3Policy policy = http3;
+    if (session == null || policy == null) {
       return;
     }
     Runnable checkAnswer =
         () -> {
-          long delayMillis =
-              session.hasReceived() ? QUIC_HANDSHAKE_DELAY_MILLIS + 3 * roundTripMillis : 0;
+          long delayMillis = session.hasReceived() ? policy.getHandshakeMillis(roundTripMillis) : 0;
           var _ = eventLoop.schedule(this::fallBackToTcp, delayMillis, TimeUnit.MILLISECONDS);
         };
     var _ =
         eventLoop.schedule(
-            checkAnswer, QUIC_ANSWER_DELAY_MILLIS + roundTripMillis / 2, TimeUnit.MILLISECONDS);
+            checkAnswer, policy.getAnswerMillis(roundTripMillis), TimeUnit.MILLISECONDS);
   }
 
   private void fallBackToTcp() {

@@ -26,17 +26,29 @@ final class Http3Policy {
 
   private final @Nullable Path caFile;
   private final QuicSslContext tls;
+  private final long hedgeDelayMillis;
   private final boolean remembersFailures;
   private final Map<URI, Failures> failuresByGateway = new ConcurrentHashMap<>();
 
   Http3Policy(TransportOptions options) {
     caFile = options.caFile();
     tls = createTlsContext(caFile);
+    hedgeDelayMillis = options.failover().hedgeDelay().toMillis();
     remembersFailures = !options.failover().suspectDuration().isZero();
   }
 
   QuicSslContext getTls() {
     return RESUMES_SESSIONS ? tls : createTlsContext(caFile);
+  }
+
+  /** Returns how much later than TCP's answer the first QUIC packet may arrive. */
+  long getAnswerMillis(long roundTripMillis) {
+    return hedgeDelayMillis / 4 + roundTripMillis / 2;
+  }
+
+  /** Returns how much longer an answered handshake may take, with a lost packet. */
+  long getHandshakeMillis(long roundTripMillis) {
+    return 3 * (hedgeDelayMillis + roundTripMillis);
   }
 
   boolean isAllowed(URI gateway) {

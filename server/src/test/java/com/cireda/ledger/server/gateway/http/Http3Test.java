@@ -21,6 +21,10 @@ import io.netty.handler.codec.http3.DefaultHttp3Headers;
 import io.netty.handler.codec.http3.Http3Headers;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -48,7 +52,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class Http3Test {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final String TOKEN = "admin-token";
-  private static final Polling POLLING = new Polling(Duration.ofMillis(5), Duration.ofSeconds(10));
+
+  /** A slow machine then causes no fallback to TCP. */
+  private static final Duration NO_FALLBACK_HEDGE_DELAY = Duration.ofMinutes(5);
+
+  private static final Polling POLLING = new Polling(Duration.ofMillis(5), Duration.ofSeconds(30));
 
   private final AtomicLong clockNanos = new AtomicLong();
   private final AtomicInteger echoCount = new AtomicInteger();
@@ -62,7 +70,6 @@ class Http3Test {
   private TestCertificate certificate;
   private int port;
   private int relayPort;
-  private int initialHandshakeCount;
 
   @TempDir Path directory;
 
@@ -165,7 +172,10 @@ class Http3Test {
     hasSlowLink = servesHttp3;
     startServer(servesHttp3);
 
-    Attempt attempt = sendOnce(connectTransport(port), createEcho("abc"));
+    Attempt attempt =
+        sendOnce(
+            connectTransport("127.0.0.1:" + port, certificate, Duration.ofMillis(100)),
+            createEcho("abc"));
 
     assertThat(attempt.reply().wireBody()).asString().isEqualTo("3");
     assertThat(getHandshakeCount()).isZero();
@@ -176,17 +186,36 @@ class Http3Test {
   void aCertificateOfAnotherNameOrIssuerGetsNoRequest(String host, boolean hasOtherIssuer)
       throws Exception {
     startServer(true);
-    Path caFile =
-        (hasOtherIssuer ? TestCertificate.create(directory.resolve("other")) : certificate)
-            .certFile();
-    URI gateway = URI.create("https://" + host + ":" + port);
-    Transport transport =
-        addResource(new Transport(TransportOptions.of(List.of(gateway), caFile).withHttp3(true)));
+    TestCertificate trusted =
+        hasOtherIssuer ? TestCertificate.create(directory.resolve("other")) : certificate;
+    Transport transport = connectTransport(host + ":" + port, trusted, NO_FALLBACK_HEDGE_DELAY);
 
     Attempt attempt = sendOnce(transport, createEcho("abc"));
 
     assertThat(attempt.sent()).isFalse();
+    assertThat(getHandshakeCount()).isZero();
     assertThat(attempt.failure()).hasStackTraceContaining("SSLHandshakeException");
+  }
+
+  @Test
+  void aClientStopsTryingQuicAfterTwoFallbacks() throws Exception {
+    var silentSocket = new DatagramSocket(port, InetAddress.getLoopbackAddress());
+    addResource(silentSocket).setSoTimeout(200);
+    startServer(false);
+    Transport transport =
+        addResource(
+            new Transport(
+                connectTransport("127.0.0.1:" + port, certificate, Duration.ofMillis(100))
+                    .getOptions()
+                    .withConnections(false, 1)));
+
+    var hasTriedQuic = new ArrayList<Boolean>();
+    for (int index = 0; index < 3; index++) {
+      transport.execute(createEcho("abc"));
+      hasTriedQuic.add(drainPackets(silentSocket) > 0);
+    }
+
+    assertThat(hasTriedQuic).containsExactly(true, true, false);
   }
 
   @Test
@@ -299,12 +328,6 @@ class Http3Test {
           clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
           return !admission.isHoldingHandshakes();
         });
-    if (servesHttp3 && !hasSlowLink) {
-      // The first handshake loads classes for longer than a client waits before it uses TCP.
-      new RawQuicConnection(certificate, port).close();
-      POLLING.waitUntil("the handshake is counted", () -> getHandshakeCount() == 1);
-      initialHandshakeCount = 1;
-    }
   }
 
   private DatagramRelay startRelay() throws IOException {
@@ -314,13 +337,27 @@ class Http3Test {
   }
 
   private Transport connectTransport(int gatewayPort) {
+    return connectTransport("127.0.0.1:" + gatewayPort, certificate, NO_FALLBACK_HEDGE_DELAY);
+  }
+
+  private Transport connectTransport(
+      String authority, TestCertificate trusted, Duration hedgeDelay) {
     return addResource(
         new Transport(
-            TransportOptions.of(
-                    List.of(URI.create("https://127.0.0.1:" + gatewayPort)), certificate.certFile())
+            TransportOptions.of(List.of(URI.create("https://" + authority)), trusted.certFile())
                 .withConnections(true, 1)
-                .withTimeouts(Duration.ofSeconds(5), Duration.ofSeconds(5))
+                .withFailover(hedgeDelay, Duration.ofSeconds(2))
                 .withHttp3(true)));
+  }
+
+  private static int drainPackets(DatagramSocket socket) throws IOException {
+    for (int count = 0; ; count++) {
+      try {
+        socket.receive(new DatagramPacket(new byte[1], 1));
+      } catch (SocketTimeoutException _) {
+        return count;
+      }
+    }
   }
 
   private static Attempt sendOnce(Transport transport, Request request) {
@@ -345,7 +382,7 @@ class Http3Test {
   }
 
   private long getHandshakeCount() {
-    return (long) meters.counter("cireda.http.quic.handshakes").count() - initialHandshakeCount;
+    return (long) meters.counter("cireda.http.quic.handshakes").count();
   }
 
   private boolean isReleased() {

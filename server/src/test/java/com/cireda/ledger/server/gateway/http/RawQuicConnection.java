@@ -122,10 +122,7 @@ final class RawQuicConnection implements AutoCloseable {
   @Override
   public void close() {
     if (!eventLoop.isShuttingDown()) {
-      // Lets the last packet of the handshake arrive first.
-      eventLoop
-          .schedule(() -> ConnectionLimiter.closeSocket(connection), 50, TimeUnit.MILLISECONDS)
-          .syncUninterruptibly();
+      connection.close().syncUninterruptibly();
       eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
