@@ -54,6 +54,22 @@ while still cold, and cannot raise the priority again. Neither its gain nor that
 | `f8dd4e4e` | Purged segments are freed on another thread | Ratis deletes them between appends, at 2 ms each, on all voters together |
 | `5567fcb2` | A submission waits for a group only behind four others | A sync waited for the commit of a batch, or for 4 ms |
 | `b8147231` | No idle threads | See above |
+| `bf4236cf` | Apply [overlaps its cache misses](claims-row.md#cache-misses-in-apply) | 14 µs a slice instead of 19 |
+| `90abb77d` | A drain sorts in the ring, under its lock | The copy was 2% of the allocation |
+| `fea9c4e8` | [Rounds](log-rounds.md#shared-rounds) start at 1,400 entries/s | An estimate |
+
+One node on four CPUs of a busy machine, a fifth of the population, a backfill of a million rows, three alternating unchecked runs. The builds also differ by the pacing of the event feed's maintenance,
+which took 4 to 5 µs a row before and explains the whole fall in CPU time.
+
+| | `88ab51e7` | `9db5b540` |
+|---|---|---|
+| Saved, s | 7.6, 6.2, 5.8 | 6.1, 5.2, 6.2 |
+| Reflected, s | 13.6, 11.5, 12.7 | 12.0, 9.4, 11.6 |
+| CPU, µs a row | 38.6, 33.3, 37.8 | 35.6, 27.9, 32.9 |
+| Of that, merges | 1.8, 1.3, 1.3 | 0.9, 0.6, 1.0 |
+| Of that, recomputation | 8.8, 7.5, 10.0 | 11.6, 8.3, 10.1 |
+
+Recomputation became more expensive, probably because it reads more runs and shares cores. Merges were a far smaller share here than on the standard population.
 
 ## Not built
 
