@@ -29,6 +29,10 @@ The leader's `outbound` thread took 293 µs per sync at 1,800 syncs/s, and 1.5 m
 
 Counting in apply was rejected without a measurement: it adds a write per partition to every sync.
 
+On 4% of the standard population, on four busy cores, the worklist's default first page took 199 ms on a follower's first request and 8 ms afterwards, so quiet followers now resume that search in the background too.
+`severity=critical&disposition=open` took 44 ms and no filter 13 ms. At 20 syncs/s, a consumer that polls every 100 ms had each page's oldest event after a median of 93 ms, and at most 361 ms.
+A page costs about 13 µs of CPU per event, spread over reading, unpacking, JSON and compression, so one consumer cannot follow more than about 300 full syncs a second.
+
 ## The reference model
 
 `SimulationTest` now has findings with their disputes, and a consumer that reads pages of random size through random gateways under faults. The first attempt left the disputes out, and failed:

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway;
 
 import com.cireda.ledger.core.service.NewsDetector;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
@@ -67,6 +68,7 @@ public final class Gateway implements AutoCloseable {
     NodeMetrics.registerMeters(meters, runtime, admission);
     VersionCache versionCache = new VersionCache(runtime::getCacheGeneration);
     news = new NewsDispatcher(new NewsDetector(runtime.getCluster())::readNews, runtime::isReady);
+    var worklist = new Worklist(runtime.getCluster());
     clinicians =
         config.oidcFile() == null
             ? null
@@ -89,6 +91,7 @@ public final class Gateway implements AutoCloseable {
                 ledger,
                 versionCache,
                 news,
+                worklist,
                 tokens,
                 clinicians,
                 meters,
@@ -110,7 +113,7 @@ public final class Gateway implements AutoCloseable {
                 meters));
     news.startTimers();
     versionLoader = new VersionLoader(versionCache, runtime);
-    outbound = new OutboundTasks(runtime, meters);
+    outbound = new OutboundTasks(runtime, worklist, meters);
   }
 
   /** Returns once the port accepts connections; the node need not be ready yet. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.gateway;
 
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessLimitRoutes;
@@ -57,6 +58,7 @@ final class RoutingTable {
       Ledger ledger,
       VersionCache versionCache,
       NewsDispatcher news,
+      Worklist worklist,
       Tokens tokens,
       @Nullable ClinicianChecker clinicians,
       PrometheusMeterRegistry meters,
@@ -89,7 +91,7 @@ final class RoutingTable {
             new MatchRoutes(ledger).getRoutes(),
             new ReviewRoutes(ledger).getRoutes(),
             new EventRoutes(runtime.getCluster()).getRoutes(),
-            new ReportRoutes(runtime.getCluster()).getRoutes(),
+            new ReportRoutes(runtime.getCluster(), worklist).getRoutes(),
             new RuleRoutes(ledger).getRoutes(),
             new TerminologyRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),

@@ -42,7 +42,17 @@ class ApiContractTest {
                 getClass().getClassLoader(), new Class<?>[] {NodeRuntime.class}, (_, _, _) -> null);
     Stream<String> routes =
         RoutingTable.createRoutes(
-                node.config, runtime, new Ledger(null), null, null, null, null, null, null, null)
+                node.config,
+                runtime,
+                new Ledger(null),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null)
             .stream()
             .filter(route -> !route.path().equals("/") && !route.path().endsWith("/*"))
             .map(route ->

@@ -61,9 +61,9 @@ public final class ReportRoutes {
   private final Cluster cluster;
   private final Worklist worklist;
 
-  public ReportRoutes(Cluster cluster) {
+  public ReportRoutes(Cluster cluster, Worklist worklist) {
     this.cluster = cluster;
-    worklist = new Worklist(cluster);
+    this.worklist = worklist;
   }
 
   public List<Route> getRoutes() {

@@ -50,15 +50,17 @@ public final class OutboundTasks implements AutoCloseable {
       Executors.newScheduledThreadPool(4, PreemptibleThreads.createLongSliceFactory("outbound-"));
   private final ExecutorService senderThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, RunningSender> sendersById = new HashMap<>();
+  private final ProcessLoad followerLoad = new ProcessLoad();
   private volatile boolean isLeader;
   private volatile double undeliveredSeconds = Double.NaN;
   private long stepCount;
+  private boolean wasLeader;
 
-  public OutboundTasks(NodeRuntime runtime, MeterRegistry meters) {
+  public OutboundTasks(NodeRuntime runtime, Worklist worklist, MeterRegistry meters) {
     this.runtime = runtime;
     cluster = runtime.getCluster();
     this.meters = meters;
-    worklist = new Worklist(cluster);
+    this.worklist = worklist;
     Gauge.builder(
             "cireda.undelivered.critical.age.seconds",
             () -> isLeader ? undeliveredSeconds : Double.NaN)
@@ -101,10 +103,15 @@ public final class OutboundTasks implements AutoCloseable {
             TimeUnit.SECONDS);
   }
 
+  /** A quiet follower measures too, so that its first page of the worklist skips the same keys. */
   private void measureUndelivered() {
-    if (!isLeader) {
+    if (isLeader != wasLeader) {
+      wasLeader = isLeader;
       stepCount = 0;
-    } else if (stepCount++ % SLOW_INTERVAL.toSeconds() == 0) {
+      undeliveredSeconds = Double.NaN;
+    }
+    if (stepCount++ % SLOW_INTERVAL.toSeconds() == 0
+        && (wasLeader || (followerLoad.wasQuiet() && runtime.isReady()))) {
       undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
     }
   }
