@@ -7,7 +7,7 @@ register updates, and the replay read a merge's imports from the live cluster.
 
 ## Decisions
 
-None of the options was timed. The cost under load and the time of a large restore are not measured.
+None of the options was timed.
 
 | Question | Choice | Rejected |
 |---|---|---|
@@ -19,6 +19,15 @@ None of the options was timed. The cost under load and the time of a large resto
 | Expiry | By age and by the count of generations with a checkpoint | By age alone: a wrong clock would delete the times before it, which are the ones that an operator then needs |
 | Reaching an early T | The head lists the checkpoints, and segments that change access link to each other | Walking back from the head: 17,000 objects for each day since T |
 | Revocations after T | Entries just after T, inside the lost interval | Applying them at T changes answers as of T |
+
+## Cost
+
+Single runs on one node with four shared CPUs:
+
+| Run | Result |
+|---|---|
+| `benchmarks/time-archive`, 40 syncs/s beside a backfill and a split of 30,000 facts | Highest lag 5.9 s. The thread that archives the log took 0.28 of the node's 57 CPU seconds. 16 MB of log and 60 MB of stores were restored in 18 s. |
+| 1.2 GiB of stores that do not compress | First checkpoint in 83 s, with the polls of `verify`. Restored for three hosts in 22 s. |
 
 ## What failed
 
