@@ -193,7 +193,7 @@ public final class MatchIndexes {
         gradeEditor.replaceGrade(identifier, null, MatchGrade.UNMATCHED);
       }
       Person person = Person.of(patient);
-      Person indexed = isNew ? null : Person.of(previous);
+      Person indexed = isNew ? null : patient.equals(previous) ? person : Person.of(previous);
       boolean isChanged = !person.equals(indexed);
       if (isChanged && !person.isAnonymous()) {
         List<String> indexedKeys =

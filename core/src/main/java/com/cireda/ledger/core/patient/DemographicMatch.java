@@ -21,9 +21,10 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
   private static final CharMatcher PLAIN_NAME_CHARACTER =
       CharMatcher.inRange('a', 'z')
           .or(CharMatcher.inRange('A', 'Z'))
-          .or(CharMatcher.is(' '))
+          .or(CharMatcher.anyOf(" ,.-"))
           .precomputed();
-  private static final Splitter SPACE_SPLITTER = Splitter.on(' ').omitEmptyStrings();
+  private static final Splitter PLAIN_NAME_SPLITTER =
+      Splitter.on(CharMatcher.anyOf(" ,.-").precomputed()).omitEmptyStrings();
   private static final int DATE_LENGTH = "1950-01-02".length();
 
   /** {@code PARTIAL} is a shared word of a name, or a date that fits a year or month. */
@@ -140,7 +141,7 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
   public static List<String> listWords(String name) {
     if (PLAIN_NAME_CHARACTER.matchesAllOf(name)) {
       // The catalog indexes each new member, and this is several times faster than the patterns.
-      return SPACE_SPLITTER.splitToList(name.toLowerCase(Locale.ROOT));
+      return PLAIN_NAME_SPLITTER.splitToList(name.toLowerCase(Locale.ROOT));
     }
     String folded =
         IGNORED_IN_NAME.matcher(Normalizer.normalize(name, Normalizer.Form.NFKD)).replaceAll("");

@@ -2,6 +2,9 @@ package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.storage.Keys;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +20,7 @@ public final class Placeholders {
 
   private static final String UNKNOWN_WORD =
       "unknown|unk|unkn|unidentified|unnamed|noname|anonymous|tbd|n/a";
+  private static final List<String> UNKNOWN_WORDS = Splitter.on('|').splitToList(UNKNOWN_WORD);
   private static final Pattern NAME_WORD =
       Pattern.compile("(?i)(?<![^\\s,])(" + UNKNOWN_WORD + ")(?![^\\s,])[\\s,]*");
 
@@ -34,6 +38,7 @@ public final class Placeholders {
   private static final Pattern POSSIBLE_NAME =
       Pattern.compile(
           "(?i)(john|jane) doe|doe,? (john|jane)|test (test|patient)|.*\\b(trauma|baby ?(boy|girl))\\b.*");
+  private static final List<String> POSSIBLE_NAME_WORDS = List.of("doe", "test", "trauma", "baby");
   private static final Set<String> UNIX_EPOCH_DATES = Set.of("1969-12-31", "1970-01-01");
 
   /** Sequences, and the numbers of specimen Social Security cards. */
@@ -60,7 +65,18 @@ public final class Placeholders {
 
   /** Returns whether {@code name} is a usual placeholder that real people have too. */
   public static boolean isPossibleName(String name) {
-    return POSSIBLE_NAME.matcher(name).matches();
+    return containsAny(name, POSSIBLE_NAME_WORDS) && POSSIBLE_NAME.matcher(name).matches();
+  }
+
+  /** Spares nearly every name a pattern that takes ten times as long. */
+  private static boolean containsAny(String name, List<String> parts) {
+    String lowerCase = name.toLowerCase(Locale.ROOT);
+    for (String part : parts) {
+      if (lowerCase.contains(part)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** As {@link #isPossibleName}, for a birth date. */
@@ -74,7 +90,7 @@ public final class Placeholders {
     Matcher unknownWords = NAME_WORD.matcher(stated.getName());
     if (NAME.matcher(stated.getName()).matches()) {
       known.clearName();
-    } else if (unknownWords.find()) {
+    } else if (containsAny(stated.getName(), UNKNOWN_WORDS) && unknownWords.find()) {
       String remainder = unknownWords.replaceAll("").strip();
       // One remaining word must not replace a whole name.
       known.setName(remainder.contains(" ") ? remainder : "");

@@ -14,7 +14,7 @@ enum WordAgreement {
   SIMILAR,
   DIFFERENT;
 
-  private static final DamerauLevenshteinDistance EDIT_DISTANCE = new DamerauLevenshteinDistance();
+  private static final DamerauLevenshteinDistance EDIT_DISTANCE = new DamerauLevenshteinDistance(1);
   private static final JaroWinklerSimilarity SIMILARITY = new JaroWinklerSimilarity();
   private static final double MIN_SIMILARITY = 0.9;
   private static final int MIN_MISTYPED_LENGTH = 3;

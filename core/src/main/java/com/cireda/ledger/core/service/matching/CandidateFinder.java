@@ -49,13 +49,32 @@ final class CandidateFinder {
     return directory.getLinkedMemberId(identifier, snapshot.asOf()) == null;
   }
 
+  /** Returns the grade of an unlinked patient's best candidate. */
+  MatchGrade gradePatient(SourcePatient patient) {
+    Person person = Person.of(patient);
+    // Most probable members have this key, and each further one costs a scan.
+    List<String> familyKey = BlockingKeys.findFamilyKey(person).stream().toList();
+    return getBestGrade(listCandidates(patient, person, familyKey)) == MatchGrade.PROBABLE
+        ? MatchGrade.PROBABLE
+        : getBestGrade(listCandidates(patient));
+  }
+
+  private static MatchGrade getBestGrade(List<MatchCandidate.Patient> candidates) {
+    return candidates.isEmpty() ? MatchGrade.UNMATCHED : candidates.getFirst().getGrade();
+  }
+
   /** Lists the best candidates of an unlinked patient, by descending score. */
   List<MatchCandidate.Patient> listCandidates(SourcePatient patient) {
     Person person = Person.of(patient);
+    return listCandidates(
+        patient, person, person.isAnonymous() ? List.of() : BlockingKeys.listKeys(person));
+  }
+
+  private List<MatchCandidate.Patient> listCandidates(
+      SourcePatient patient, Person person, List<String> blockingKeys) {
     var memberIds = new TreeSet<String>();
     streamHolders(person.strongIds())
         .forEach(holders -> memberIds.addAll(directory.listMemberIds(holders, snapshot.asOf())));
-    List<String> blockingKeys = person.isAnonymous() ? List.of() : BlockingKeys.listKeys(person);
     for (Member member :
         snapshot
             .catalog()

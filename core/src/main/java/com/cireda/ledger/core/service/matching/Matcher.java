@@ -25,7 +25,6 @@ import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.view.MatchCandidate;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -148,11 +147,7 @@ public final class Matcher {
           decisions.add(decision.get());
           continue;
         }
-        MatchGrade grade =
-            finder.listCandidates(patient).stream()
-                .findFirst()
-                .map(MatchCandidate::getGrade)
-                .orElse(MatchGrade.UNMATCHED);
+        MatchGrade grade = finder.gradePatient(patient);
         if (grade != stored.getGrade()) {
           progress.addGradesBuilder().setIdentifier(identifier).setGrade(grade);
         }
