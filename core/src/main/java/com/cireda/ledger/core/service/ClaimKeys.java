@@ -21,7 +21,7 @@ public final class ClaimKeys {
     return addText(addText('i', identifier.getSourceId()), identifier.getPatientId());
   }
 
-  /** Exclusive for changing who has the number, and shared for a link that rests on it. */
+  /** Shared by the changes of who has the number, and exclusive for a link that rests on it. */
   public static long hashStrongId(String strongId) {
     return addText('n', strongId);
   }

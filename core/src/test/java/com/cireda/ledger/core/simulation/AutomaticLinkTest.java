@@ -14,12 +14,14 @@ import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.view.MemberEdit;
 import com.google.common.collect.Collections2;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,8 @@ class AutomaticLinkTest {
   @Test
   void aPlainMatchIsLinkedInTheStatementsOwnEntry() {
     match.sendStatements("clinic", true, parseStatement("m", MARGARET));
+    // This read brings the gateway up to date.
+    assertThat(match.findMemberId("p")).isEmpty();
 
     assertThat(match.sendPatient("p", MARGARET)).isEqualTo(Status.LINKED);
     assertThat(readLastEdit("m").linked().getFirst().rule())
@@ -104,6 +108,30 @@ class AutomaticLinkTest {
             ROOT,
             List.of(new MemberPatch(husband, false, false, false, List.of("medicareNumber"))));
     assertThat(match.findMemberId("p")).isEqualTo("wife");
+  }
+
+  @Test
+  void anEnrolmentThatSharesTheNumberVoidsAPlannedLink() {
+    match.putMember("m", MARGARET);
+    var submitCount = new AtomicInteger();
+    var gateway =
+        match.scenario.cluster.connectGateway(
+            _ -> {},
+            () -> {
+              if (submitCount.getAndIncrement() == 0) {
+                match.putMember("husband", HUSBAND);
+              }
+            });
+    gateway.awaitCatalog(gateway.commitBarrier().index());
+    new Ledger(gateway)
+        .getPatients()
+        .registerPatients(
+            ROOT,
+            "lab",
+            List.of(parseStatement("p", MARGARET)),
+            new PatientService.Options(false, false));
+
+    assertThat(match.findMemberId("p")).isEmpty();
   }
 
   @Test
@@ -166,6 +194,8 @@ class AutomaticLinkTest {
     "OKAFOR CHIDI, OKAFOR NGOZI, 1941-11-23",
     "Nguyen Thi Lan, Nguyen Thi Mai, 1941-11-23",
     "Nguyen Thi Lan, Nguyen Thi Lam, 1941-11-23",
+    "Kim Ji Woo, KIM JI SOO, 1941-11-23",
+    "Lee Mina, Lee Sujin, 1941-11-23",
     "THOMAS RUTH, THOMAS NGOZI, 1941-11-23",
     "Maria Garcia, Maria Lopez, 1941-01-01"
   })
@@ -219,6 +249,21 @@ class AutomaticLinkTest {
   }
 
   @Test
+  void aCorrectionToAnotherMembersNumberFlagsThatMember() {
+    String brandt = "Margaret Brandt; 1941-11-23; female; 7TR4NA2CD58";
+    match.putMember("m", MARGARET);
+    match.scenario.enrollMember("brandt");
+    match.putMember("brandt", brandt);
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+    assertThat(match.scenario.readAdvice("brandt").cannotAssess()).isEmpty();
+
+    assertThat(match.sendPatient("p", brandt)).isEqualTo(Status.CONTRADICTED);
+    var _ = match.scenario.createAcceptances("tablet");
+    assertThat(match.scenario.readAdvice("brandt").cannotAssess()).isNotEmpty();
+  }
+
+  @Test
   void aTwinWhoIsEnrolledAfterTheLinkFlagsBothMembers() {
     match.scenario.enrollMember("m");
     match.putMember("m", "Doris Quill; 1941-11-23; female; " + NUMBER);
@@ -253,6 +298,7 @@ class AutomaticLinkTest {
     match.putMember("m", MARGARET);
     match.scenario.ingestFacts("m", "d order rx:860975 9");
     match.sendPatient("p", MARGARET);
+    match.runMatcher();
     match.scenario.ingestFacts("p", "r lab loinc:33914-3 1 value=24 source=lab");
     assertThat(match.scenario.formatStanding("m", "metformin-renal")).startsWith("1 critical");
 

@@ -7,6 +7,9 @@ import org.apache.commons.text.similarity.HammingDistance;
 
 /** A patient's spelling that is one typing error from a member's given name. */
 public record GivenNameError(String name, String spelling) {
+  /** Names such as Woo and Soo are one letter from many others. */
+  private static final int MAX_SYLLABLE_LENGTH = 3;
+
   /** Unless the member's name is surely in the usual order, any word may be the given name. */
   public static List<GivenNameError> listErrors(PersonName member, PersonName patient) {
     List<String> names = member.hasUsualOrder() ? member.words().subList(0, 1) : member.words();
@@ -30,7 +33,9 @@ public record GivenNameError(String name, String spelling) {
    */
   public boolean mayBeOtherName(Predicate<String> isUsed) {
     Predicate<String> isEstablished = isUsed.or(GivenNames::isListed);
-    return isEstablished.test(spelling) || (isTypicalOfTwins() && !isEstablished.test(name));
+    return isEstablished.test(spelling)
+        || (isTypicalOfTwins()
+            && (name.length() <= MAX_SYLLABLE_LENGTH || !isEstablished.test(name)));
   }
 
   /** Twins' names differ in one letter, or in a last one, but not in a doubled or moved one. */

@@ -14,7 +14,17 @@ import java.util.Set;
 final class GivenNames {
   private static final ImmutableSetMultimap<String, String> FORMAL_NAMES = readFormalNames();
 
+  /** The listed names that are also frequent family names, some of which are written first. */
+  private static final Set<String> FAMILY_NAMES =
+      Set.of(
+          "allen", "henry", "james", "jordan", "joseph", "kim", "lee", "lewis", "martin", "nelson",
+          "paul", "ray", "russell", "ryan", "scott", "stewart", "thomas");
+
   private GivenNames() {}
+
+  static boolean isRarelyFamilyName(String word) {
+    return isListed(word) && !FAMILY_NAMES.contains(word);
+  }
 
   static boolean isListed(String word) {
     return FORMAL_NAMES.containsKey(word);

@@ -72,7 +72,7 @@ public record PersonName(List<String> words, String suffix) {
   /** Returns whether only the first of its outer words is a common given name. */
   public boolean hasUsualOrder() {
     return words.size() > 1
-        && GivenNames.isListed(words.getFirst())
+        && GivenNames.isRarelyFamilyName(words.getFirst())
         && !GivenNames.isListed(words.getLast());
   }
 

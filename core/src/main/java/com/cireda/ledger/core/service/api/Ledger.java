@@ -63,7 +63,11 @@ public final class Ledger {
     access = new AccessService(transactions);
     identity = new IdentityService(transactions, SplitEffects::addEffects);
     patients =
-        new PatientService(transactions, RecordDirectory::findSystemTime, SplitEffects::addEffects);
+        new PatientService(
+            transactions,
+            RecordDirectory::findSystemTime,
+            SplitEffects::addEffects,
+            SplitEffects::addItems);
     reads = new ReadService(transactions, repair);
     explanations = new ExplanationService(transactions);
     reviews = new ReviewService(transactions);
@@ -95,7 +99,11 @@ public final class Ledger {
         new SetupService(transactions, SplitEffects::addEnrolmentEffects),
         new AccessService(transactions),
         new RuleService(transactions),
-        new PatientService(transactions, RecordDirectory::findSystemTime, SplitEffects::addEffects),
+        new PatientService(
+            transactions,
+            RecordDirectory::findSystemTime,
+            SplitEffects::addEffects,
+            SplitEffects::addItems),
         new DependencyService(transactions));
   }
 

@@ -38,10 +38,16 @@ public final class AutomaticLinks {
   public record Decision(Link link, Person person, List<StrongIdHolders> holders) {
     /** Voids the entry if one of the numbers has meanwhile come to be shared. */
     public void claimEvidence(Proposal proposal) {
-      person.strongIds().forEach(id -> proposal.claimShared(ClaimKeys.hashStrongId(id)));
-      holders.stream()
-          .flatMap(holder -> holder.getIdentifiersList().stream())
-          .forEach(identifier -> proposal.claimShared(ClaimKeys.hashIdentifier(identifier)));
+      for (int index = 0; index < holders.size(); index++) {
+        // Every batch of a feed may have the same placeholder.
+        if (holders.get(index).getOmittedCount() == 0) {
+          proposal.claimExclusive(ClaimKeys.hashStrongId(person.strongIds().get(index)));
+          holders
+              .get(index)
+              .getIdentifiersList()
+              .forEach(id -> proposal.claimShared(ClaimKeys.hashIdentifier(id)));
+        }
+      }
     }
   }
 
@@ -172,7 +178,7 @@ public final class AutomaticLinks {
   }
 
   /** Lists the automatic links that {@code rival} would have prevented. */
-  public List<Link> listDoubtedLinks(Member rival) {
+  List<Link> listDoubtedLinks(Member rival) {
     var links = new ArrayList<Link>();
     for (Member member : listNamesakes(Person.of(rival.getDemographics(), List.of()))) {
       if (member.getMemberId().equals(rival.getMemberId()) || !rival.getMergedInto().isEmpty()) {

@@ -182,7 +182,7 @@ final class EnrolmentPlan {
     if (!storedIds.equals(nextIds)) {
       Sets.symmetricDifference(Set.copyOf(storedIds), Set.copyOf(nextIds)).stream()
           .sorted()
-          .forEach(id -> proposal.claimExclusive(ClaimKeys.hashStrongId(id)));
+          .forEach(id -> proposal.claimShared(ClaimKeys.hashStrongId(id)));
     }
   }
 

@@ -46,6 +46,7 @@ final class PatientPlan {
 
   private final Snapshot snapshot;
   private final String sourceId;
+  private final DoubtedLinks doubtedLinks;
   private final PatientService.Options options;
   private final Map<String, SourcePatient> storedPatients = new HashMap<>();
   private final Map<Identifier, SourcePatient> changedPatients = new LinkedHashMap<>();
@@ -59,6 +60,11 @@ final class PatientPlan {
     this.snapshot = snapshot;
     this.sourceId = snapshot.getSource(sourceId).getSourceId();
     this.options = options;
+    doubtedLinks = new DoubtedLinks(snapshot);
+  }
+
+  DoubtedLinks getDoubtedLinks() {
+    return doubtedLinks;
   }
 
   PatientOutcome addStatement(PatientStatement statement) {
@@ -391,6 +397,9 @@ final class PatientPlan {
     } else if (member != null
         && !isOutdated
         && AutomaticLinkCheck.withdrawsEvidence(snapshot, previous, sent, member)) {
+      doubtedLinks.checkStatement(
+          Link.newBuilder().setIdentifier(identifier).setMemberId(member.getMemberId()).build(),
+          sent);
       return new PatientOutcome(
           patientId,
           Status.CONTRADICTED,

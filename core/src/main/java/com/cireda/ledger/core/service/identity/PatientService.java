@@ -66,6 +66,7 @@ public final class PatientService {
   private final Transactions transactions;
   private final RevisionTimes revisionTimes;
   private final BiConsumer<IdentityPlan, Proposal> splitEffects;
+  private final DoubtedLinks.ItemEffects itemEffects;
 
   /** Finds when a revision of a record was first saved. */
   public interface RevisionTimes {
@@ -75,7 +76,9 @@ public final class PatientService {
   public PatientService(
       Transactions transactions,
       RevisionTimes revisionTimes,
-      BiConsumer<IdentityPlan, Proposal> splitEffects) {
+      BiConsumer<IdentityPlan, Proposal> splitEffects,
+      DoubtedLinks.ItemEffects itemEffects) {
+    this.itemEffects = itemEffects;
     this.splitEffects = splitEffects;
     this.revisionTimes = revisionTimes;
     this.transactions = transactions;
@@ -106,6 +109,7 @@ public final class PatientService {
                       ? new PatientOutcome(outcome.patientId(), PatientOutcome.Status.LINKED, "")
                       : outcome);
               Proposal proposal = plan.createProposal(enrolments);
+              itemEffects.addItems(snapshot, plan.getDoubtedLinks().getItemsBySource(), proposal);
               if (transactions.hasRequestId()) {
                 proposal
                     .editCatalog()

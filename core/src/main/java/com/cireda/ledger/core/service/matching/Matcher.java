@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.WriteSummary;
 import com.cireda.ledger.core.service.identity.AutomaticLinks;
 import com.cireda.ledger.core.service.identity.AutomaticLinks.Decision;
+import com.cireda.ledger.core.service.identity.DoubtedLinks;
 import com.cireda.ledger.core.service.identity.LinkPlan;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.storage.Keys;
@@ -112,8 +113,9 @@ public final class Matcher {
     private Proposal createProposal(Snapshot snapshot, LinkPlan plan) {
       List<Row> tasks = listTasks(snapshot, taskCount);
       if (!hasOpenedItems) {
-        ListMultimap<String, QuarantineItem> items =
-            DoubtedLinks.listItems(snapshot, listMemberIds(tasks));
+        var doubtedLinks = new DoubtedLinks(snapshot);
+        listMemberIds(tasks).forEach(doubtedLinks::checkMember);
+        ListMultimap<String, QuarantineItem> items = doubtedLinks.getItemsBySource();
         opensItems = !items.isEmpty();
         if (opensItems) {
           links = List.of();
