@@ -70,6 +70,9 @@ the 30 s could break the goal too.
 `online` with 40,000 tablets on four nodes and 32 CPUs, 150 s, 20M facts, no violation: idle bodies of 567 and 354 bytes, 44 bytes stored, and 68 alerts with a p99 of 863 ms. The syncs' median was 6.8 ms
 and their p90 2 s, with the generator as late. All tablets had connected at the start of the timed part, so the scenario now has a warm-up.
 
+With 2,000 tablets on three nodes and four shared CPUs, a killed node delayed no sync by more than 205 ms and no alert by more than 5 s. After a restart of all nodes, syncs waited up to 19 s, and up to 2.6 s for half a minute more;
+two alerts from the first seconds after it took 5 and 8 s. The generator was late too: `awaitNews` outlasted its timeout whenever a poll could not connect. It now returns at most 2 s late.
+
 [HTTP/3](http3.md) has its own entry.
 
 ## The fourth round trip

@@ -26,12 +26,16 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
   private static final long MAX_POLL_SECONDS = 50;
+
+  /** The last poll ends up to 1.5 s late. Waiting for it frees its connection for the next sync. */
+  private static final long POLL_OVERRUN_MILLIS = 2000;
 
   /**
    * Short enough that an alert is not late because one poll failed. It doubles with each failure.
@@ -187,8 +191,10 @@ public final class DeviceClient {
         reply =
             transport
                 .sendLongPoll(poll, Duration.ofSeconds(waitSeconds), failureCount)
-                .get()
+                .get(remainingNanos / 1_000_000 + POLL_OVERRUN_MILLIS, TimeUnit.MILLISECONDS)
                 .reply();
+      } catch (TimeoutException _) {
+        return false;
       } catch (ExecutionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
       }

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class NewsPollTest {
@@ -50,5 +51,20 @@ class NewsPollTest {
       }
     }
     assertThat(failedPaths).hasSize(20);
+  }
+
+  @Test
+  @Timeout(60)
+  void aSilentGatewayDoesNotExtendTheTimeout(@TempDir Path directory) throws Exception {
+    try (var stubs = new StubGateways(directory);
+        var transport =
+            new Transport(
+                TransportOptions.of(List.of(stubs.startGateway((_, _) -> {})), stubs.caFile)
+                    .withTimeouts(Duration.ofHours(1), Duration.ofHours(1)))) {
+      assertThat(
+              new DeviceClient(transport, "d-1", "token")
+                  .awaitNews(Instant.EPOCH, Duration.ofSeconds(1)))
+          .isFalse();
+    }
   }
 }
