@@ -7,33 +7,37 @@ Most of those changes had been smaller than the drift between two runs, so their
 
 ## Method
 
-Three nodes with 1 GiB heaps and the generator share 4 virtual CPUs of a busy Xeon machine, which has no hardware counters. Scenario `profile` runs at scale 0.06, with 320 syncs/s and 3,555 rows/s,
-after 60 to 100 s of warm-up. Each figure is one run, and runs in which the host stalled the nodes were repeated. Three things make that comparable:
+Three nodes with 1 GiB heaps and the generator share 4 virtual CPUs of a busy Xeon machine, which has no hardware counters. Scenario `profile` runs at scale 0.06, with 220 to 320 syncs/s and 11 rows per sync,
+after 60 to 110 s of warm-up. Each figure is one run, and runs in which the host stalled the nodes were repeated. Three things make that comparable:
 
 - **Rounds of 50 ms and flushes every 40 s**, in a private build. A round and a file then hold as much as at five times the rate. Without this, the log took 1,290 µs per sync instead of 420.
-  At first we forgot that a store which has not flushed for 30 s merges eagerly, so the merges' row is unreliable.
-- **A different build or option on each node**, where all write the same rows. Equal nodes differ by under 2% in their event loops and apply loops, whereas two runs differ by up to 20%.
+  At first we forgot that a store which has not flushed for 30 s merges eagerly, which doubled the merges.
+- **A different build or option on each node**, where all write the same rows. Equal nodes differ by under 2% in their event loops and apply loops, whereas two runs differ by up to 50%.
 - **Figures from different runs are scaled** so that the TLS handshake, which no change touches, takes 350 µs. That is about its cost on the benchmark machine.
 
 ## Cost beside floor
 
-`88ab51e7`, one async-profiler profile of 25 s, scaled. Floors are for warm caches on an idle core, from microbenchmarks and a prototype.
+One async-profiler profile of 25 s per build, at 280 syncs/s, scaled. The later build also has other changes, such as the pacing of the event feed's thread.
+Floors are for warm caches on an idle core, from microbenchmarks and a prototype.
 
-| Step | µs per sync | Floor |
-|---|---|---|
-| TLS handshake | 350 | 210 to 255 |
-| Sockets, TLS records and HTTP | 308 | 90 |
-| zstd, both ways | 152 | 95 |
-| Sign | 33 | 24 |
-| Parse; plan; assemble; render | 69; 128; 216; 87 | 95 together |
-| Log, three voters | 339 | 100 to 250, estimated |
-| Apply loops: route; parse; decide; conflicts; commit | 61; 61; 226; 72; 77 | |
-| Drain; flush; merge, with the feed's facts | 235; 152; 402 | 220 with the row above, without the feed |
-| The feed's 11 rows: ingest, apply, recompute | 585 | 345 |
-| The event feed's thread; the review index | 461; 50 | |
-| Compilers; collector | 247; 189 | |
-| Periodic tasks, a fifth of this at 1,600/s | 361 | |
-| **Total** | **4,858** | **1,180 to 1,375** |
+| Step, µs per sync | `88ab51e7` | `7125da5a` | Floor |
+|---|---|---|---|
+| TLS handshake | 350 | 350 | 210 to 255 |
+| Sockets, TLS records and HTTP | 369 | 410 | 90 |
+| zstd, both ways | 147 | 170 | 95 |
+| Sign | 35 | 33 | 24 |
+| Parse; plan; assemble; render | 67; 124; 205; 89 | 61; 122; 219; 87 | 95 together |
+| Log, three voters | 402 | 419 | 100 to 250, estimated |
+| Apply loops: route; parse; decide; conflicts; commit | 61; 64; 212; 78; 78 | 66; 58; 181; 16; 73 | |
+| Drain; flush, with the feed's facts | 233; 205 | 193; 179 | 220 with the row above, without the feed |
+| The feed's 11 rows: ingest, apply, recompute | 610 | 612 | 345 |
+| The event feed's thread; the review index | 628; 58 | 154; 53 | |
+| Compilers; collector | 331; 189 | 380; 195 | |
+| Periodic tasks and the profiler; under a fifth of this at 1,800/s | 534 | 550 | |
+| **Total** | **5,078** | **4,597** | **1,180 to 1,375** |
+
+No merge fell into either profile; over a longer time they add about 400. The host was much slower in the first run, and the scaling is coarse: zstd's work did not change, yet its row rose by 16%.
+Scaled by the generator's CPU time instead, the total fell by 19%, not 9%.
 
 ## Changes
 
@@ -44,9 +48,9 @@ after 60 to 100 s of warm-up. Each figure is one run, and runs in which the host
 | Fewer scans in revalidation (`519d11ea`) | About 15 | Apply loop 161 on one node, against 156 and 155 |
 | Fewer fields parsed at the gateway (`f1dfd959`) | Under 20 | Event loops 554 and 548, against 545: within the noise |
 | Forced inlining of the readers, writers and spans | 20 to 30 | Apply loop 200 against 207 and 210; with two more classes, 174 against 183 and 187. Event loops gained 0 and 3%. |
-| Digests in an array; one parse of a caseload and of equal control parts | Under 30 | Apply loop 108 and 107 against 112, event loops 389 and 384 against 395. The unchanged node was the leader, which may explain some of that. |
+| Digests in an array; one parse of a caseload and of equal control parts | Under 30 | Apply loop 108 and 107 against 112, event loops 389 and 384 against 395. |
 
-Together the apply loops fell from 532 to about 385, a quarter. The own gains add up to about 200 µs, 4% of a sync. The history checker found no violation in a run with the first four changes.
+Together the apply loops fell by a fifth to a quarter, and the event loops by no amount that two runs can show. The own gains add up to about 200 µs, 4% of a sync. The history checker found no violation in a run with the first four changes.
 
 The index had a key per member and upload, 25 of a sync's 65 keys. A key per week would have saved more, but a page would then read a week of an online tablet's events.
 Runs keep a page's reads exact. They save a key only where a member's uploads follow each other, as in `capacity` or during a connected visit; a morning's download between two uploads ends the run.
@@ -91,10 +95,10 @@ No Java method takes more than 25 µs of a sync, and fixed heads, forced inlinin
 
 | Part | µs above the floor | What would remove it |
 |---|---|---|
-| TLS, sockets and zstd | 400 | A TLS library with vectorized ML-KEM, or our own in place of Netty's handlers. Kept-alive connections save about 570, but change the method. |
+| TLS, sockets and zstd | 500 | A TLS library with vectorized ML-KEM, or our own in place of Netty's handlers. Kept-alive connections save about 570, but change the method. |
 | Parse, plan, assemble and render | 390 | A second path from request bytes to reply bytes for the compact form, beside the one that all forms share |
-| Apply and storage on three replicas | 800 | Fewer, larger stores: a sync touches 21 of them, and a live batch of the feed 60. Eight partitions saved 3 to 14% in all, but limit a cluster to few nodes. |
-| The log | 150 | One Raft entry per round instead of per sync |
-| The feed | 240 | Larger slices, by the same means as apply |
+| Apply and storage on three replicas, with merges | 950 | Fewer, larger stores: a sync touches 21 of them, and a live batch of the feed 60. Eight partitions saved 3 to 14% in all, but limit a cluster to few nodes. |
+| The log | 250 | One Raft entry per round instead of per sync |
+| The feed | 270 | Larger slices, by the same means as apply |
 
 Three times PostgreSQL needs nearly all of these together.

@@ -4,7 +4,7 @@
 
 Release 0.3.0 spent 4.3 ms of CPU on a sync with its share of the feed, against a practical floor of 1.3 to 2.0, and a storm's p99 was 37 ms against
 a goal of 10. [Earlier work](apply-loop.md) had left four structural changes untried, which together were estimated to save 1.1 ms. **All four are now
-built, and together they save about 0.1 ms at most.**
+built, and together they save about 0.1 ms at most.** [Later runs](sync-cpu.md#the-earlier-designs-alone) measured three of them alone on a cluster.
 
 ## Method
 
