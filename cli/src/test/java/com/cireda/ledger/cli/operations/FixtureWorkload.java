@@ -89,6 +89,8 @@ final class FixtureWorkload {
     sendFactsDuringLinkChanges();
     syncPendingMember();
     renewPackages();
+    enrollMembers(List.of("examined", "twin"));
+    new FixtureVisitWorkload(client, facts).writeHistory();
     recordCatalog();
 
     recoverSourcesAfterSilence();

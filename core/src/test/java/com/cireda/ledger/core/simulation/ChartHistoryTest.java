@@ -134,6 +134,33 @@ class ChartHistoryTest {
     assertThat(pathCounts.count("checkpoint and chart")).isZero();
   }
 
+  /** Long texts bring an archiving of readings within reach of a few thousand. */
+  @Test
+  void aCheckpointEndsWithItsGeneration() {
+    scenario.enrollMember("m");
+    long startTime = scenario.getTime() - 100 * FactNotation.DAY;
+    for (int batch = 0; batch < 40; batch++) {
+      var weights = new ArrayList<Fact>();
+      for (int index = 200 * batch; index < 200 * (batch + 1); index++) {
+        weights.add(
+            createFact(CONCEPTS.getFirst(), "r" + index)
+                .setValue(170)
+                .setValidFrom(startTime + index * FactNotation.DAY / 100)
+                .setDisplay("d".repeat(2400))
+                .build());
+      }
+      scenario.ingestBatch("clinic", weights, OptionalLong.empty());
+
+      assertThat(syncChart().sections().get(ChartSection.VITALS).items())
+          .map(item -> ChartModel.parseItem(item).getRecordId())
+          .isEqualTo(weights.reversed().stream().limit(3).map(Fact::getRecordId).toList());
+    }
+
+    assertThat(pathCounts.count("checkpoint")).isGreaterThan(30);
+    // Three times before the first checkpoint, and once after the archiving.
+    assertThat(pathCounts.count("chart")).isEqualTo(4);
+  }
+
   private Fact generateFact(Random random) {
     int kind = random.nextInt(40);
     if (kind > 3 || sentFacts.isEmpty()) {

@@ -1,0 +1,113 @@
+package com.cireda.ledger.cli.operations;
+
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.api.Coding;
+import com.cireda.ledger.client.api.Finding;
+import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.Merge;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.Tablet;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The part of {@link FixtureWorkload} with charts, findings and the event feed. */
+record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
+  private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
+
+  /** Enough for a checkpoint of the chart. */
+  private static final int RESULT_COUNT = 600;
+
+  /** The members "examined" and "twin" must be enrolled. */
+  void writeHistory() {
+    Instant start = client.readSystemTime();
+    // No event is that late, so no cluster calls the receiver.
+    client.sendAsAdmin(
+        "PUT",
+        "/v1/subscriptions/idle",
+        Map.of(
+            "url",
+            "https://receiver.invalid/",
+            "types",
+            List.of("action.applied"),
+            "sourceId",
+            "clinic",
+            "since",
+            "2200-01-01T00:00:00Z"));
+    client.sendFacts(
+        "clinic",
+        Observation.builder("examined", "metformin-examined", 1)
+            .type("medicationOrder")
+            .code(RXNORM, "860975")
+            .validFrom(start.minusSeconds(60).toString())
+            .directions("Twice daily")
+            .prescriber("The family doctor")
+            .build());
+    client.sendFacts("lab", facts.createEgfr("examined", 1, 24));
+    client.sendFacts(
+        "lab",
+        IntStream.range(0, RESULT_COUNT)
+            .mapToObj(index ->
+                facts
+                    .createEgfrBuilder("examined", "earlier-" + index, 1, 80)
+                    .validFrom(start.minus(Duration.ofDays(400 + index)).toString())
+                    .build())
+            .toArray(Observation[]::new));
+    client.registerDevice("examining", "examiner");
+    Tablet tablet = client.createTablet("examining");
+    tablet.syncWithAccess("examined", "a visit");
+    recordFindings(tablet, start);
+    fileConflicts(tablet);
+
+    Instant end = client.readSystemTime();
+    String packageId = tablet.findPackage("examined").orElseThrow().payload().packageId();
+    client.recordRead("/v1/members/examined/packages/" + packageId + "?asOf=" + end);
+    client.recordRead("/v1/events?since=" + start + "&asOf=" + end);
+  }
+
+  private static void recordFindings(Tablet tablet, Instant start) {
+    MemberPackage shown = tablet.findPackage("examined").orElseThrow().payload();
+    tablet.recordDecision(
+        shown,
+        shown.recommendations().getFirst(),
+        new Decision("dismiss", "prescriberAware", null, null));
+    tablet.recordFinding(
+        shown,
+        Finding.ofTaking(new Coding(RXNORM, "860975", null), start.plus(Duration.ofDays(30)))
+            .withDefaultTime(start));
+    tablet.recordFinding(shown, createPulse(60));
+    tablet.retractFinding(shown, createPulse(60));
+    tablet.retractFinding(shown, createPulse(61));
+    tablet.sync();
+  }
+
+  private void fileConflicts(Tablet tablet) {
+    MemberPackage shown = tablet.findPackage("examined").orElseThrow().payload();
+    tablet.recordFinding(shown, createPulse(70));
+    tablet.recordFinding(shown, createPulse(71));
+    AdminClient admin = client.getAdmin();
+    admin.mergeMembers(new Merge("merge-twin", "twin", "examined", "duplicate"));
+    tablet.sync();
+    var choices =
+        new ArrayDeque<>(
+            List.of(
+                Map.of("note", "asked", "fileUnder", "examined"),
+                Map.of("note", "unknown", "discard", true)));
+    for (JsonNode review : admin.get("/v1/reviews?memberId=examined").required("items")) {
+      if (review.at("/action/observation").isObject()) {
+        admin.post(
+            "/v1/reviews/" + review.get("reviewId").asText() + "/resolution", choices.remove());
+      }
+    }
+    tablet.sync();
+  }
+
+  private static Finding createPulse(int value) {
+    return Finding.ofVital(new Coding("http://loinc.org", "8867-4", null), value, "/min");
+  }
+}
