@@ -42,3 +42,23 @@ Seven nodes in 3+2+2 zones, `deadNodeTimeoutSeconds` 20, one run on shared CPUs.
 | The two other zones are killed | 503 in 5 ms: "4 of 5 are unreachable, in the zones [a, c]". A sync 16 s after their start |
 
 The three `sites-*` checks that found the problems pass: a sync 8.8 s after a SIGTERM during a zone's loss, copies at 61 to 85 MiB/s, and 2,048 KiB of credit in all three conditions.
+
+## A zone that is away for an hour
+
+Scenario `sites` on six nodes at `scale` 0.005, with 1 sync/s of 40 actions and 20 rows/s; one run on 4 CPUs that builds shared, at load averages of 50 to 170. The leader's zone lost power and
+its unsynced writes for 3,600 s, and the next leader was killed 15 minutes in. All 3,780 syncs completed, and their 151,200 verdicts had no violation. No operator was needed.
+The killed node was ready after 13 s, and the zone 30 s after its return. The worst waits, 4.8 and 10.8 s, predate the client's [shorter delays](failure-detector.md#a-silent-third-of-the-gateways).
+
+## At full rate
+
+Commit 88ab51e7 on an idle 32-CPU machine with the Java client, one run each, without violation. `scale` was 0.2, and the capacity was taken as 1,800 syncs/s.
+
+| Scenario | Result | Goal |
+|---|---|---|
+| `sites` | Worst 3.9 s for the zone and 12.7 s for the restart; p99 745 to 810 ms during the outage | 3 s; 15 s; 250 ms |
+| `sites-small` | 1.5 s; 8.2 s; 250 to 264 ms | The same |
+| `failover` | Worst 1.8 s; ready after 29.7 s | 1.5 s; 10 s |
+| `degraded` | Worst 1.4 s with delay, 3.3 s with loss, 3.9 s at 10 Mbit/s | 3 s |
+| `restart` | Ready after 17 s; worst 20 s; the backlog remained after 40 s | Backlog gone in 30 s |
+| `burst` | 8.1 s | 3 s |
+| `overload`, for 45 s | About 3,090 syncs/s; recovered within 3 s | 5 s |
