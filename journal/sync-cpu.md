@@ -55,6 +55,23 @@ Together the apply loops fell by a fifth to a quarter, and the event loops by no
 The index had a key per member and upload, 25 of a sync's 65 keys. A key per week would have saved more, but a page would then read a week of an online tablet's events.
 Runs keep a page's reads exact. They save a key only where a member's uploads follow each other, as in `capacity` or during a connected visit; a morning's download between two uploads ends the run.
 
+## On the benchmark machine
+
+`ba59c231` has the first four changes. The standard population at 1,800 syncs/s after 60 s of warm-up, one unchecked run on a noisy host: p50 20 ms, p99 53 ms.
+
+| Threads | µs per sync |
+|---|---|
+| Event loops | 1,567 |
+| Merges, among them some that the load had deferred | 1,139 |
+| Apply loops | 445 |
+| The feed: virtual threads, bulk apply and recomputation | 663 |
+| Log and connections between nodes | 452 |
+| Drain and flush | 372 |
+| Other | 451 |
+| **Total** | **5,089** |
+
+The apply loops had taken 585 to 750. The total is below the earlier 5.5 ms, and above 0.3.0's 4.7; both of those had a shorter warm-up. **The goal of 2.7 is missed.**
+
 ## The earlier designs, alone
 
 | Design | Result on the cluster |
