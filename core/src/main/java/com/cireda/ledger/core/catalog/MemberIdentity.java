@@ -54,6 +54,16 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
             .toList());
   }
 
+  public MemberIdentity withStrongIds(List<String> strongIds) {
+    List<String> copy = List.copyOf(strongIds);
+    return new MemberIdentity(
+        member,
+        memberIds,
+        persons.stream()
+            .map(own -> new Person(own.name(), own.birthDate(), own.sex(), copy))
+            .toList());
+  }
+
   public List<String> getStrongIds() {
     return persons.getFirst().strongIds();
   }

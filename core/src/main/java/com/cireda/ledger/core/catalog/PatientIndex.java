@@ -32,7 +32,8 @@ public final class PatientIndex {
     isEmpty = reader.get(Table.MATCH_CANDIDATES, USED_KEY) == null;
   }
 
-  boolean isEmpty() {
+  /** Returns whether no patient was ever indexed, or linked automatically. */
+  public boolean isEmpty() {
     return isEmpty;
   }
 

@@ -14,6 +14,8 @@ import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
@@ -261,6 +263,71 @@ class AutomaticLinkTest {
     assertThat(match.sendPatient("p", brandt)).isEqualTo(Status.CONTRADICTED);
     var _ = match.scenario.createAcceptances("tablet");
     assertThat(match.scenario.readAdvice("brandt").cannotAssess()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Margaret Okafor; 1941-11-23; female; 7TR4NA2CD58, 2",
+    "Margaret Okafor; 1941-11-24, 2",
+    "Margaret Brandt; 1941-11-23, 0"
+  })
+  void anEditThatRemovesTheEvidenceFlagsEachPatientOnce(String edited, int itemCount) {
+    match.putMember("m", MARGARET);
+    for (String patientId : List.of("p", "q")) {
+      match.sendPatient(patientId, MARGARET);
+      assertThat(match.findMemberId(patientId)).isEqualTo("m");
+    }
+
+    match.putMember("m", edited);
+    match.putMember("m", edited.replace("Margaret", "Margaret Ann"));
+    assertThat(listItemPatientIds("lab")).hasSize(itemCount);
+  }
+
+  @Test
+  void theSplitOfAWrongMergeFlagsAPatientThatWasLinkedThroughIt() {
+    match.putMember("m", "Mary Smith; 1940-05-16; female; 7TR4NA2CD58");
+    match.sendStatements("clinic", true, parseStatement("merged", MARGARET));
+    var change =
+        IdentityChange.newBuilder()
+            .setChangeId("merge")
+            .setFromMemberId("merged")
+            .setIntoMemberId("m");
+    match.ledger.getIdentity().commitChange(ROOT, change.build());
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+
+    change
+        .setChangeId("split")
+        .setKind(IdentityChange.Kind.SPLIT)
+        .setFromMemberId("m")
+        .setIntoMemberId("merged")
+        .addIdentifiersBuilder()
+        .setSourceId("clinic")
+        .setPatientId("merged");
+    match.ledger.getIdentity().commitChange(ROOT, change.build());
+
+    assertThat(listItemPatientIds("lab")).containsExactly("p");
+    assertThat(listItemPatientIds("clinic")).containsExactly("merged");
+  }
+
+  @Test
+  void aRostersCorrectionOfTheNumberFlagsThePatient() {
+    match.sendStatements("clinic", true, parseStatement("m", MARGARET));
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+
+    match.sendStatements(
+        "clinic", true, parseStatement("m", MARGARET.replace(NUMBER, "7TR4NA2CD58")));
+    assertThat(listItemPatientIds("lab")).containsExactly("p");
+  }
+
+  private List<String> listItemPatientIds(String sourceId) {
+    Snapshot snapshot =
+        new Transactions(match.scenario.cluster.connectGateway(_ -> {}), null)
+            .beginRead(ROOT, OptionalLong.empty());
+    return IdentityLedger.listOpenItems(snapshot, sourceId).stream()
+        .flatMap(item -> item.getPatientIdsList().stream())
+        .toList();
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.MemberIdentity;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
@@ -52,7 +53,41 @@ public final class DoubtedLinks {
 
   /** Flags the members whom a refused statement describes. Its sender flags the linked one. */
   void checkStatement(Link link, PatientStatement statement) {
-    Person person = Person.of(statement.demographics(), statement.strongIds());
+    flagNumberHolders(link, Person.of(statement.demographics(), statement.strongIds()));
+  }
+
+  /** Flags each link whose evidence {@code proposal} removes, and the members that it may be. */
+  public DoubtedLinks checkProposal(Proposal proposal) {
+    CatalogChange change =
+        snapshot.catalog().getMatchIndexes().getPatients().isEmpty()
+            ? null
+            : proposal.buildCatalogChange();
+    if (change == null) {
+      return this;
+    }
+    for (LinkEvidence.Loss loss : new LinkEvidence(snapshot, change).listLosses()) {
+      Identifier patient = loss.patient().getIdentifier();
+      Link link =
+          Link.newBuilder().setIdentifier(patient).setMemberId(loss.member().getMemberId()).build();
+      addItem(
+          patient,
+          "evidence-" + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + snapshot.asOf()),
+          "%s was linked automatically to member '%s', by a number, name and birth date that the member no longer has; split it if it is another person, and then resolve this item"
+              .formatted(IdentityPlan.describeIdentifier(patient), link.getMemberId()));
+      flagNumberHolders(link, Person.of(loss.patient()));
+      if (change.hasIdentityChange()) {
+        // The evidence has left with the other side.
+        change.getMembersList().stream()
+            .filter(
+                member -> member.getMemberId().equals(change.getIdentityChange().getIntoMemberId()))
+            .filter(member -> !member.getMemberId().equals(link.getMemberId()))
+            .forEach(target -> flagRival(link, target));
+      }
+    }
+    return this;
+  }
+
+  private void flagNumberHolders(Link link, Person person) {
     person.strongIds().stream()
         .map(id -> directory.getStrongIds().getHolders(id, snapshot.asOf()))
         .flatMap(holders -> directory.listMemberIds(holders, snapshot.asOf()).stream())

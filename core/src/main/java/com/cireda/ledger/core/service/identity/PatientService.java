@@ -109,7 +109,10 @@ public final class PatientService {
                       ? new PatientOutcome(outcome.patientId(), PatientOutcome.Status.LINKED, "")
                       : outcome);
               Proposal proposal = plan.createProposal(enrolments);
-              itemEffects.addItems(snapshot, plan.getDoubtedLinks().getItemsBySource(), proposal);
+              itemEffects.addItems(
+                  snapshot,
+                  plan.getDoubtedLinks().checkProposal(proposal).getItemsBySource(),
+                  proposal);
               if (transactions.hasRequestId()) {
                 proposal
                     .editCatalog()

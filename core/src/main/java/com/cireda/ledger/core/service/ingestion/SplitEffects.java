@@ -10,12 +10,13 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.identity.DoubtedLinks;
 import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.service.records.splits.SeparatedRecords;
 import com.cireda.ledger.core.service.records.splits.SplitSides;
 import com.cireda.ledger.core.storage.Keys;
-import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -37,19 +38,26 @@ public final class SplitEffects {
 
   /** {@code proposal} must have the member updates of {@code plan}. */
   public static void addEffects(IdentityPlan plan, Proposal proposal) {
+    ListMultimap<String, QuarantineItem> items = ArrayListMultimap.create(plan.stewardItems());
+    items.putAll(new DoubtedLinks(plan.snapshot()).checkProposal(proposal).getItemsBySource());
     addSeparations(
         plan.snapshot(),
         SplitSides.listSharedSources(plan.snapshot(), plan.change()),
-        plan.stewardItems(),
+        items,
         proposal);
   }
 
-  /** An enrolment that gives the number of an alias to another member splits the two numbers. */
+  /**
+   * An enrolment that gives the number of an alias to another member splits the two numbers. An
+   * edit may put automatic links in doubt.
+   */
   public static void addEnrolmentEffects(Snapshot snapshot, Proposal proposal) {
     List<SplitSides> splits = LinkedAliases.listSplits(snapshot, proposal);
-    if (!splits.isEmpty()) {
-      addSeparations(snapshot, splits, ImmutableListMultimap.of(), proposal);
-    }
+    addSeparations(
+        snapshot,
+        splits,
+        new DoubtedLinks(snapshot).checkProposal(proposal).getItemsBySource(),
+        proposal);
   }
 
   /** Opens items that are about no record, by source id. */

@@ -1,0 +1,120 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.catalog.MemberIdentity;
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.matching.MatchPolicy;
+import com.cireda.ledger.core.patient.matching.Person;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Finds the automatic links whose evidence a planned change takes from their member. */
+final class LinkEvidence {
+  /** {@code member} is as it will be. */
+  record Loss(Member member, SourcePatient patient) {}
+
+  private final Snapshot snapshot;
+  private final Directory directory;
+  private final Map<Identifier, SourcePatient> changedPatients = new HashMap<>();
+  private final Map<String, Member> changedMembers = new LinkedHashMap<>();
+
+  LinkEvidence(Snapshot snapshot, CatalogChange change) {
+    this.snapshot = snapshot;
+    directory = snapshot.catalog().getDirectory();
+    for (Member member : change.getMembersList()) {
+      Member stored = snapshot.findMember(member.getMemberId());
+      if (stored != null && !removeIdentifiers(stored).equals(removeIdentifiers(member))) {
+        changedMembers.put(member.getMemberId(), member);
+      }
+    }
+    for (SourcePatient patient : change.getSourcePatientsList()) {
+      Identifier id = patient.getIdentifier();
+      changedPatients.put(id, patient);
+      String holder = snapshot.getHolder(id.getSourceId(), id.getPatientId());
+      if (Keys.isMember(holder)
+          && !patient.getStrongIdsList().containsAll(getStored(id).getStrongIdsList())) {
+        changedMembers.putIfAbsent(holder, snapshot.getMember(holder));
+      }
+    }
+  }
+
+  /** Only a merge or split takes an identifier away, and that raises the identity version. */
+  private static Member removeIdentifiers(Member member) {
+    return member.toBuilder().clearIdentifiers().build();
+  }
+
+  List<Loss> listLosses() {
+    var losses = new ArrayList<Loss>();
+    for (Member member : changedMembers.values()) {
+      Member stored = snapshot.getMember(member.getMemberId());
+      var unconfirmedIds = new HashSet<Identifier>();
+      for (Identifier id : stored.getIdentifiersList()) {
+        if (AutomaticLinkCheck.isUnconfirmed(snapshot, getStored(id), stored)
+            && !getChanged(id).getMatchedMemberId().isEmpty()) {
+          unconfirmedIds.add(id);
+        }
+      }
+      if (!unconfirmedIds.isEmpty()) {
+        List<Identifier> unsupportedBefore =
+            listUnsupported(stored, unconfirmedIds, this::getStored);
+        listUnsupported(member, unconfirmedIds, this::getChanged).stream()
+            .filter(id -> !unsupportedBefore.contains(id))
+            .forEach(id -> losses.add(new Loss(member, getChanged(id))));
+      }
+    }
+    return losses;
+  }
+
+  /**
+   * A patient's numbers count only once it is supported itself, so two never support each other.
+   */
+  private List<Identifier> listUnsupported(
+      Member member,
+      Set<Identifier> unconfirmedIds,
+      Function<Identifier, SourcePatient> getPatient) {
+    var identity = MemberIdentity.of(directory, removeIdentifiers(member), snapshot.asOf());
+    var strongIds = new ArrayList<>(identity.getStrongIds());
+    var unsupported = new ArrayList<Identifier>();
+    for (Identifier id : member.getIdentifiersList()) {
+      if (unconfirmedIds.contains(id)) {
+        unsupported.add(id);
+      } else {
+        strongIds.addAll(getPatient.apply(id).getStrongIdsList());
+      }
+    }
+    while (true) {
+      MemberIdentity known = identity.withStrongIds(strongIds);
+      List<Identifier> supported =
+          unsupported.stream()
+              .filter(
+                  id -> MatchPolicy.permitsLink(known.compareWith(Person.of(getPatient.apply(id)))))
+              .toList();
+      if (supported.isEmpty()) {
+        return unsupported;
+      }
+      unsupported.removeAll(supported);
+      supported.forEach(id -> strongIds.addAll(getPatient.apply(id).getStrongIdsList()));
+    }
+  }
+
+  private SourcePatient getStored(Identifier identifier) {
+    return directory.getSourcePatients().getVersion(identifier, snapshot.asOf());
+  }
+
+  private SourcePatient getChanged(Identifier identifier) {
+    return Objects.requireNonNullElseGet(
+        changedPatients.get(identifier), () -> getStored(identifier));
+  }
+}
