@@ -59,6 +59,24 @@ In a profile, compressing the larger reply was over half of what charts add to t
 |---|---|
 | Extension and checkpoints | 16, 12, 15, 18, 12, 11, 12, 10, 12, 10 |
 
+### At full scale, the goal is not met
+
+The standard population at 1,800 syncs/s beside 20,000 rows/s, every chart sent in full; one unchecked run each of `ba59c231` on a noisy host. The first design's column is from another run, without a consumer.
+
+| | No charts | First design | Now, with one consumer |
+|---|---|---|---|
+| Syncs served per second | 1,800 | 776 | 1,666 |
+| p99, ms | 53 | 40,953 | 3,411 |
+| CPU per sync, µs | 5,089 | 15,316 | 7,084 |
+| Of that, event loops; virtual threads | 1,567; 190 | | 2,150; 1,587 |
+| Replies from the event loop | 99.9% | 1% | 64% |
+| Collections in 30 s; mean pause, ms | 32; 12 | | 112; 22 |
+
+The small run had the same number of changes per sync and 93%. The likely cause of the difference is overload itself: a refused tablet goes to a gateway that has none of its charts, and derives all 20.
+That was not confirmed, and the consumer's share was not separated.
+
+Next: measure with held charts, as tablets send them; let a cold gateway fetch a chart's state from the device's usual one; reuse the state's bytes in the reply, which now copies them three times.
+
 ## What the checks found
 
 The history checker had no notion of charts. It now bounds each one by the rows that were certainly and possibly effective, and catches the planted bug `stale-chart`.

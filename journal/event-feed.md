@@ -38,3 +38,8 @@ A page costs about 13 µs of CPU per event, spread over reading, unpacking, JSON
 `SimulationTest` now has findings with their disputes, and a consumer that reads pages of random size through random gateways under faults. The first attempt left the disputes out, and failed:
 a disputed pulse makes every rule that reads results `cannotAssess` for the other person, because its marker names only the type. That is safe but broad, and the model now has it.
 One seed of 130 reaches a split that restores a record between ids that their source had merged. The model lacks that, and checks such a run only up to the split.
+
+## On the standard population
+
+One unchecked run of `ba59c231` at 300 full syncs/s with charts. The worklist's first page, with a TLS handshake, took 100, 79 and 75 ms for the default filter, 88, 62 and 89 ms for open critical alerts, and 52, 42 and 39 ms unfiltered.
+One consumer of all types read about 50,000 events/s while 60,000 were written, so its delay grew to a median of 2.8 s and misses the goal of 1 s. At 1,800 syncs/s, `outbound` took 90 µs per sync beside an overloaded cluster, and was not among the busiest threads without charts.
