@@ -75,7 +75,10 @@ the index of notices, since moved to a worker, and one read per start of the upg
 **The index of links.** In a `storm` after a restart, the thread that loads caches took 1.2 to 2.0 ms per sync. In a profile of a start with 600,000 members, 92% of that thread's samples filled the index of links, 1.8 s in all.
 The load paused while syncs waited, so the devices' preparation probably deferred it into the backfill. It now runs at once, on a low-priority thread.
 
-**Two responders** per remote partition are built in 1b241e95, and removed by the next commit.
+**The sweep of versions** took 0.3 to 0.5 cores of each node during four successive runs at 300 syncs/s, which looked like a loop. Here one sweep of 18,000 members took 2.3 s and ended, so the standard population's takes about 23 s.
+It pauses while the devices prepare, so it probably ran only in the timed parts. It now takes 5% of a thread while syncs are served. The gain is not measured; under constant load a sweep takes about 8 minutes.
+
+**Two responders** per remote partition are built in 1b241e95, and removed by the next commit. They have not been timed against one.
 
 **The 185 ms was not reproduced on one machine.** Six nodes with the 1.8M visited members and 80,000 devices of `national` needed 8 minutes on 32 CPUs to load and recompute, and the run was ended before its timed part.
 

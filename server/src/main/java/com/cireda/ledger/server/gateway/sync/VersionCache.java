@@ -13,6 +13,7 @@ import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -59,6 +60,7 @@ public final class VersionCache {
   }
 
   private final LongSupplier divergenceCount;
+  private final LongAdder writerCount = new LongAdder();
   private volatile boolean hasJsonClient;
   private volatile boolean hasIncrementalClient;
   private volatile Generation current = new Generation(0);
@@ -76,17 +78,20 @@ public final class VersionCache {
 
   /** Call it before the reply's rows are read, so that they cannot enter a later generation. */
   public AdviceWriter createWriter() {
+    writerCount.increment();
     Generation generation = getGeneration();
     return new AdviceWriter(generation.json(), generation.jsonCharts());
   }
 
   /** The same for the compact representation. */
   BundleWriter createBundleWriter(List<Long> heldDigests) {
+    writerCount.increment();
     Generation generation = getGeneration();
     return new BundleWriter(generation.compact(), generation.compactCharts(), heldDigests);
   }
 
   BundleWriter createIncrementalWriter(List<Long> heldDigests) {
+    writerCount.increment();
     hasIncrementalClient = true;
     Generation generation = getGeneration();
     return new BundleWriter(generation.incremental(), generation.compactCharts(), heldDigests);
@@ -133,6 +138,11 @@ public final class VersionCache {
 
   void storeCheckpoints(Cluster cluster) {
     getGeneration().checkpoints().storeCheckpoints(cluster);
+  }
+
+  /** Counts the replies that have used this cache. */
+  long getWriterCount() {
+    return writerCount.sum();
   }
 
   void recordJsonClient() {

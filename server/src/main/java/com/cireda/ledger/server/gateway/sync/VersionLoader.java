@@ -24,6 +24,12 @@ public final class VersionLoader implements AutoCloseable {
   /** Limits the sweeps to 2% of one thread. */
   private static final int REST_FACTOR = 50;
 
+  /**
+   * Follows a step during which a sync was served, and limits the sweep to 5% of one thread. A
+   * storm leaves CPU time unused, but would wait for the collections that the sweep causes.
+   */
+  private static final Duration SERVING_DELAY = STEP.multipliedBy(19);
+
   /** In a larger cluster most reads are remote, so only this gateway's own devices are loaded. */
   private static final int MAX_NODE_COUNT = 3;
 
@@ -79,11 +85,13 @@ public final class VersionLoader implements AutoCloseable {
                 runtime.getCluster(), runtime.getStatus().nodes().size() <= MAX_NODE_COUNT);
         for (boolean hasNext = true; hasNext && waitUntilQuiet(); ) {
           long startNanos = System.nanoTime();
+          long writerCount = cache.getWriterCount();
           try {
             hasNext = loadVersions(versions);
           } finally {
             workNanos += System.nanoTime() - startNanos;
           }
+          hasNext &= cache.getWriterCount() == writerCount || waitUnlessClosed(SERVING_DELAY);
         }
       }
     } catch (RuntimeException e) {
