@@ -14,8 +14,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * Runs the merges of all stores on threads that requests preempt but cannot starve, because a merge
  * holds its store's merge lock. One thread takes only overdue merges, and builds the key filters.
- * One takes those that are due, with pauses between them, and the others join it for late ones. A
- * bulk load needs the CPU time and ends soon, so meanwhile only pressing merges run.
+ * One takes those that are due, with pauses between them, and the others join it for late ones.
+ *
+ * <p>A burst of bulk rows needs the CPU time, so meanwhile only pressing merges run. During a long
+ * bulk load all threads take the due ones, which would otherwise be left for the syncs after it.
  */
 final class CompactionThreads implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -60,10 +62,7 @@ final class CompactionThreads implements AutoCloseable {
             if (minUrgency == Urgency.OVERDUE) {
               entry.getKey().buildKeyFilterIfDue();
             }
-            boolean isDeferred =
-                minUrgency != Urgency.OVERDUE && appendRate.detectBulkLoad(System.nanoTime());
-            hasMerged |=
-                mergeAndPause(entry.getValue(), isDeferred ? Urgency.PRESSING : minUrgency);
+            hasMerged |= mergeAndPause(entry.getValue(), minUrgency);
           } catch (StoreException _) {
             // The store is closed, or has recorded the failure and will be replaced.
             compactors.remove(entry.getKey());
@@ -78,10 +77,20 @@ final class CompactionThreads implements AutoCloseable {
     }
   }
 
-  private static boolean mergeAndPause(Compactor compactor, Urgency minUrgency)
+  private boolean mergeAndPause(Compactor compactor, Urgency minUrgency)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    boolean hasMerged = compactor.runMerges(minUrgency);
+    AppendRate.Load load =
+        minUrgency == Urgency.OVERDUE
+            ? AppendRate.Load.ORDINARY
+            : appendRate.classifyLoad(startNanos);
+    boolean hasMerged =
+        compactor.runMerges(
+            switch (load) {
+              case ORDINARY -> minUrgency;
+              case BURST -> Urgency.PRESSING;
+              case LONG_BULK -> Urgency.DUE;
+            });
     if (hasMerged && minUrgency == Urgency.DUE) {
       TimeUnit.NANOSECONDS.sleep(
           Math.min(PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos()));

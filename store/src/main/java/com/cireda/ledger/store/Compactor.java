@@ -20,7 +20,7 @@ final class Compactor {
   enum Urgency {
     DUE(1),
     LATE(1.5),
-    /** Too late to wait for the end of a bulk load. */
+    /** Too late to wait for the end of a burst. */
     PRESSING(2),
     OVERDUE(2.5);
 
