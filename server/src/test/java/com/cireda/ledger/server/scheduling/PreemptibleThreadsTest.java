@@ -1,56 +1,38 @@
 package com.cireda.ledger.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class LowPriorityExecutorTest {
+class PreemptibleThreadsTest {
   private static final int NICE_FIELD_INDEX = 16;
   private static final int MAX_NICE_VALUE = 19;
 
-  private final LowPriorityExecutor executor = new LowPriorityExecutor("low-");
-
   @Test
   @EnabledOnOs(OS.LINUX)
-  void aTaskHasOneLowPriorityWhicheverThreadStartedIt() {
+  void aThreadHasOneLowPriorityWhicheverThreadStartedIt() {
     int callerValue = readNiceValue();
     int expectedValue = Math.min(callerValue + 7, MAX_NICE_VALUE);
 
-    assertThat(executor.runTask(LowPriorityExecutorTest::readNiceValue)).isEqualTo(expectedValue);
-    assertThat(
-            executor.runTask(() ->
-                new LowPriorityExecutor("nested-").runTask(LowPriorityExecutorTest::readNiceValue)))
+    assertThat(runAtLowPriority(PreemptibleThreadsTest::readNiceValue)).isEqualTo(expectedValue);
+    assertThat(runAtLowPriority(() -> runAtLowPriority(PreemptibleThreadsTest::readNiceValue)))
         .isEqualTo(expectedValue);
     assertThat(readNiceValue()).isEqualTo(callerValue);
   }
 
-  @Test
-  void aVirtualThreadRunsItsTaskItself() {
-    assertThat(
-            CompletableFuture.supplyAsync(
-                    () -> executor.runTask(() -> Thread.currentThread().isVirtual()),
-                    Thread::startVirtualThread)
-                .join())
-        .isTrue();
-  }
-
-  @Test
-  void theCallerGetsTheExceptionOfItsTask() {
-    var failure = new IllegalArgumentException("invalid row");
-
-    assertThatThrownBy(() ->
-            executor.runTask(() -> {
-              throw failure;
-            }))
-        .isSameAs(failure);
+  private static int runAtLowPriority(Supplier<Integer> task) {
+    ThreadFactory factory = PreemptibleThreads.createLowPriorityFactory("low-");
+    return CompletableFuture.supplyAsync(task, command -> factory.newThread(command).start())
+        .join();
   }
 
   private static int readNiceValue() {
