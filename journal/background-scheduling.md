@@ -18,7 +18,7 @@ Flushes were staggered only at first. A late flush scheduled the next from its o
 
 ## Priorities
 
-Idle threads were [removed later](storm-tail.md#priorities).
+Drains are no longer idle, and [removing idle threads altogether](storm-tail.md#result) was tried.
 
 An idle thread has three thousandths of an ordinary one's weight and cannot raise it again without privileges. Bulk apply holds its partition, and an evaluation holds cache locks that
 the apply loop needs, so neither may be idle. [A long time slice](compaction.md#thread-priorities) lets a waking request preempt a thread without reducing its share.

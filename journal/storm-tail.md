@@ -41,7 +41,7 @@ One cold node on three CPUs of a busy machine, at 100 syncs/s beside a backfill.
 | **All at nice 7, with 20 ms slices** | 2.9; 11.4; 30 | 646 | 1.0 |
 
 An idle thread starves behind the other background threads, for up to 400 ms even when another of the node's CPUs is free, and every safepoint waits for it. In an earlier run, making
-all of them idle gave the best median, and stalls of 100 ms in a request's parsing. Idle threads were therefore removed. Periodic tasks and the planning of batches keep their weight,
+all of them idle gave the best median, and stalls of 100 ms in a request's parsing. Idle threads were therefore removed, [wrongly](#result). Periodic tasks and the planning of batches keep their weight,
 [unlike in the experiment](background-scheduling.md#priorities). `5b02e3a3` also lowered the compilers once a node had kept up for 30 s. It was reverted: an idle node passes that test
 while still cold, and cannot raise the priority again. Neither its gain nor that loss was measured.
 
@@ -70,6 +70,27 @@ which took 4 to 5 µs a row before and explains the whole fall in CPU time.
 | Of that, recomputation | 8.8, 7.5, 10.0 | 11.6, 8.3, 10.1 |
 
 Recomputation became more expensive, probably because it reads more runs and shares cores. Merges were a far smaller share here than on the standard population.
+
+## Result
+
+`ba59c231` has the first five changes above and the compilers' lower priority. One unchecked run each, on the 32 CPUs, whose host took 20 to 370 CPU-s a run.
+
+| | Before, five runs | `ba59c231` | With a 10 GiB heap |
+|---|---|---|---|
+| p50; p99, ms | 9.7 to 10.6; 34 to 143 | 14.8; 54 | 16.9; 57 |
+| Backfill saved; reflected, s | 25 to 39; 34 to 50 | 21.2; 29.7 | 20.1; 32.5 |
+| Merges, ms a sync | 3.2 to 5.6 | 1.3 | |
+| Collections, and their mean pause | 44 to 47 of 11 ms | 40 of 10 ms | 22 of 14 ms |
+
+`backfill` alone was then saved in 10.1 s. Half of the storm's slowest 1% fell in its first instant.
+
+- **The local experiment misled us.** Without idle threads, the batches kept the nodes 91% busy, and the threads that apply slices for a waiting reader took three times as long. The sync's wait
+  outranks the backfill's rate, so a gateway's bulk computations are idle again. Drains are not. The median's rise was not attributed to one change.
+- **Deferring merges for a whole load was a mistake.** In a hold of 1,800 syncs/s after the population's load, merges took 1.1 of 5.1 ms a sync, against 0.2 before merges were paced. They now wait for at
+  most 40 s of a load, after which all threads take the due ones. How much of the 1.1 ms came from the pacing itself is unknown.
+- **A larger heap halves the collections and gains nothing.**
+
+The two corrections have not been timed. **The goals are missed.** With 12 cores, saving the backfill in 10 s beside the syncs allows about 31 µs a row, and the nodes spend over 50.
 
 ## Not built
 
