@@ -18,8 +18,13 @@ final class ReplyEncoder {
   private static final int MIN_COMPRESSED_BYTES = 1024;
   private static final int MIN_INCREMENTAL_COMPRESSED_BYTES = 512;
 
-  /** About two packages. A zstd block, by default of 128 KiB, can be decoded only as a whole. */
-  private static final int INCREMENTAL_BLOCK_BYTES = 8 << 10;
+  /**
+   * A zstd block, by default of 128 KiB, can be decoded only as a whole. This one has the verdicts.
+   */
+  private static final int FIRST_BLOCK_BYTES = 8 << 10;
+
+  /** About one TLS record, once it is compressed. */
+  private static final int INCREMENTAL_BLOCK_BYTES = 32 << 10;
 
   private static final int MAX_POOLED_BYTES = 1 << 20;
 
@@ -68,7 +73,7 @@ final class ReplyEncoder {
       byte[] body =
           switch (coding) {
             case ZSTD ->
-                isIncremental && plain.size() > INCREMENTAL_BLOCK_BYTES
+                isIncremental && plain.size() > FIRST_BLOCK_BYTES
                     ? compressZstdBlocks()
                     : compressZstd();
             case GZIP -> compressGzip();
@@ -93,8 +98,10 @@ final class ReplyEncoder {
         zstd.setLevel(LARGE_DOWNLOAD_LEVEL).setMinMatch(0);
       }
       var output = new OutputBuffer(plain.size() / 4);
-      for (int offset = 0; offset < plain.size(); offset += INCREMENTAL_BLOCK_BYTES) {
-        int length = Math.min(INCREMENTAL_BLOCK_BYTES, plain.size() - offset);
+      for (int offset = 0, length; offset < plain.size(); offset += length) {
+        length =
+            Math.min(
+                offset == 0 ? FIRST_BLOCK_BYTES : INCREMENTAL_BLOCK_BYTES, plain.size() - offset);
         plainBlock.clear().put(plain.getArray(), offset, length).flip();
         EndDirective directive =
             offset + length == plain.size() ? EndDirective.END : EndDirective.FLUSH;
