@@ -47,6 +47,9 @@ QUIC pads its handshake packets to 1,200 bytes, and on `edge` both sides repeat 
 | TCP | 589 | 588 | 660 | 628 |
 | HTTP/3 | 1,257 | 1,358 | 1,288 | 1,279 |
 
+In `storm` without its backfill, on 32 quiet CPUs, two alternating runs each: the event loops took 2,438 (cold) and 1,843 µs per sync over TCP, and 3,014 and 2,809 over HTTP/3. The medians were 9.3 and 5.7 ms
+against 19.9 and 18.3. Part of that is the generator, which builds a TLS context for each QUIC connection so that none resumes: about 7 ms in all, against 0.6.
+
 Chromium, with `benchmarks/time-browser 11` on a saturated machine: 200 actions and a reply of 4 KB. The median and range of the request, in ms:
 
 | Class | TCP | HTTP/3 |

@@ -89,6 +89,18 @@ counts 10 packets of any size. One flush fills them. The real server and client 
 
 A reply of over about 13.7 KB still needs the fourth round trip. So does the varied population's, at 21 KB, which no zstd level brought below 20.6 KB.
 
+`field` at a twentieth of its scale, with one node, no feeds and 250 to 320 syncs per class, on a saturated machine; one run each, no violation. Median, its ratio to the minimum, and p99, in ms.
+All columns use today's Java transport. The last has zstd blocks of 32 KiB after the first 8, which saved 2% of the bytes; the machine was also less busy.
+
+| Class | 0.3.0's nodes, no charts | No charts | Charts | Charts, larger blocks |
+|---|---|---|---|---|
+| `lte` | 194, 1.15, 1,479 | 192, 1.14, 264 | 215, 1.23, 339 | 196, 1.13, 264 |
+| `weak` | 581, 1.07, 1,980 | 575, 1.07, 1,590 | 624, 1.09, 1,198 | 603, 1.06, 1,744 |
+| `rural` | 1,649, 1.06, 3,698 | 1,633, 1.06, 4,213 | 1,964, 1.18, 3,897 | 1,787, 1.08, 3,861 |
+| `edge` | 6,258, 1.06, 18,050 | 6,192, 1.06, 13,598 | 7,285, 1.11, 18,411 | 7,151, 1.10, 17,662 |
+
+The p99s of `rural` and `edge` miss their goals of 3 and 12 s in every build. With the stub route they are the same, so they come from TCP's recovery of lost packets.
+
 A first full run of `field` showed 1.56 times the minimum on `edge`. It ran at a fifth of the scale and the full rate, so each tablet was due every 5.3 s, and its syncs of 6.2 s waited for each other.
 
 ## The on-call download
