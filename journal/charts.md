@@ -73,7 +73,7 @@ The standard population at 1,800 syncs/s beside 20,000 rows/s, every chart sent 
 | Collections in 30 s; mean pause, ms | 32; 12 | | 112; 22 |
 
 The small run had the same number of changes per sync and 93%. The likely cause of the difference is overload itself: a refused tablet goes to a gateway that has none of its charts, and derives all 20.
-That was not confirmed, and the consumer's share was not separated.
+That was not confirmed, and the consumer's share was not separated. The watches were kept in order of access, which rewrites references between old objects in every sync; they no longer are, and that gain is not measured.
 
 Next: measure with held charts, as tablets send them; let a cold gateway fetch a chart's state from the device's usual one; reuse the state's bytes in the reply, which now copies them three times.
 

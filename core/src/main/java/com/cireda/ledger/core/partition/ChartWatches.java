@@ -59,8 +59,10 @@ public final class ChartWatches {
     }
   }
 
-  private final SequencedMap<String, Watch> watches =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  /**
+   * In order of insertion: an order of access would rewrite old objects' references in every sync.
+   */
+  private final SequencedMap<String, Watch> watches = new LinkedHashMap<>();
 
   /** Has every watch with blocks, oldest first. */
   private final Queue<Watch> queue = new ArrayDeque<>();
