@@ -1,5 +1,7 @@
 # Probable matches
 
+[Patient matching](patient-matching.md) has since replaced the comparison, and indexes members too. The flag is still derived on reading.
+
 ## Problem
 
 Metformin and an eGFR of 24 arrived under unlinked ids with a member's name, birth date and Medicare number, and she read as all clear (NEW6, found by a model).

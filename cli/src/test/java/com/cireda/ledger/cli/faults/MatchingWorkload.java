@@ -34,7 +34,7 @@ record MatchingWorkload(Feed lab) implements Workload {
         .requireBody();
 
     Map<String, String> givenNames =
-        Map.of(round.id() + "-exact", "Margaret ", round.id() + "-nickname", "Peggy ");
+        Map.of(round.id() + "-exact", "Margaret ", round.id() + "-middle", "Margaret Ann ");
     List<PatientLink> links =
         givenNames.keySet().stream()
             .filter(_ -> round.random().nextBoolean())

@@ -198,6 +198,7 @@ class AutomaticLinkTest {
     "Nguyen Thi Lan, Nguyen Thi Lam, 1941-11-23",
     "Kim Ji Woo, KIM JI SOO, 1941-11-23",
     "Lee Mina, Lee Sujin, 1941-11-23",
+    "Elizabeth Hart, Eliza Hart, 1941-11-23",
     "THOMAS RUTH, THOMAS NGOZI, 1941-11-23",
     "Maria Garcia, Maria Lopez, 1941-01-01"
   })
@@ -328,6 +329,16 @@ class AutomaticLinkTest {
     return IdentityLedger.listOpenItems(snapshot, sourceId).stream()
         .flatMap(item -> item.getPatientIdsList().stream())
         .toList();
+  }
+
+  @Test
+  void aSourcesSecondPatientWithTheNumberNeedsTheSameName() {
+    match.putMember("m", MARGARET);
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("m");
+
+    match.sendPatient("q", MARGARET.replace("Margaret", "Peggy"));
+    assertThat(match.findMemberId("q")).isEmpty();
   }
 
   @Test

@@ -11,7 +11,7 @@ class UnenrolledTwinTest {
   private static final String SHARED_FIELDS = "; 1941-11-23; female; 4HX2KM7WP19";
 
   @ParameterizedTest
-  @CsvSource({"Elizabeth Hart, Eliza Hart", "Mary Ann Fox, Mary Fox", "Mary Fox, ''"})
+  @CsvSource({"John Ray, Jack Ray", "Mary Ann Fox, Mary Fox", "Mary Fox, ''"})
   @KnownIssue("PM5")
   void theTwinIsNotLinkedToTheSibling(String memberName, String twinName) {
     var match = new MatchLedger(new ScenarioLedger());

@@ -37,7 +37,13 @@ final class GivenNames {
 
   /** Returns whether one is a nickname or another spelling of the other. */
   static boolean areEquivalent(String first, String second) {
-    return FORMAL_NAMES.containsEntry(first, second) || FORMAL_NAMES.containsEntry(second, first);
+    boolean isShortForm = FORMAL_NAMES.containsEntry(first, second);
+    boolean isLongForm = FORMAL_NAMES.containsEntry(second, first);
+    // Nancy may stand for Ann, but is more often a name of its own.
+    if (FORMAL_NAMES.containsEntry(first, first) && FORMAL_NAMES.containsEntry(second, second)) {
+      return isShortForm && isLongForm;
+    }
+    return isShortForm || isLongForm;
   }
 
   private static ImmutableSetMultimap<String, String> readFormalNames() {

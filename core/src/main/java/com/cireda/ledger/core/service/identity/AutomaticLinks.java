@@ -91,6 +91,8 @@ public final class AutomaticLinks {
       Comparison comparison = identity.compareWith(person);
       if (MatchPolicy.permitsLink(comparison)
           && (comparison.name().isAtLeast(NameAgreement.VARIANT) || !mayBeMasked(holders, patient))
+          && (comparison.name() == NameAgreement.SAME
+              || !hasOtherPatient(holders, patient.getIdentifier()))
           && !isDistinct(identity, patient.getIdentifier())
           && !isShared(holders, identity, patient.getIdentifier())
           && !hasOtherOwner(allMemberIds, memberId, person)
@@ -109,6 +111,12 @@ public final class AutomaticLinks {
       }
     }
     return Optional.empty();
+  }
+
+  /** A source that gives one number two ids and two names may know two people. */
+  private static boolean hasOtherPatient(StrongIdHolders holders, Identifier own) {
+    return holders.getIdentifiersList().stream()
+        .anyMatch(id -> id.getSourceId().equals(own.getSourceId()) && !id.equals(own));
   }
 
   /** Releases before 0.4.0 stored the digests of values such as XXX-XX-1234 too. */

@@ -49,6 +49,8 @@ class MatchPolicyTest {
           Tashira Ann Okafor  | Tashira Miller      | OTHER_FAMILY_NAME
           Okafor Jean         | Okafor Joan         | SIMILAR
           Okafor William Lee  | Okafor Bill L       | VARIANT
+          Ann Okafor          | Nancy Okafor        | SIMILAR
+          Steven Okafor       | Stephen Okafor      | VARIANT
           Thomas James        | James Brown         | DIFFERENT
           Maria Elena Garcia  | Maria Isabel Lopez  | DIFFERENT
           """)
