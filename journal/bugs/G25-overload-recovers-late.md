@@ -16,6 +16,15 @@ had no violation, and each recovered in 2 s:
 | About be4a5364 | 3 GiB | The same | 639 | 945 | 4.0 |
 | The same | 1 GiB | 4 per node, and 4 for the load | 958 | 1,565 | 2.7 |
 
-The first runs' 8 shared CPUs were not tried again.
+The conditions were later tried again on 99a21e11: 1 GiB heaps, with the three nodes and the load on the same 4 CPUs, and 1,500 syncs/s offered for 45 s at `scale` 0.05. One run each:
+
+| Devices | Cooldown, syncs/s | Load average | Served under overload | Backlog gone, s | Waits normal, s |
+|---|---|---|---|---|---|
+| 400 | 20 | 76 | 202 | 1.2 | 0 |
+| 2,000 | 20 | 48 | 194 | 4.3 | 3 |
+| 2,000, not checked | 300 | 50 | 277 | 3.3 | 4 |
+
+We expected the last row to fail, since its cooldown exceeds what was served, and it did not. An idle machine at `scale` 0.2 recovered within 3 s.
+So it is no longer listed as a known issue, although no cause was found and no change is known to have fixed it. Scenario `overload` still fails a recovery of over 10 s.
 
 **Test.** None: it would be a timed test.
