@@ -6,11 +6,15 @@ import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.matching.Comparison;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
 import com.cireda.ledger.core.patient.matching.Person;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * What matching knows about a member. A source may know the person by the name or birth date of a
@@ -23,10 +27,24 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
   private static final int MAX_MERGED_MEMBER_COUNT = 1000;
 
   public static MemberIdentity of(Directory directory, Member member, long asOf) {
+    return of(directory, member, Map.of(), asOf);
+  }
+
+  /** {@code plannedMembers} replace the stored versions of merged members, by id. */
+  public static MemberIdentity of(
+      Directory directory, Member member, Map<String, Member> plannedMembers, long asOf) {
+    Traverser<Member> traverser =
+        Traverser.forTree(parent ->
+            Lists.transform(
+                parent.getMergedFromList(),
+                id ->
+                    Objects.requireNonNullElseGet(
+                        plannedMembers.get(id),
+                        () -> Objects.requireNonNull(directory.getMember(id, asOf)))));
     List<Member> mergeTree =
         member.getMergedFromCount() == 0
             ? List.of(member)
-            : Streams.stream(directory.iterateMergeTree(member, asOf))
+            : Streams.stream(traverser.depthFirstPreOrder(member))
                 .limit(MAX_MERGED_MEMBER_COUNT)
                 .toList();
     var strongIds = new LinkedHashSet<String>();

@@ -311,6 +311,40 @@ class AutomaticLinkTest {
     assertThat(listItemPatientIds("clinic")).containsExactly("merged");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSplitOrEditOfAnIndirectlyMergedMemberFlagsItsPatient(boolean isSplit) {
+    match.putMember("m", "Mary Smith; 1940-05-16");
+    match.putMember("middle", "Rosa Diaz; 1950-02-03");
+    match.sendStatements("clinic", true, parseStatement("merged", "Margaret Okafor; 1941-11-23"));
+    match.putMember("merged", MARGARET);
+    var change =
+        IdentityChange.newBuilder()
+            .setChangeId("first")
+            .setFromMemberId("merged")
+            .setIntoMemberId("middle");
+    match.ledger.getIdentity().commitChange(ROOT, change.build());
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("middle");
+    change.setChangeId("second").setFromMemberId("middle").setIntoMemberId("m");
+    match.ledger.getIdentity().commitChange(ROOT, change.build());
+
+    if (isSplit) {
+      change
+          .setChangeId("split")
+          .setKind(IdentityChange.Kind.SPLIT)
+          .setFromMemberId("m")
+          .setIntoMemberId("merged")
+          .addIdentifiersBuilder()
+          .setSourceId("clinic")
+          .setPatientId("merged");
+      match.ledger.getIdentity().commitChange(ROOT, change.build());
+    } else {
+      match.putMember("merged", MARGARET.replace(NUMBER, "7TR4NA2CD58"));
+    }
+    assertThat(listItemPatientIds("lab")).containsExactly("p");
+  }
+
   @Test
   void aRostersCorrectionOfTheNumberFlagsThePatient() {
     match.sendStatements("clinic", true, parseStatement("m", MARGARET));

@@ -39,6 +39,11 @@ final class LinkEvidence {
         changedMembers.put(member.getMemberId(), member);
       }
     }
+    // A merged member's number supports the links of its survivor.
+    for (String memberId : List.copyOf(changedMembers.keySet())) {
+      changedMembers.computeIfAbsent(
+          directory.resolveMerges(memberId, snapshot.asOf()), snapshot::getMember);
+    }
     for (SourcePatient patient : change.getSourcePatientsList()) {
       Identifier id = patient.getIdentifier();
       changedPatients.put(id, patient);
@@ -68,8 +73,8 @@ final class LinkEvidence {
       }
       if (!unconfirmedIds.isEmpty()) {
         List<Identifier> unsupportedBefore =
-            listUnsupported(stored, unconfirmedIds, this::getStored);
-        listUnsupported(member, unconfirmedIds, this::getChanged).stream()
+            listUnsupported(stored, Map.of(), unconfirmedIds, this::getStored);
+        listUnsupported(member, changedMembers, unconfirmedIds, this::getChanged).stream()
             .filter(id -> !unsupportedBefore.contains(id))
             .forEach(id -> losses.add(new Loss(member, getChanged(id))));
       }
@@ -82,9 +87,11 @@ final class LinkEvidence {
    */
   private List<Identifier> listUnsupported(
       Member member,
+      Map<String, Member> plannedMembers,
       Set<Identifier> unconfirmedIds,
       Function<Identifier, SourcePatient> getPatient) {
-    var identity = MemberIdentity.of(directory, removeIdentifiers(member), snapshot.asOf());
+    var identity =
+        MemberIdentity.of(directory, removeIdentifiers(member), plannedMembers, snapshot.asOf());
     var strongIds = new ArrayList<>(identity.getStrongIds());
     var unsupported = new ArrayList<Identifier>();
     for (Identifier id : member.getIdentifiersList()) {
