@@ -153,7 +153,7 @@ final class PackageCheck {
     if (!reply.recalls().stream()
         .allMatch(recalled ->
             attempt.request().held().contains(recalled)
-                || (attempt.request().cited().contains(recalled)
+                || (isCited(recalled, attempt.request(), reply)
                     && hasChangedIdentity(recalled, reply)))) {
       findings.reportViolation(
           Violation.Kind.RECALL,
@@ -176,7 +176,18 @@ final class PackageCheck {
     findings.addCount("recalls", reply.recalls().size());
   }
 
-  /** A tablet's actions and notices also cite packages, which only a change of identity recalls. */
+  /** The notices and verdicts of an incremental reply cite packages, as the request does. */
+  private static boolean isCited(
+      SyncRequest.HeldPackage recalled, SyncRequest request, SyncReply reply) {
+    SyncReply.Download download = reply.download();
+    return request.cited().contains(recalled)
+        || (download != null
+            && (download.noticePackageIds().contains(recalled.packageId())
+                || request.actions().stream()
+                    .anyMatch(action -> recalled.packageId().equals(action.packageId()))));
+  }
+
+  /** Only a change of identity recalls a package that is cited but not held. */
   private boolean hasChangedIdentity(SyncRequest.HeldPackage recalled, SyncReply reply) {
     ShownState shown = packagesById.get(recalled.packageId());
     int issuedVersion = shown == null ? 1 : shown.identityVersion();

@@ -56,7 +56,10 @@ final class CompactSync {
           new SyncReply.Download(
               wire.getHead().getPackageCount(),
               wire.getHead().getPackageCount() - wire.getPackagesCount(),
-              wire.getHead().hasAccess()));
+              wire.getHead().hasAccess(),
+              wire.getHead().getReply().getNoticesList().stream()
+                  .map(Wire.Notice::getPackageId)
+                  .toList()));
     }
     Wire.SyncReply reply = CompactCodec.parseReply(content);
     Wire.PackageBundle bundle = reply.getBundle();

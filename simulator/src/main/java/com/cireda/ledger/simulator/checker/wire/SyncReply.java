@@ -21,8 +21,10 @@ public record SyncReply(
    *
    * @param issuedCount the packages that it sends instead of renewing them
    * @param missingCount those of them that its truncation lost
+   * @param noticePackageIds the packages that its notices cite
    */
-  public record Download(int issuedCount, int missingCount, boolean hasAccess) {}
+  public record Download(
+      int issuedCount, int missingCount, boolean hasAccess, List<String> noticePackageIds) {}
 
   public boolean isIncremental() {
     return download != null;
