@@ -59,7 +59,10 @@ Grading by the family name's key first, with cheaper checks for placeholders, cu
 On the unused seed 39, with 2.4 million members and before the rule about Ann and Nancy, 1,000,328 patients got 439,580 links and no false one. 99.14% (98.85%) of the intact were linked,
 and 99.41% of the others offered. There were 4,421 false probable candidates, and 409,442 false possible ones: at that size, many strangers share a given name and birth date.
 
-There, the median search took 3 to 9 ms and the longest of 600 took 44 ms. A feed of a million patients was saved in 245 s, and matched after 474 s.
+After that rule, the seed that had linked Ann to Nancy gave no false link in 250,101 patients.
+
+In the run with 2.4 million members, the median search took 3 to 9 ms and the longest of 600 took 44 ms. A feed of a million patients was saved in 245 s, and matched after 474 s.
+On three quiet nodes of four CPUs it was 128 s and 335 s, against a goal of 300; the longest search took 74 ms, and the catalog had 510 MB.
 The matcher is one thread; its tasks are independent, so that is the next thing to change. A roster that arrives second costs it five times as much as a feed that does.
 
 The catalog's apply took about 40 µs per member or patient there, about half of it for these indexes. A request of 1,000 patients therefore holds back syncs for tens of milliseconds.

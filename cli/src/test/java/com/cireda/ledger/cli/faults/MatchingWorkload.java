@@ -53,7 +53,11 @@ record MatchingWorkload(Feed lab) implements Workload {
     outcomes.forEach(Outcome::requireBody);
     var chosenIds = new ArrayList<String>();
     for (int index = 0; index < links.size(); index++) {
-      if (outcomes.getFirst().body().at("/links/" + index + "/status").asText().equals("linked")) {
+      Outcome outcome = outcomes.getFirst();
+      String status = outcome.body().requiredAt("/links/" + index + "/status").asText();
+      // A resend without an idempotency key finds the link of its own earlier attempt.
+      if (status.equals("linked")
+          || (status.equals("alreadyLinked") && outcome.hasUnknownAttempt())) {
         chosenIds.add(links.get(index).patientId());
       }
     }
