@@ -92,7 +92,8 @@ public final class Catalog {
     KeyValueWriter historyWriter =
         environments.get(position.systemTime()).engineVersion() == 1
             ? writer
-            : new HistoryArchiver(reader, writer, systemTime);
+            : new HistoryArchiver(
+                reader, writer, systemTime, HistoryArchiver.DIRECTORY_AND_SCHEDULE_TABLES);
     int engineVersion = environments.get(systemTime).engineVersion();
     mergedIdFilter.addIds(change, engineVersion);
     directory.applyChange(change, systemTime, engineVersion, historyWriter);
@@ -109,7 +110,10 @@ public final class Catalog {
         directory.routeFacts(change.getUnroutedFactsList(), systemTime, environment);
     if (environment.engineVersion() >= 4) {
       matchIndexes.applyChange(
-          change, Lists.transform(routed, HolderFacts::getHolder), systemTime, writer);
+          change,
+          Lists.transform(routed, HolderFacts::getHolder),
+          systemTime,
+          new HistoryArchiver(reader, writer, systemTime, HistoryArchiver.STRONG_ID_TABLES));
       unlinkedPatients.applyChange(change, routed, systemTime, writer);
       indexBuilds.applyChange(change, systemTime, writer);
       change.getRefusalCountsList().forEach(count -> RefusalCounts.put(count, writer));

@@ -16,9 +16,11 @@ import java.util.Set;
  * Bounds the histories that requests can extend without limit. A sample of the appends moves a long
  * history to {@link Table#ARCHIVED_HISTORIES}, where only reads of earlier system times look.
  */
-record HistoryArchiver(KeyValueReader reader, KeyValueWriter writer, long systemTime)
+record HistoryArchiver(
+    KeyValueReader reader, KeyValueWriter writer, long systemTime, Set<Table> tables)
     implements KeyValueWriter {
-  private static final Set<Table> TABLES =
+  /** Archived from engine version 2. */
+  static final Set<Table> DIRECTORY_AND_SCHEDULE_TABLES =
       Collections.unmodifiableSet(
           EnumSet.of(
               Table.MEMBERS,
@@ -26,6 +28,10 @@ record HistoryArchiver(KeyValueReader reader, KeyValueWriter writer, long system
               Table.VISITS,
               Table.CLINICIAN_VISITS,
               Table.MEMBER_VISITS));
+
+  /** Archived from engine version 4, which counts every further holder of a placeholder. */
+  static final Set<Table> STRONG_ID_TABLES = Set.of(Table.STRONG_IDS, Table.SHARED_STRONG_IDS);
+
   private static final int SAMPLE_PERIOD_BYTES = 2048;
   private static final int ARCHIVED_BYTES = 1024;
 
@@ -45,7 +51,7 @@ record HistoryArchiver(KeyValueReader reader, KeyValueWriter writer, long system
   @Override
   public void append(Table table, byte[] key, byte[] suffix) {
     byte[] stored =
-        TABLES.contains(table)
+        tables.contains(table)
                 && Keys.isSampled(
                     Arrays.hashCode(key), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
             ? reader.get(table, key)

@@ -3,11 +3,14 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.catalog.StrongIdIndex;
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
+import java.util.ArrayList;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +99,32 @@ class PlaceholderTest {
           assertThat(duplicates.members()).hasSize(48);
           assertThat(duplicates.omittedCount()).isEqualTo(2);
         });
+  }
+
+  @Test
+  void rowsOfASharedNumberStayBoundedAndKeepTheirHistory() {
+    var systemTimes = new ArrayList<Long>();
+    for (int index = 0; index < 200; index++) {
+      ledger.putMember("m" + index, MARY);
+      ledger.sendStatement(
+          null, "ehr", IdentityLedger.createUpdate("m" + index, MARY, "medicareNumber:shared"));
+      systemTimes.add(ledger.cluster.getLastPosition().systemTime());
+    }
+    SimulatedNode node = ledger.cluster.getNodes().getFirst();
+    node.advanceCatalog(ledger.cluster.getLastPosition().index());
+
+    assertThat(node.dumpRows())
+        .filteredOn(row -> row.startsWith("STRONG_IDS") || row.startsWith("SHARED_STRONG_IDS"))
+        .extracting(hexRow -> hexRow.length() / 2)
+        .hasSize(2)
+        .allSatisfy(byteCount -> assertThat(byteCount).isLessThan(32 << 10));
+    StrongIdIndex strongIds = node.getCatalog().getDirectory().getStrongIds();
+    for (int index = 1; index < systemTimes.size(); index++) {
+      StrongIdHolders holders =
+          strongIds.getHolders("medicareNumber:shared", systemTimes.get(index));
+      assertThat(holders.getIdentifiersCount() + holders.getOmittedCount()).isEqualTo(index + 1);
+      assertThat(strongIds.scanShared("", systemTimes.get(index))).containsExactly(holders);
+    }
   }
 
   private static Demographics replaceField(DemographicField field, String value) {
