@@ -78,8 +78,9 @@ final class SequenceCheck {
   }
 
   /** Nothing is saved behind resent actions that a halted partition has not decided. */
-  private boolean mayBeBlocked(SyncAttempt attempt) {
+  private boolean mayBeBlocked(SyncAttempt attempt, SyncReply reply) {
     return !attempt.isFinal()
+        && reply.unavailableCount() != null
         && attempts.stream()
             .anyMatch(other ->
                 !other.equals(attempt)
@@ -92,7 +93,7 @@ final class SequenceCheck {
   /** The cursor covers every earlier acknowledgement, and nothing that was only refused. */
   private void checkCursor(SyncAttempt attempt, SyncReply reply) {
     long lowest =
-        attempt.operation().isSuccessful() && !mayBeBlocked(attempt)
+        attempt.operation().isSuccessful() && !mayBeBlocked(attempt, reply)
             ? attempt.getLastSequence()
             : 0;
     long highest = 0;

@@ -132,6 +132,22 @@ class CheckerTest {
     assertThat(listViolationKinds()).containsExactly(Violation.Kind.REFUSAL_APPLIED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+  void allowsUnsavedActionsOnlyBehindAResendToAHaltedPartition(
+      boolean hasResend, boolean isHalted, boolean isViolation) throws IOException {
+    SampleHistory.Step step = history.getStep("resend");
+    step.request = step.request.replace("'sequence':2", "'sequence':" + (hasResend ? 3 : 4));
+    step.request = step.request.replace("'sequence':1", "'sequence':" + (hasResend ? 2 : 3));
+    step.status = 202;
+    step.reply =
+        "{'systemTime':'%s','acknowledgedThrough':2,%s'results':[]}"
+            .formatted(SampleHistory.formatTime(21), isHalted ? "'unavailableCount':1," : "");
+
+    assertThat(listViolationKinds())
+        .isEqualTo(isViolation ? List.of(Violation.Kind.LOST_WRITE) : List.of());
+  }
+
   @Test
   void detectsUnjustifiedSequenceGap() throws IOException {
     history.getStep("withdrawn").status = 409;

@@ -84,7 +84,8 @@ final class CompactSync {
         reply.getRecallsList().stream()
             .map(recall -> new SyncRequest.HeldPackage(recall.getMemberId(), recall.getPackageId()))
             .toList(),
-        download);
+        download,
+        reply.hasUnavailableCount() ? reply.getUnavailableCount() : null);
   }
 
   private static List<Verdict> listVerdicts(Wire.SyncReply reply) {

@@ -58,7 +58,8 @@ final class JsonReplyScanner {
         reply.results(),
         summaries,
         reply.recalls(),
-        null);
+        null,
+        reply.unavailableCount());
   }
 
   private PackageSummary scanPayload(int start, int end) {

@@ -15,7 +15,8 @@ public record SyncReply(
     List<Verdict> results,
     @JsonDeserialize(contentAs = Envelope.class) List<ReceivedPackage> packages,
     List<SyncRequest.HeldPackage> recalls,
-    @Nullable Download download) {
+    @Nullable Download download,
+    @Nullable Integer unavailableCount) {
   /**
    * What only an incremental reply has.
    *
@@ -96,6 +97,7 @@ public record SyncReply(
                 time + input.readLong())),
         input.readList(PackageSummary::readFrom),
         input.readList(SyncRequest.HeldPackage::readFrom),
+        null,
         null);
   }
 }
