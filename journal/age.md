@@ -87,3 +87,22 @@ It pauses while the devices prepare, so it probably ran only in the timed parts.
 Is the p99 of `national` at most 100 ms now that a node caches only its own devices' members, and do 24 machines hold six times the rate of three? One machine has CPUs for six nodes, each of which holds half of the partitions.
 On 24, a node holds an eighth, a sync waits for six or seven other machines, and the leader feeds 23 followers. If the p99 is still high, the stages `rows` and `assemble` and the caches' hit shares tell a slow responder from a miss,
 and so whether to use two responders or to place members by care team.
+
+### One reduced run
+
+`a5388061` enrolled 14,000 members/s on 24 machines of 4 cores, against 57,000 for 0.2.0 on other machines, so 24M were not loaded. The one `apply-loop` thread is the limit: 10 of 18 thread dumps were in `LatentItems.listItems`,
+which reads the store once per link. `Links.put` and `MatchIndexes.applyChange` come next. Nothing has been tried against it.
+
+The run had `--set population.memberCount=2000000 --set population.factCount=181081000`, with the visited members, devices and traffic of `national`. It is not comparable with the 185 ms. The leader's machine was destroyed at second 30.
+The history had no violation in 22.4M verdicts.
+
+| | Measured | Goal |
+|---|---|---|
+| Median second's p99, before and after the fault | 123 and 164 ms | 100 ms |
+| Worst wait | 2.66 s | 2 s |
+| Backfill of 30M rows, saved and reflected | 111 and 119 s | |
+
+Before the fault, the p99 was the same at 336 and 1,724 syncs/s, and the cache of replies hit 99.8%. The hosts took 24 to 49% of three machines' CPU time. The stage `rows` averaged 22 to 37 ms in the zone with two of them, and 7 to 8 ms in the zone with none.
+`ReadRouter` prefers the gateway's zone and ignores a responder's speed. This correlation favours a choice by response time, or a second responder in another zone, over placement by care team.
+
+From second 30, the hit share of recent rows fell from 98% to between 9 and 20%. The devices that had no warm-up sync begin at about that second, so the run does not separate them from the fault.
