@@ -5,7 +5,7 @@ import { setImmediate } from "node:timers/promises";
 import { formatDemographics } from "../main/shared/format";
 import { ApiError } from "../main/shared/http";
 import type { Schemas } from "../main/shared/schemas";
-import { generateKey } from "../main/shared/sealing";
+import { generateKey, sealValue } from "../main/shared/sealing";
 import { explainAging, readClock } from "../main/tablet/clock";
 import {
   appendEntry,
@@ -18,7 +18,7 @@ import {
 import { verifyPackage } from "../main/tablet/packages";
 import { SyncScheduler } from "../main/tablet/scheduler";
 import { createState, getOutbox, isActive, type TabletState } from "../main/tablet/state";
-import { closeSession, openSession } from "../main/tablet/transitions";
+import { closeSession, lockState, openSession } from "../main/tablet/transitions";
 
 const HOUR_MS = 3_600_000;
 
@@ -86,6 +86,28 @@ function createSealedState(keys: Schemas["StorageKey"], passphraseKey?: string):
   assert.doesNotMatch(JSON.stringify(state), /"first"|"Member"/);
   return state;
 }
+
+test("a passkey is kept only while its session is active or locked", () => {
+  const passkey = { credentialId: "id", passphraseKey: sealValue("key", generateKey(), "test") };
+  const countPasskeys = (state: TabletState) =>
+    lockState(state).vaults.filter((vault) => vault.passkey).length;
+  const endings: ((state: TabletState) => void)[] = [
+    (state) => signIn(state, { ...createKeys(), clinicianId: "other" }),
+    (state) => closeSession(state, { status: "signedOut" }),
+    (state) => closeSession(state, { status: "revoked", wasReassigned: false }),
+  ];
+  for (const endSession of endings) {
+    const active = createState({ status: "signedOut" });
+    signIn(active, createKeys());
+    Object.assign(active.vaults[0] ?? {}, { passkey });
+    const state = lockState(active);
+    assert.equal(countPasskeys(state), 1);
+
+    endSession(state);
+
+    assert.equal(countPasskeys(state), 0);
+  }
+});
 
 test("a rewind makes a sealed action pending and unread for the clinician who recorded it", () => {
   const keys = createKeys();

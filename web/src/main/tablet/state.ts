@@ -111,7 +111,7 @@ export interface Vault {
   byPassphrase: Sealed<string>;
   /** Under the cluster's key for this clinician, so that a sign-in replaces a forgotten passphrase. */
   byStorageKey?: Sealed<string>;
-  /** Opens `byPassphrase` too. A sign-in makes a new vault, which has none. */
+  /** Opens `byPassphrase` too. Deleted when the session ends. */
   passkey?: Passkey;
   data: Sealed<ClinicianData>;
 }

@@ -65,6 +65,10 @@ export function closeSession(state: TabletState, next: InactiveSession): void {
     const { recalls, unsentReads } = session.data;
     state.plainData.set(session.clinicianId, { recalls, unsentReads });
   }
+  if (next.status !== "locked") {
+    // The next user of the device may be able to confirm a passkey that is stored on it.
+    state.vaults = state.vaults.map(({ passkey: _, ...vault }) => vault);
+  }
   state.session = next;
 }
 
