@@ -46,6 +46,10 @@ With 25 members per tablet, one halted partition of 64 touches a third of all sy
 | Verdicts for the other members | Rejected. Both tablets retire actions in order, so they would resend them anyway |
 | Status 202 with the other packages and `unavailableCount` | Chosen. Earlier tablets ignore the packages, and ours treat it as an interrupted download |
 
+The first version omitted the recalls of the halted members, because a recall is authorized by the package's event in that partition. A tablet therefore kept showing
+a package from before a split or merge, flagged only as out of date, and a failed split or merge is one of the causes of a halt. The catalog knows both the identity version and the
+clinician's caseload at the package's time, so those now authorize the recall. Recalling without that check would tell any device whose identity had changed.
+
 A resend cannot be compared with actions in the halted partition. It is answered as a download, and later actions in it are not saved: after a reused number they would be saved twice.
 The checker therefore accepts a 202 below the last sequence, but only for a resend that has grown.
 

@@ -2934,7 +2934,7 @@ components:
         recalls: {type: array, items: {$ref: "#/components/schemas/Recall"}}
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Notice"}}
         tokenReplaced: {type: boolean, description: "Present if a reassignment has replaced the token. The reply then omits packages, notices and explanations."}
-        unavailableCount: {type: integer, description: "Present in a 202 if a partition has halted. The reply has the packages and recalls of all other members, and lacks this many packages. Keep the other held packages, and `noticesAfter`."}
+        unavailableCount: {type: integer, description: "Present in a 202 if a partition has halted. The reply has every recall and the packages of all other members, and lacks this many packages. Keep the other held packages, and `noticesAfter`."}
         visitsOmittedFrom:
           $ref: "#/components/schemas/Time"
           description: Present if the caseload exceeds 2,000 visits or 12 MiB of stored recommendations. The packages lack some or all of the visits that start at this time or later.

@@ -24,21 +24,27 @@ final class Recalls {
   private final Snapshot snapshot;
   private final String deviceId;
   private final String clinicianId;
+  private final boolean isPartial;
   private final List<Recall> reassigned = new ArrayList<>();
   private final Set<HeldPackage> candidates = new LinkedHashSet<>();
   private final Set<HeldPackage> lost = new LinkedHashSet<>();
   private final Set<HeldPackage> cited = new HashSet<>();
 
-  /** {@code events} are those of the sync, by member. */
+  /**
+   * {@code events} are those of the sync, by member. If {@code isPartial}, no halted partition is
+   * read.
+   */
   Recalls(
       Snapshot snapshot,
       String deviceId,
       Assignments assignments,
       boolean recallsAll,
+      boolean isPartial,
       List<HeldPackage> held,
       Map<String, FlatEvent> events) {
     this.snapshot = snapshot;
     this.deviceId = deviceId;
+    this.isPartial = isPartial;
     clinicianId = assignments.getClinicianId(snapshot.asOf());
     for (HeldPackage item : new LinkedHashSet<>(held)) {
       long issuedAt = PackageIds.parseSystemTime(item.packageId());
@@ -81,16 +87,24 @@ final class Recalls {
 
   List<Recall> readRecalls() {
     record EventId(String memberId, long systemTime) {}
+    var recalls = new ArrayList<>(reassigned);
+    var readable = new ArrayList<HeldPackage>();
+    for (HeldPackage item : candidates) {
+      if (!isPartial || !snapshot.isHalted(item.memberId())) {
+        readable.add(item);
+      } else if (isLost(snapshot, item.packageId()) || isInCaseloadAtIssue(item)) {
+        recalls.add(new Recall(item, Recall.Reason.IDENTITY_CHANGED));
+      }
+    }
     ListMultimap<EventId, HeldPackage> candidatesByEvent =
         Multimaps.index(
-            candidates,
+            readable,
             item -> new EventId(item.memberId(), PackageIds.parseSystemTime(item.packageId())));
     Iterator<List<Row>> answers =
         snapshot.streamRows(
             candidatesByEvent.keySet().stream()
                 .map(id -> snapshot.planEventRead(id.memberId(), id.systemTime()))
                 .toList());
-    var recalls = new ArrayList<>(reassigned);
     lost.forEach(item -> recalls.add(new Recall(item, Recall.Reason.PACKAGE_LOST)));
     for (EventId id : candidatesByEvent.keySet()) {
       MemberEvent event = FlatEvent.parseFirst(answers.next());
@@ -106,6 +120,15 @@ final class Recalls {
       }
     }
     return recalls;
+  }
+
+  /** Authorizes a recall from the catalog alone, if the package's event cannot be read. */
+  private boolean isInCaseloadAtIssue(HeldPackage item) {
+    return snapshot
+        .catalog()
+        .getSchedule()
+        .listCaseload(clinicianId, PackageIds.parseSystemTime(item.packageId()))
+        .containsKey(item.memberId());
   }
 
   /** A restore lost the record of such a package, but not the device's copy. */

@@ -69,7 +69,7 @@ final class SyncAssembly {
 
   /**
    * Reads only if {@code commit} lacks the rows of a partition of {@code plan}. If {@code
-   * isPartial}, it omits the members of halted partitions, and all verdicts and notices.
+   * isPartial}, it omits the packages of halted partitions, and all verdicts and notices.
    */
   SyncAssembly(
       SyncPlan plan,
@@ -138,9 +138,9 @@ final class SyncAssembly {
     }
     recalls =
         new Recalls(
-            snapshot, deviceId, assignments, isUploadOnly, selectReadable(request.held()), events);
+            snapshot, deviceId, assignments, isUploadOnly, isPartial, request.held(), events);
     if (!isUploadOnly) {
-      selectReadable(request.inbox().cited()).forEach(recalls::addCited);
+      request.inbox().cited().forEach(recalls::addCited);
     }
     acknowledgedThrough =
         plan.hasNewActions()
@@ -150,12 +150,6 @@ final class SyncAssembly {
 
   private static int countPackages(List<SyncPlan.PlannedMember> planned) {
     return (int) planned.stream().filter(SyncPlan.PlannedMember::isVisited).count();
-  }
-
-  private List<HeldPackage> selectReadable(List<HeldPackage> packages) {
-    return unavailableCount.isEmpty()
-        ? packages
-        : packages.stream().filter(item -> !snapshot.isHalted(item.memberId())).toList();
   }
 
   private PackageCharts planCharts(Map<Integer, List<byte[]>> pushedRows, RenderedCharts rendered) {

@@ -352,7 +352,7 @@ public final class SyncService {
         .thenApplyAsync(Function.identity(), eventLoop);
   }
 
-  /** Returns the packages of the members whose partitions serve, if another has halted. */
+  /** Returns all recalls and the packages of the partitions that serve, if another has halted. */
   private SyncReply buildPartialReply(SyncPlan plan, SyncCommit commit, RenderedVersions rendered) {
     Position position = commit.commit().position();
     if (!plan.getRequest().includePackages()

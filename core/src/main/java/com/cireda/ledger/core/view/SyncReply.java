@@ -20,7 +20,7 @@ import java.util.OptionalLong;
  * @param visitsOmittedFrom present if {@code packages} lacks visits that start then or later
  * @param isUploadOnly whether the caller may only upload, as with a token that a reassignment
  *     replaced
- * @param unavailableCount present if an incomplete reply has the packages and recalls of all
+ * @param unavailableCount present if an incomplete reply has every recall, and the packages of all
  *     members whose partitions serve; it counts the packages of the others
  */
 public record SyncReply(

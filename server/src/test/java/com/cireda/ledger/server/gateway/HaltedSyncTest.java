@@ -47,8 +47,8 @@ class HaltedSyncTest {
   @BeforeEach
   void startNode() throws Exception {
     node = new TestNode();
-    served = new TestPatient(node, chooseMemberId(false));
-    halted = new TestPatient(node, chooseMemberId(true));
+    served = new TestPatient(node, chooseMemberId("m", false));
+    halted = new TestPatient(node, chooseMemberId("m", true));
     tablet = new TestTablet(node, served);
     node.post(
         "/v1/visits",
@@ -117,6 +117,32 @@ class HaltedSyncTest {
   }
 
   @Test
+  void identityChangeRecallsThePackageOfTheHaltedMemberOnlyFromItsClinician() throws Exception {
+    JsonNode payload = TestNode.parseJson(tablet.sendSync("{}").getText("/packages/1/payload"));
+    String packageId = payload.required("packageId").asText();
+    String body =
+        "{'held': [{'memberId': '%s', 'packageId': '%s'}]}".formatted(halted.memberId, packageId);
+    String otherId = chooseMemberId("other", false);
+    var otherTablet = new TestTablet(node, new TestPatient(node, otherId));
+    node.post(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'merge', 'fromMemberId': '%s', 'intoMemberId': '%s', 'reason': 'duplicate'}"
+            .formatted(otherId, halted.memberId));
+    haltPartition();
+
+    Response reply = node.tryPost("/v1/devices/" + tablet.deviceId + "/sync", tablet.token, body);
+    Response otherReply =
+        node.tryPost("/v1/devices/" + otherTablet.deviceId + "/sync", otherTablet.token, body);
+
+    assertPartial(reply, 0);
+    assertThat(reply.listTexts("/recalls", "packageId")).containsExactly(packageId);
+    assertThat(reply.listTexts("/recalls", "reason")).containsExactly("identityChanged");
+    assertThat(otherReply.status()).isEqualTo(202);
+    assertThat(otherReply.json().required("recalls")).isEmpty();
+  }
+
+  @Test
   void cdsCallForTheHaltedMemberIsAFailureAndNoUnknownPatient() throws Exception {
     String deviceId =
         Stream.of("cds-a", "cds-b", "cds-c", "cds-d")
@@ -140,9 +166,9 @@ class HaltedSyncTest {
   }
 
   /** The member's device and sources are in partitions that serve. */
-  private String chooseMemberId(boolean isHalted) {
+  private String chooseMemberId(String prefix, boolean isHalted) {
     return IntStream.range(0, 1000)
-        .mapToObj(number -> "m" + number)
+        .mapToObj(number -> prefix + number)
         .filter(id -> isInHaltedPartition(id) == isHalted && !isInHaltedPartition(id + "-tablet"))
         .findFirst()
         .orElseThrow();
