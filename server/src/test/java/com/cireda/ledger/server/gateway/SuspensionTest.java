@@ -5,6 +5,7 @@ import static com.cireda.ledger.server.gateway.TestNode.getField;
 import static com.cireda.ledger.server.gateway.TestNode.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.Slice;
@@ -109,17 +110,8 @@ class SuspensionTest {
       var tablet = new TestTablet(node, patient);
       var otherTablet = new TestTablet(node, new TestPatient(node, "other"));
       JsonNode payload = tablet.downloadPayload();
-      var facts =
-          HolderFacts.newBuilder()
-              .setHolder("failing")
-              .setBlock(ByteString.copyFrom(new byte[65_536]));
-      ByteBuffer slice = ByteBuffer.wrap(Slice.newBuilder().addFacts(facts).build().toByteArray());
 
-      node.findComponent(ReplicatedLog.class)
-          .submit(
-              new LogEntry(
-                  List.of(), List.of(), List.of(new com.cireda.ledger.log.Slice(0, slice)), null))
-          .join();
+      commitBlock(node, ByteString.copyFrom(new byte[65_536]));
       waitUntilSuspended(node, "failing");
 
       assertThat(otherTablet.downloadWithChart().required("recommendations")).isNotEmpty();
@@ -128,6 +120,52 @@ class SuspensionTest {
           .isEqualTo("withdrawn");
       assertThat(tablet.downloadWithChart().required("cannotAssess")).hasSize(12);
     }
+  }
+
+  /** The slice names no activation of rules, so its append calls the defective rules. */
+  @Test
+  void factsAppendedDuringAChartSuspensionAreReadAfterTheRepair() throws Exception {
+    try (var node = new TestNode(config -> config.withSetting("partitionCount", 1))) {
+      plantDefect(node);
+      activateRules(node, "defective");
+      var patient = new TestPatient(node, "failing");
+      var weight =
+          Fact.newBuilder()
+              .setSourceId(patient.labId)
+              .setPatientId("failing")
+              .setRecordId("weight")
+              .setRevision(1)
+              .setType(Fact.Type.VITAL)
+              .setSystem("http://loinc.org")
+              .setCode("29463-7");
+      commitBlock(node, ChartBlock.newBuilder().addFacts(weight).build().toByteString());
+      waitUntilSuspended(node, "failing");
+      patient.reportEgfr(2, 19);
+
+      isDefective = false;
+      activateRules(node, "repaired");
+      String recommendationsUri = "/v1/members/failing/recommendations";
+      POLLING.waitUntil(
+          "the member is evaluated again",
+          () -> !node.get(recommendationsUri, ADMIN).json().get("recommendations").isEmpty());
+
+      assertThat(node.get("/v1/members/failing/facts", ADMIN).listTexts("/facts", "recordId"))
+          .containsExactlyInAnyOrder("order", "egfr", "weight");
+      assertThat(node.get(recommendationsUri, ADMIN).json().findValuesAsText("revision"))
+          .as("the revisions of the order, and of the eGFR corrected during the suspension")
+          .containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
+  /** Commits {@code block} to the chart of the member {@code failing}, in partition 0. */
+  private static void commitBlock(TestNode node, ByteString block) throws Exception {
+    var facts = HolderFacts.newBuilder().setHolder("failing").setBlock(block);
+    ByteBuffer slice = ByteBuffer.wrap(Slice.newBuilder().addFacts(facts).build().toByteArray());
+    node.findComponent(ReplicatedLog.class)
+        .submit(
+            new LogEntry(
+                List.of(), List.of(), List.of(new com.cireda.ledger.log.Slice(0, slice)), null))
+        .join();
   }
 
   private static void waitUntilSuspended(TestNode node, String memberId) {
@@ -166,7 +204,8 @@ class SuspensionTest {
                   .facts().stream().anyMatch(fact -> fact.getRecordId().equals("defect"))) {
             throw new IllegalStateException("planted defect");
           }
-          if (method.getName().equals("isRelevant")
+          if (isDefective
+              && method.getName().equals("isRelevant")
               && arguments[0] instanceof Fact fact
               && fact.getCode().equals("29463-7")) {
             throw new IllegalStateException("planted defect");
