@@ -59,3 +59,18 @@ The standard population at 1,800 syncs/s for 30 s beside 20,000 rows/s, directly
 | CPU per sync, µs | 4,991, 4,669, 4,596 | 5,777, 5,483, 5,356 | 15,316 |
 
 A sync costs 17% more than in 0.3.0; the event feed's thread takes 293 µs. With charts the cluster is overloaded: 99% of the replies leave the cached path, against under 2% without.
+
+## After the second set of changes
+
+`a5388061` against 0.3.0; [the manual](../docs/performance.md#this-version-against-030) has the runs. The storm's median fell by 19% and its backfill's time by 29%. The ranges of its p99 overlap.
+A sync at 1,800/s still costs 12% more, mostly in the feed's share. These are the medians, in µs per sync:
+
+| Thread group | 0.3.0 | `a5388061` |
+|---|---|---|
+| Event loops | 1,512 | 1,591 |
+| Apply loops | 509 | 465 |
+| Merges | 278 | 376 |
+| Bulk apply | 250 | 320 |
+| Recomputation | About 125 | 199 |
+| Virtual threads | 283 | 178 |
+| Total | 4,061 | 4,530 |
