@@ -62,3 +62,14 @@ Commit 88ab51e7 on an idle 32-CPU machine with the Java client, one run each, wi
 | `restart` | Ready after 17 s; worst 20 s; the backlog remained after 40 s | Backlog gone in 30 s |
 | `burst` | 8.1 s | 3 s |
 | `overload`, for 45 s | About 3,090 syncs/s; recovered within 3 s | 5 s |
+
+## After the client's change
+
+`649f174c` stops the Java client from doubling its delay across a lost zone's gateways. These are single runs of `9d5f32e9` at `scale=0.2` on 32 CPUs, with no violation.
+They did not alternate with the runs above, and the build has other changes too.
+
+| Scenario | Measured | Goal |
+|---|---|---|
+| `sites` | Worst 1.3 s for the zone and 7.7 s for the restart; p99 213 to 246 ms during the outage, and up to 671 ms around the zone's return | 3 s; 15 s; 250 ms |
+| `sites-small` | 1.2 s; 6.3 s; 185 to 205 ms | The same |
+| `failover`, plain client | Worst 7.4 s; ready after 19.5 s; waits of up to 2.7 s after the node's return | 3.5 s; 10 s |
