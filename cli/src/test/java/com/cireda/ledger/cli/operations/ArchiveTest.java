@@ -23,7 +23,6 @@ import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.RestorePlan;
-import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
@@ -206,7 +205,6 @@ class ArchiveTest {
   }
 
   @Test
-  @KnownIssue("AH2")
   void aWriteJustBeforeTheGrowthFromOneVoterIsRestorable() throws IOException {
     Path archive = Files.createDirectory(directory.resolve("archive"));
     url = archive.toString();
@@ -223,14 +221,16 @@ class ArchiveTest {
       original.restartNodes("n1", "n2", "n3");
       Files.move(directory.resolve("unmounted"), archive);
       adding.thenApply(CommandResult::requireSuccess).join();
-      // A timeout here is not the known issue, so it must not be an AssertionError.
-      CompletableFuture.runAsync(() ->
-              POLLING.waitUntil(
-                  "the archive restores a time after the write",
-                  () -> readPlan().systemTime() > toMicros(writeTime)))
-          .join();
+      String grownTime = admin.get("/v1/sources").required("asOf").asText();
+      waitUntilRestorable(grownTime);
 
       assertThat(verifyArchive("--until", writeTime).errorOutput()).isEmpty();
+      assertThat(readPlan().checkpoint().getSystemTime()).isLessThan(toMicros(writeTime));
+      assertThat(original.readConfig("n1").dataDir().resolve("unarchived")).doesNotExist();
+    }
+
+    try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
+      restoreAndCompare(restored);
     }
   }
 

@@ -43,10 +43,14 @@ public final class ArchiveService implements AutoCloseable {
   private final ReplicatedLog log;
   private final CheckpointUploader uploader;
   private final BooleanSupplier isArchiver;
+  private final BooleanSupplier awaitsPredecessor;
+  private final SegmentWriter writer;
+  private final PredecessorEntries predecessorEntries;
   private final Map<String, String> failuresByTask = new ConcurrentHashMap<>();
   private volatile @Nullable LogArchiver archiver;
   private volatile ArchiveHead head = ArchiveHead.getDefaultInstance();
   private volatile long restorableTime;
+  private volatile boolean hasPredecessorEntries;
   private long prunedCheckpointTime;
 
   public ArchiveService(
@@ -54,15 +58,27 @@ public final class ArchiveService implements AutoCloseable {
       NodeConfig config,
       ReplicatedLog log,
       RemoteCheckpoints checkpoints,
-      BooleanSupplier isArchiver) {
+      BooleanSupplier isArchiver,
+      BooleanSupplier awaitsPredecessor) {
     this.archive = archive;
     this.config = config;
     this.log = log;
     this.isArchiver = isArchiver;
+    this.awaitsPredecessor = awaitsPredecessor;
+    writer =
+        new SegmentWriter(
+            archive,
+            Objects.requireNonNullElse(config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS));
+    predecessorEntries = new PredecessorEntries(config);
+    hasPredecessorEntries = predecessorEntries.isPresent();
     uploader = new CheckpointUploader(archive, config, log, checkpoints);
   }
 
   public void archiveEntries() throws InterruptedException {
+    if (hasPredecessorEntries) {
+      archivePredecessorEntries();
+      return;
+    }
     if (!isArchiver.getAsBoolean()) {
       closeArchiver();
       failuresByTask.clear();
@@ -74,13 +90,11 @@ public final class ArchiveService implements AutoCloseable {
       if (current == null) {
         current =
             new LogArchiver(
-                new SegmentWriter(
-                    archive,
-                    Objects.requireNonNullElse(
-                        config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS)),
+                writer,
                 log,
                 config.resolveHistoryId().getOriginal().value(),
-                config.partitionCount());
+                config.partitionCount(),
+                awaitsPredecessor);
         adoptHead(current.getHead());
         archiver = current;
       }
@@ -91,6 +105,18 @@ public final class ArchiveService implements AutoCloseable {
       failuresByTask.remove(LOG_TASK);
     } catch (IOException | CompletionException e) {
       closeArchiver();
+      recordFailure(LOG_TASK, e);
+    }
+  }
+
+  private void archivePredecessorEntries() throws InterruptedException {
+    try {
+      var _ = log.submitBarrier().join();
+      predecessorEntries.moveToArchive(
+          writer, archive.findHead().orElse(ArchiveHead.getDefaultInstance()), log);
+      hasPredecessorEntries = false;
+      failuresByTask.remove(LOG_TASK);
+    } catch (IOException | CompletionException e) {
       recordFailure(LOG_TASK, e);
     }
   }
@@ -121,10 +147,10 @@ public final class ArchiveService implements AutoCloseable {
           uploader.uploadCheckpoint(Generations.computeNumber(head.getLastSystemTime()));
       // The archive may have been replaced during the upload. A later replacement closes the
       // writer.
-      LogArchiver writer = archiver;
+      LogArchiver latest = archiver;
       uploader.requireParts(uploaded);
-      if (writer != null) {
-        writer.setCheckpoint(uploaded);
+      if (latest != null) {
+        latest.setCheckpoint(uploaded);
       }
       failuresByTask.remove(CHECKPOINT_TASK);
     } catch (IOException | LogTruncatedException | CompletionException e) {
@@ -158,7 +184,10 @@ public final class ArchiveService implements AutoCloseable {
   }
 
   public NodeReport.Builder addProgress(NodeReport.Builder report) {
-    return report.setArchivedIndex(head.getLastIndex()).setRestorableTime(restorableTime);
+    return report
+        .setArchivedIndex(head.getLastIndex())
+        .setRestorableTime(restorableTime)
+        .setHasPredecessorEntries(hasPredecessorEntries);
   }
 
   public List<String> listWarnings() {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -20,20 +21,32 @@ import org.slf4j.LoggerFactory;
 /** Appends the log's entries to an archive. For one thread; after a failure, open another. */
 final class LogArchiver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogArchiver.class);
-  private static final int SEGMENT_BYTES = 8 << 20;
+  static final int SEGMENT_BYTES = 8 << 20;
   private static final Duration SEGMENT_DURATION = Duration.ofSeconds(5);
+  private static final Duration PREDECESSOR_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final SegmentWriter writer;
   private final ReplicatedLog log;
+  private final BooleanSupplier awaitsPredecessor;
   private final Set<Integer> partitions;
   private final List<ArchiveEntry> entries = new ArrayList<>();
   private ArchiveHead head;
   private LogTail tail;
   private volatile ArchiveCheckpoint checkpoint = ArchiveCheckpoint.getDefaultInstance();
 
-  /** Continues at the archive's head. */
-  LogArchiver(SegmentWriter writer, ReplicatedLog log, String historyId, int partitionCount)
+  /**
+   * Continues at the archive's head.
+   *
+   * @param awaitsPredecessor whether a node may still archive entries that the log lacks
+   */
+  LogArchiver(
+      SegmentWriter writer,
+      ReplicatedLog log,
+      String historyId,
+      int partitionCount,
+      BooleanSupplier awaitsPredecessor)
       throws IOException {
+    this.awaitsPredecessor = awaitsPredecessor;
     this.writer = writer;
     this.log = log;
     partitions = IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
@@ -73,11 +86,7 @@ final class LogArchiver implements AutoCloseable {
     try {
       collectEntries();
     } catch (LogTruncatedException _) {
-      LOG.warn(
-          "The log was truncated after the archive's index {}, so the archive has a gap until its next checkpoint",
-          head.getLastIndex());
-      tail.close();
-      tail = skipToEnd();
+      recoverFromTruncation();
     }
     if (entries.size() < 2) {
       return head;
@@ -107,6 +116,46 @@ final class LogArchiver implements AutoCloseable {
         byteCount += entries.getLast().getSerializedSize();
       }
     }
+  }
+
+  /** Whether {@code log} has this entry, or starts right after it. */
+  static boolean hasEntry(ReplicatedLog log, long index, long systemTime) throws IOException {
+    try {
+      return log.readSystemTime(index) == systemTime;
+    } catch (LogTruncatedException _) {
+      return false;
+    }
+  }
+
+  private void recoverFromTruncation() throws IOException, InterruptedException {
+    // Read before the head, which such a node advances before it stops reporting its entries.
+    boolean isAwaited = awaitsPredecessor.getAsBoolean();
+    ArchiveHead stored = writer.archive().findHead().orElse(head);
+    if (stored.getLastIndex() > head.getLastIndex()
+        && stored.getHistoryId().equals(head.getHistoryId())) {
+      head = stored;
+      replaceTail(head.getLastIndex());
+    } else if (entries.isEmpty()
+        && head.getLastIndex() != 0
+        && hasEntry(log, head.getLastIndex(), head.getLastSystemTime())) {
+      replaceTail(head.getLastIndex() + 1);
+      entries.add(writer.archive().readSegment(head.getSegmentName()).getEntriesList().getLast());
+    } else if (isAwaited && head.getLastIndex() != 0) {
+      replaceTail(head.getLastIndex());
+      Thread.sleep(PREDECESSOR_POLL_INTERVAL);
+    } else {
+      LOG.warn(
+          "The log was truncated after the archive's index {}, so the archive has a gap until its next checkpoint",
+          head.getLastIndex());
+      tail.close();
+      tail = skipToEnd();
+    }
+  }
+
+  private void replaceTail(long firstIndex) {
+    entries.clear();
+    tail.close();
+    tail = log.openTail(firstIndex, partitions);
   }
 
   private LogTail skipToEnd() {

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.node;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveService;
+import com.cireda.ledger.server.archive.LogRetention;
 import com.cireda.ledger.server.cluster.RemoteCheckpoints;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class NodeArchive {
   private static final Duration MAX_LAG = Duration.ofSeconds(60);
 
+  private final ReplicatedLog log;
+  private final LogRetention retention = new LogRetention(System::nanoTime);
   private final LocalReplicas replicas;
   private final Reports reports;
   private final long startNanos = System.nanoTime();
@@ -39,6 +42,7 @@ final class NodeArchive {
       BooleanSupplier isArchiver,
       Resources resources)
       throws IOException {
+    this.log = log;
     this.replicas = replicas;
     this.reports = reports;
     String url = config.archiveUrl();
@@ -51,7 +55,8 @@ final class NodeArchive {
                     config,
                     log,
                     checkpoints,
-                    isArchiver));
+                    isArchiver,
+                    this::awaitsPredecessor));
   }
 
   void scheduleTasks(BackgroundTasks tasks) {
@@ -68,13 +73,15 @@ final class NodeArchive {
     return service == null ? report : service.addProgress(report);
   }
 
-  /**
-   * Returns the highest index to discard. Beyond its budget, the log does not wait for the archive.
-   */
+  /** Returns the highest index to discard, at most {@code index}. */
   long limitTruncationIndex(long index, long usedBytes, long budgetBytes) {
-    return service == null || usedBytes > budgetBytes
+    return service == null
         ? index
-        : Math.clamp(findHighest(NodeReport::getArchivedIndex) - 1, 0, index);
+        : retention.limitTruncationIndex(
+            index,
+            findHighest(NodeReport::getArchivedIndex),
+            log.getStatus().firstRetainedIndex(),
+            usedBytes > budgetBytes);
   }
 
   /** Returns the writes that a restore would lose, as a duration; the uptime if no node knows. */
@@ -100,6 +107,14 @@ final class NodeArchive {
               + " s");
     }
     return warnings;
+  }
+
+  /** Whether a member that can return has a sole voter's entries, or has not reported yet. */
+  private boolean awaitsPredecessor() {
+    return replicas.getTopology().members().stream()
+        .filter(member -> !reports.isDead(member.id()))
+        .map(member -> reports.getLast(member.id()))
+        .anyMatch(report -> report.getHasPredecessorEntries() || report.getNodeId().isEmpty());
   }
 
   private long findHighest(ToLongFunction<NodeReport> field) {

@@ -11,6 +11,7 @@ import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.format.HistoryFile;
 import com.cireda.ledger.log.node.RatisLog;
+import com.cireda.ledger.server.archive.PredecessorEntries;
 import com.cireda.ledger.server.backup.BackupManifest;
 import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.config.NodeAddress;
@@ -113,6 +114,7 @@ final class NodeHistory {
         BackupReplay.replayThrough(
             index, new StoreDirectory(data.getStoresPath(), engine), log, context);
       }
+      new PredecessorEntries(config).saveEntries(log, index);
       return log.exportState(index);
     } catch (LogTruncatedException e) {
       throw new IOException(e);
