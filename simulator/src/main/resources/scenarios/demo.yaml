@@ -4,6 +4,7 @@ cluster:
   startOptions:
     - --clock=simulated
     - --partitions=8
+    - --zones=east,central,west
     - --heap-mib=512
     - --memory-budget-mib=256
     - --jvm-option=-XX:TieredStopAtLevel=1  # In so short a run, C2 costs more CPU time than it saves.

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +38,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description = {
-      "Starts three nodes, runs a sync storm, an identity split and a silent pharmacy feed, and"
-          + " prints the URLs of the console and the tablet app.",
+      "Starts three nodes; runs a sync storm, an identity split, a silent pharmacy feed, patient"
+          + " matching and an offline visit while a site is lost; and prints the URLs of the console and the tablet app.",
       "The exit status is 1 if a check fails."
     })
 public final class DemoCommand implements Callable<Integer> {
@@ -97,6 +98,9 @@ public final class DemoCommand implements Callable<Integer> {
       var admin = new AdminClient(transport, cluster.adminToken());
       var sampleData = new SampleData(transport, admin);
       sampleData.loadMembers();
+      var visit = new SampleVisit(transport, cluster.adminToken(), sampleData);
+      output.printf("%s", DemoText.formatMatches(visit.loadMember()));
+      runVisitWithoutOneSite(visit, cluster, directory, output);
       output.printf("%s", DemoText.formatLinks(cluster, admin));
       if (exitsAfterChecks) {
         output.printf("%nStopping the cluster. Run without --exit to open these URLs.%n");
@@ -115,5 +119,16 @@ public final class DemoCommand implements Callable<Integer> {
         Thread.sleep(HEARTBEAT_INTERVAL);
       }
     }
+  }
+
+  /** The scenario has one node in each zone. The killed node serves again when this returns. */
+  private static void runVisitWithoutOneSite(
+      SampleVisit visit, ClusterFile cluster, Path directory, PrintWriter output)
+      throws IOException {
+    ClusterFile.Node node = cluster.nodes().getLast();
+    ProcessHandle process = ProcessHandle.of(Objects.requireNonNull(node.pid())).orElseThrow();
+    process.destroyForcibly();
+    output.printf("%s", DemoText.formatVisit(node.id(), visit.runVisit()));
+    LAUNCHER.runCommand(List.of("cluster", "start", "--dir", directory.toString()));
   }
 }

@@ -59,6 +59,33 @@ final class DemoText {
             .collect(Collectors.joining());
   }
 
+  static String formatMatches(SampleVisit.Matches matches) {
+    return """
+
+    4. Patient matching
+       A lab and a pharmacy sent records under their own patient ids.
+       Linked by a Medicare number: %d. Offered to a steward, for a misspelled name: %d.
+    """
+        .formatted(matches.automaticLinkCount(), matches.candidateCount());
+  }
+
+  static String formatVisit(String killedNodeId, SampleVisit.Outcome visit) {
+    return """
+
+    5. A home visit while one of three sites is lost (node %s was killed)
+       The tablet downloaded the member's chart and this alert: %s
+       Offline, the nurse accepted it and recorded a weight. Verdicts at the next sync: %s.
+       Vitals in the chart: %d before, %d after. Applied actions in the event feed: %s.
+    """
+        .formatted(
+            killedNodeId,
+            visit.summary(),
+            String.join(", ", visit.verdicts()),
+            visit.vitalCountBefore(),
+            visit.vitalCountAfter(),
+            String.join(", ", visit.eventActionKinds()));
+  }
+
   static String formatLinks(ClusterFile cluster, AdminClient admin) {
     URI url = cluster.nodes().getFirst().url();
     return "%nConsole: %s%nTablet:  %s%n"
@@ -79,10 +106,11 @@ final class DemoText {
       chromium --user-data-dir=%s --ignore-certificate-errors-spki-list=%s
 
     To try (the data is synthetic):
-      - Tablet: choose "Work offline" and accept a recommendation for Maria Alvarez.
+      - Tablet: choose "Work offline", read a chart, record a vital sign, and accept a recommendation for Maria Alvarez.
       - Console: open member %s. Its riverside-lab results belong to demo-4; split them off.
       - Tablet: go online. The action gets a conflict and the package is recalled.
       - Console: resolve the open review of member demo-2 and the quarantined claim row.
+      - Console: under Patients, compare Evelin and Evelyn Brooks and link them. A new alert appears in the Worklist.
 
     Cluster directory: %s
     Press Ctrl-C to stop the cluster and delete its data.

@@ -14,6 +14,7 @@ import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.SyncReport;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.feeds.Watermarks;
@@ -35,11 +36,11 @@ final class SampleData {
   static final String USER_ID = "demo-admin";
   static final String DEVICE_ID = "demo-tablet";
   static final String MERGED_MEMBER_ID = "demo-1";
+  static final String CLINIC = "northside-clinic";
+  static final String LAB = "northside-lab";
+  static final String PHARMACY = "northside-pharmacy";
 
   private static final String CLINICIAN_ID = "demo-clinician";
-  private static final String CLINIC = "northside-clinic";
-  private static final String LAB = "northside-lab";
-  private static final String PHARMACY = "northside-pharmacy";
   private static final String OTHER_LAB = "riverside-lab";
   private static final String SILENT_PHARMACY = "riverside-pharmacy";
   private static final String CLAIMS = "county-claims";
@@ -122,7 +123,7 @@ final class SampleData {
     sendFacts(LAB, chart.createPotassium(1, 4.6, 60), chart.createPotassium(1, 5.6, 2));
     scheduleVisit(memberId, 8);
 
-    Tablet tablet = createSecondTablet();
+    Tablet tablet = createTablet("demo-second-tablet", CLINICIAN_ID);
     syncTablet(tablet);
     MemberPackage shown = tablet.findPackage(memberId).orElseThrow().payload();
     tablet.recordDecision(
@@ -156,21 +157,21 @@ final class SampleData {
     admin.scheduleVisits(List.of(new Visit(memberId, CLINICIAN_ID, memberId, start, false)));
   }
 
-  private Tablet createSecondTablet() {
-    String deviceId = "demo-second-tablet";
-    var client =
-        new DeviceClient(transport, deviceId, admin.registerDevice(deviceId, CLINICIAN_ID));
+  Tablet createTablet(String deviceId, String clinicianId) {
+    var client = new DeviceClient(transport, deviceId, admin.registerDevice(deviceId, clinicianId));
     return new Tablet(client, new MemoryTabletStorage(), () -> Watermarks.readClusterTime(admin));
   }
 
-  private static void syncTablet(Tablet tablet) throws IOException {
-    Exception failure = tablet.sync().failure();
+  static SyncReport syncTablet(Tablet tablet) throws IOException {
+    SyncReport report = tablet.sync();
+    Exception failure = report.failure();
     if (failure != null) {
       throw new IOException("the sample tablet's sync failed: " + failure.getMessage(), failure);
     }
+    return report;
   }
 
-  private void sendFacts(String sourceId, Observation... facts) {
+  void sendFacts(String sourceId, Observation... facts) {
     admin.advanceClock(ARRIVAL_INTERVAL);
     getFeed(sourceId).sendBatch(ObservationBatch.of(List.of(facts), null));
   }

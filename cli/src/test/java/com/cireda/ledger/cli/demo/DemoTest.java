@@ -68,6 +68,15 @@ class DemoTest {
             "400 facts and 90 recommendation versions", "20 during the silence", "Violations: 0");
   }
 
+  @Test
+  void reportsMatchesAndTheVisit() {
+    assertThat(output)
+        .contains(
+            "Medicare number: 1. Offered to a steward, for a misspelled name: 1.",
+            "Verdicts at the next sync: applied, applied.",
+            "0 before, 1 after. Applied actions in the event feed: accept, observe.");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"browser", "screens-browser"})
   void webApplicationsWorkInChromium(String fileName) throws IOException, InterruptedException {
