@@ -4,6 +4,8 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.server.backup.Restore;
+import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.testing.Polling;
 import com.google.common.base.Splitter;
@@ -22,6 +24,7 @@ import com.nimbusds.oauth2.sdk.util.URLUtils;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -30,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterAll;
@@ -54,6 +58,7 @@ class ProviderSignInTest {
 
   private static final Multiset<String> REQUEST_COUNTS = ConcurrentHashMultiset.create();
 
+  private static final Set<String> REUSED_USERNAMES = ConcurrentHashMap.newKeySet();
   private static HttpServer provider;
   private static String issuer;
   private static RSAKey key;
@@ -176,6 +181,48 @@ class ProviderSignInTest {
     POLLING.waitUntil("the token expires", () -> sync.getAsInt() == 401);
   }
 
+  @Test
+  void aRestoredClusterRedeemsNoRefreshTokenAndLeavesSevenDays() throws Exception {
+    Response session = signInTablet("restored");
+    String path = "/v1/devices/" + session.getText("/id") + "/sync";
+    String token = session.getText("/token");
+
+    try (TestNode restored = restoreBackup()) {
+      restored.post("/v1/admin/clock", ADMIN, "{'advance': 'PT167H'}");
+      int expectedCount = REQUEST_COUNTS.count("restored") + 3;
+      POLLING.waitUntil("three rechecks", () -> REQUEST_COUNTS.count("restored") >= expectedCount);
+      restored.post(path, token, "{}");
+      assertThat(REUSED_USERNAMES).doesNotContain("restored");
+
+      restored.post("/v1/admin/clock", ADMIN, "{'advance': 'PT1H'}");
+      POLLING.waitUntil(
+          "the token expires", () -> restored.tryPost(path, token, "{}").status() == 401);
+      assertThat(restored.get("/v1/audit?order=newestFirst", ADMIN).json().toString())
+          .contains("has for 7 days not confirmed clinician restored");
+    }
+    node.post(path, token, "{}");
+  }
+
+  /** Starts a second cluster from a backup of {@code node}, which keeps running. */
+  private static TestNode restoreBackup() throws Exception {
+    String uri = "/v1/admin/backups/rehearsal";
+    Path backup = Path.of(node.send("PUT", uri, ADMIN, null).getText("/directory"));
+    POLLING.waitUntil(
+        "the backup is complete", () -> node.get(uri, ADMIN).getText("/state").equals("complete"));
+    return new TestNode(defaults -> {
+      NodeConfig config =
+          defaults
+              .withSetting("oidcFile", node.config.oidcFile())
+              .withSetting("clusterId", "restored");
+      try {
+        Restore.restoreNode(backup, config, config.clusterSecret());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return config;
+    });
+  }
+
   private static Response signInTablet(String username) {
     STATES.put(username, "nurses");
     return node.post(
@@ -196,6 +243,9 @@ class ProviderSignInTest {
     boolean isReused =
         parts.size() > 1 && !parts.getLast().equals(ROTATION_COUNTS.get(username).toString());
     String state = isReused ? "invalid_grant" : STATES.get(username);
+    if (isReused) {
+      REUSED_USERNAMES.add(username);
+    }
     if (state.equals(LOST_REPLY)) {
       ROTATION_COUNTS.merge(username, 1, Integer::sum);
     }
