@@ -51,7 +51,9 @@ a package from before a split or merge, flagged only as out of date, and a faile
 clinician's caseload at the package's time, so those now authorize the recall. Recalling without that check would tell any device whose identity had changed.
 
 A resend cannot be compared with actions in the halted partition. It is answered as a download, and later actions in it are not saved: after a reused number they would be saved twice.
-The checker therefore accepts a 202 below the last sequence, but only for a resend that has grown.
+That reply first had the device's cursor, which acknowledged a reused number with other content (HP1). Now it acknowledges nothing of the request.
+A digest of each action in the device's record would allow the comparison, at a cost in every sync; it was not built.
+The checker accepts a 202 below the first sequence only for a resend, and compares every action that a 202 acknowledges with the saved one.
 
 ## Saving actions first
 

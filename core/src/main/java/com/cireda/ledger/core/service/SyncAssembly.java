@@ -142,10 +142,17 @@ final class SyncAssembly {
     if (!isUploadOnly) {
       request.inbox().cited().forEach(recalls::addCited);
     }
-    acknowledgedThrough =
-        plan.hasNewActions()
-            ? request.actions().getLast().getSequence()
-            : findCursor(plan, pushedRows);
+    acknowledgedThrough = findAcknowledgedThrough(plan, pushedRows);
+  }
+
+  /** The actions of a blocked request were neither saved nor compared with the saved ones. */
+  private long findAcknowledgedThrough(SyncPlan plan, Map<Integer, List<byte[]>> pushedRows) {
+    List<Action> sent = plan.getRequest().actions();
+    if (plan.hasNewActions()) {
+      return sent.getLast().getSequence();
+    }
+    long cursor = findCursor(plan, pushedRows);
+    return plan.isBlocked() ? Math.min(cursor, sent.getFirst().getSequence() - 1) : cursor;
   }
 
   private static int countPackages(List<SyncPlan.PlannedMember> planned) {

@@ -72,14 +72,33 @@ class HaltedSyncTest {
 
     assertPartial(sendActions(), 0);
     assertPartial(sendActions(first), 1);
-    assertPartial(sendActions(first), 1);
-    assertPartial(sendActions(first, second), 1);
+    assertPartial(sendActions(first), 0);
+    assertPartial(sendActions(first, second), 0);
+    assertPartial(sendActions(), 1);
 
     resumePartition();
     Response reply = sendActions(first, second);
     assertThat(reply.status()).isEqualTo(200);
     assertThat(reply.listTexts("/results", "outcome")).containsExactly("applied", "applied");
     assertThat(reply.json().get("packages")).hasSize(2);
+  }
+
+  @Test
+  void reusedSequenceIsNotAcknowledgedWhileItsSavedActionIsUnreadable() throws Exception {
+    Response download = tablet.sendSync("{}");
+    JsonNode servedPayload = TestNode.parseJson(download.getText("/packages/0/payload"));
+    JsonNode haltedPayload = TestNode.parseJson(download.getText("/packages/1/payload"));
+    String first = served.formatAcceptance(1, servedPayload);
+    String reused = halted.formatAcceptance(1, haltedPayload);
+    assertThat(sendActions(first, halted.formatAcceptance(2, haltedPayload)).status())
+        .isEqualTo(200);
+    haltPartition();
+
+    assertPartial(sendActions(reused), 0);
+    assertThat(sendActions(served.formatAcceptance(2, servedPayload)).status()).isEqualTo(503);
+
+    resumePartition();
+    assertThat(sendActions(reused).getText("/code")).isEqualTo("sequenceReused");
   }
 
   @Test

@@ -40,6 +40,7 @@ final class SequenceCheck {
         }
       }
     }
+    attempts.forEach(check::checkAcknowledgedContent);
     check.checkCommits();
     return Stream.concat(check.decided.values().stream(), check.listUnresolved()).toList();
   }
@@ -77,25 +78,41 @@ final class SequenceCheck {
     }
   }
 
-  /** Nothing is saved behind resent actions that a halted partition has not decided. */
+  /** A 202 has no verdicts, so its cursor alone says that the request's content is saved. */
+  private void checkAcknowledgedContent(SyncAttempt attempt) {
+    SyncReply reply = attempt.reply();
+    if (reply == null || attempt.isFinal() || !attempt.operation().isSuccessful()) {
+      return;
+    }
+    long cursor = Objects.requireNonNullElse(reply.acknowledgedThrough(), 0L);
+    for (Action action : attempt.request().actions()) {
+      SentAction saved = decided.get(action.sequence());
+      if (action.sequence() <= cursor && saved != null && !saved.action().equals(action)) {
+        findings.reportViolation(
+            Violation.Kind.LOST_WRITE,
+            "%s acknowledged %s, but %s was saved".formatted(attempt.operation(), action, saved));
+      }
+    }
+  }
+
+  /** A resend that a halted partition cannot compare has none of its actions acknowledged. */
   private boolean mayBeBlocked(SyncAttempt attempt, SyncReply reply) {
     return !attempt.isFinal()
         && reply.unavailableCount() != null
+        && !attempt.request().actions().isEmpty()
         && attempts.stream()
             .anyMatch(other ->
                 !other.equals(attempt)
                     && !attempt.precedes(other)
                     && other.operation().mayHaveCommitted()
-                    && other.getLastSequence() >= attempt.getFirstSequence()
-                    && other.getLastSequence() < attempt.getLastSequence());
+                    && other.getLastSequence() >= attempt.getFirstSequence());
   }
 
   /** The cursor covers every earlier acknowledgement, and nothing that was only refused. */
   private void checkCursor(SyncAttempt attempt, SyncReply reply) {
+    boolean mayBeBlocked = mayBeBlocked(attempt, reply);
     long lowest =
-        attempt.operation().isSuccessful() && !mayBeBlocked(attempt, reply)
-            ? attempt.getLastSequence()
-            : 0;
+        attempt.operation().isSuccessful() && !mayBeBlocked ? attempt.getLastSequence() : 0;
     long highest = 0;
     for (SyncAttempt other : attempts) {
       if (other.precedes(attempt)
@@ -106,6 +123,9 @@ final class SequenceCheck {
       if (!attempt.precedes(other) && other.operation().mayHaveCommitted()) {
         highest = Math.max(highest, other.getLastSequence());
       }
+    }
+    if (mayBeBlocked) {
+      lowest = Math.min(lowest, attempt.getFirstSequence() - 1);
     }
     Long cursor = reply.acknowledgedThrough();
     if (cursor == null) {

@@ -148,6 +148,20 @@ class CheckerTest {
         .isEqualTo(isViolation ? List.of(Violation.Kind.LOST_WRITE) : List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, true"})
+  void detectsAcknowledgementOfOtherContentWithoutVerdicts(int cursor, boolean isViolation)
+      throws IOException {
+    SampleHistory.Step step = history.getStep("resend");
+    step.request = step.request.replace("'accept'", "'decline'");
+    step.status = 202;
+    step.reply =
+        "{'systemTime':'%s','acknowledgedThrough':%d,'unavailableCount':1,'results':[]}"
+            .formatted(SampleHistory.formatTime(21), cursor);
+
+    assertThat(listViolationKinds().contains(Violation.Kind.LOST_WRITE)).isEqualTo(isViolation);
+  }
+
   @Test
   void detectsUnjustifiedSequenceGap() throws IOException {
     history.getStep("withdrawn").status = 409;
