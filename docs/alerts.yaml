@@ -66,6 +66,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "A node's clock is {{ $value }} s off; the status names it"}
+      - alert: CiredaVoterRecordFailing
+        expr: cireda_voter_record_failing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write its voterRecordFile, which can block the replacement of a voter"}
       - alert: CiredaReplicaDiverged
         expr: max(cireda_divergences) > 0
         labels: {severity: critical}

@@ -93,6 +93,16 @@ A disk of an earlier release counts as having marked all, so the upgrade needs n
 The third row is case 1, and the sixth is case 2: one of them had to give, and safety comes first. The first and the seventh row are the same pair while D is dead.
 There the wait would be the rule, since a long outage of one node or zone would make every power cut need an operator, and the loss needs a node that was dead to return and replace another.
 
+### An unwritable record
+
+The first version only logged a failed write, so a wrong path removed this defence without a sign.
+
+| Option | Result |
+|---|---|
+| Refuse to start | Chosen for a file that is unreadable or cannot be replaced. An intact file is not rewritten, so a full disk does not prevent a start |
+| Stop the voter after a failed write | Rejected. The record matters only when the voters change, and a fault of a second volume would cost a vote |
+| Report no stored announcement until the write succeeds | Chosen. Every addition is then in the records of a majority of the resulting voters, as the model assumes. With one of three voters dead and another's record failing, the replacement waits, so the alert is critical |
+
 ### The model
 
 The model now has the record, and a third assumption: any disks may roll back while one current voter keeps every committed entry. Its new schedules alternate changes of voters

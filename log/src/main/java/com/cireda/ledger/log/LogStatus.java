@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkews how far this node's clock and each reachable voter's are ahead of the
  *     majority's
  * @param waitingFor what this node is waiting for, in words; empty when it is healthy
+ * @param voterRecordFailure why this node's record of the voters is out of date
  */
 public record LogStatus(
     Role role,
@@ -28,7 +29,8 @@ public record LogStatus(
     long firstRetainedIndex,
     long retainedBytes,
     Map<String, Duration> clockSkews,
-    List<String> waitingFor) {
+    List<String> waitingFor,
+    @Nullable String voterRecordFailure) {
   /** Starts the item of {@code waitingFor} of a sole voter whose history has a successor. */
   public static final String SUPERSEDED_PREFIX =
       "a restart with the current node.json, because the cluster continues with historyId ";

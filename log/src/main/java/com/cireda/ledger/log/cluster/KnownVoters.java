@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,8 +78,15 @@ public final class KnownVoters {
     }
   }
 
+  /** Returns none while the record lacks it, so this node does not count for an addition. */
   public Announcement getSavedAnnouncement() {
-    return savedVoters.getAnnouncement();
+    // The record is written first, so this order of reads cannot miss its failure.
+    Announcement saved = savedVoters.getAnnouncement();
+    return record.getWriteFailure() == null ? saved : Announcement.getDefaultInstance();
+  }
+
+  public @Nullable String getRecordFailure() {
+    return record.getWriteFailure();
   }
 
   /** Keeps the newer of the two sets, with the newer of their announcements. */
@@ -124,6 +132,8 @@ public final class KnownVoters {
         ChecksummedFile.writeFile(file, latest.toByteArray());
         record.addVoters(latest);
         savedVoters = latest;
+      } else {
+        record.retryFailedWrite();
       }
     }
   }

@@ -7,7 +7,7 @@ import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.RecordedVoters;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,12 +26,17 @@ public final class VoterRecord {
   private final @Nullable Path file;
   private final String clusterId;
   private volatile VoterSet recorded;
-  private boolean isWriteFailing;
+  private volatile @Nullable String writeFailure;
 
-  public VoterRecord(LogConfig config) {
+  /** Throws if the file is unreadable or cannot be replaced. */
+  public VoterRecord(LogConfig config) throws IOException {
     file = config.layout().voterRecordFile();
     clusterId = config.historyId().qualifyClusterId(config.clusterId());
-    recorded = file == null ? VoterSet.getDefaultInstance() : readVoters(file, clusterId);
+    try {
+      recorded = file == null ? VoterSet.getDefaultInstance() : openFile(file, clusterId);
+    } catch (IOException e) {
+      throw new IOException(describeFailure(e), e);
+    }
   }
 
   /** Returns the possible voters that {@code recorded} has from a later time than {@code known}. */
@@ -63,45 +68,63 @@ public final class VoterRecord {
     replaceVoters(mergeVoters(recorded, saved));
   }
 
-  /** A failure is logged, and the next call retries. The log does not depend on this file. */
+  /** Returns why the file lacks the latest voters, or null if it has them. */
+  @Nullable String getWriteFailure() {
+    return writeFailure;
+  }
+
+  synchronized void retryFailedWrite() {
+    replaceVoters(recorded);
+  }
+
+  /** A failure does not stop the log, and is kept for {@link #getWriteFailure}. */
   synchronized void replaceVoters(VoterSet saved) {
-    if (file == null || (saved.equals(recorded) && !isWriteFailing)) {
+    if (file == null || (saved.equals(recorded) && writeFailure == null)) {
       return;
     }
     recorded = saved;
     try {
-      ChecksummedFile.writeFile(
-          file,
-          RecordedVoters.newBuilder()
-              .setClusterId(clusterId)
-              .setVoters(saved)
-              .build()
-              .toByteArray());
-      isWriteFailing = false;
+      writeVoters(file, clusterId, saved);
+      writeFailure = null;
     } catch (IOException e) {
-      if (!isWriteFailing) {
-        LOG.warn(
-            "Set voterRecordFile to a writable path; writing {} failed: {}", file, e.toString());
+      if (writeFailure == null) {
+        LOG.error("{}", describeFailure(e));
       }
-      isWriteFailing = true;
+      writeFailure = describeFailure(e);
     }
   }
 
-  private static VoterSet readVoters(Path file, String clusterId) {
-    try {
-      ChecksummedFile stored = ChecksummedFile.readFile(file);
-      if (stored.isVerified()) {
-        RecordedVoters content = RecordedVoters.parseFrom(stored.getContent());
-        if (content.getClusterId().equals(clusterId)) {
-          return content.getVoters();
-        }
-      } else if (Files.exists(file)) {
+  private String describeFailure(IOException cause) {
+    return "voterRecordFile %s must be a file that this node can read and replace: %s"
+        .formatted(file, cause);
+  }
+
+  /** An intact file is not written again, so that a node can start on a full disk. */
+  private static VoterSet openFile(Path file, String clusterId) throws IOException {
+    ChecksummedFile stored = ChecksummedFile.readFile(file);
+    if (!stored.isVerified()) {
+      if (stored.getState() != ChecksummedFile.State.MISSING) {
         LOG.warn("{} has no valid checksum and will be written again", file);
       }
-    } catch (IOException e) {
-      LOG.warn("{} is unreadable and will be written again: {}", file, e.toString());
+      writeVoters(file, clusterId, VoterSet.getDefaultInstance());
+      return VoterSet.getDefaultInstance();
     }
-    return VoterSet.getDefaultInstance();
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+    RecordedVoters content = RecordedVoters.parseFrom(stored.getContent());
+    return content.getClusterId().equals(clusterId)
+        ? content.getVoters()
+        : VoterSet.getDefaultInstance();
+  }
+
+  private static void writeVoters(Path file, String clusterId, VoterSet voters) throws IOException {
+    ChecksummedFile.writeFile(
+        file,
+        RecordedVoters.newBuilder()
+            .setClusterId(clusterId)
+            .setVoters(voters)
+            .build()
+            .toByteArray());
   }
 
   private static boolean hasLaterMembers(VoterSet first, VoterSet second) {

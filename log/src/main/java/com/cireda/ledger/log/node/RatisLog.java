@@ -170,7 +170,8 @@ public final class RatisLog implements ReplicatedLog {
         own.getFirstRetainedIndex(),
         voter.getRetainedBytes(),
         view.getClock().getSkews(),
-        List.copyOf(waitingFor));
+        List.copyOf(waitingFor),
+        view.getKnownVoters().getRecordFailure());
   }
 
   @Override

@@ -299,7 +299,7 @@ public final class Voter implements AutoCloseable {
       view.getDeadNodes().saveNodeIds();
       view.getKnownVoters().saveVoterSet();
       if (state instanceof VoterState.Voting) {
-        view.getKnownVoters().resetRecord(); // Retries a failed write.
+        view.getKnownVoters().resetRecord();
       }
       if (current != null) {
         truncator.truncateIfDue(current);

@@ -96,6 +96,9 @@ final class NodeMetrics {
                     ? measureMatcherLag(runtime.getCluster().getCatalog())
                     : Double.NaN)
         .register(meters);
+    Gauge.builder(
+            "cireda.voter.record.failing", () -> status.get().voterRecordFailure() == null ? 0 : 1)
+        .register(meters);
     Gauge.builder("cireda.degraded.nodes", () -> status.get().listDegradedNodes().size())
         .register(meters);
 

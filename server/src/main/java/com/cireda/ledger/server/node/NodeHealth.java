@@ -202,7 +202,8 @@ final class NodeHealth {
                 .mapToObj(partition -> listServingIds(topology, partition))
                 .toList()),
         preferredLeaderZone,
-        topology.suspensions());
+        topology.suspensions(),
+        logStatus.voterRecordFailure());
   }
 
   /** Without a catalog, this node knows only the voters. */

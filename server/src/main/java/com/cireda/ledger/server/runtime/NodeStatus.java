@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param systemTimeMicros the system time up to which they have applied every entry
  * @param clockSkewMillis how far this node's clock and each reachable voter's are ahead of the
  *     majority's
+ * @param voterRecordFailure why this node's record of the voters is out of date
  */
 public record NodeStatus(
     String nodeId,
@@ -34,7 +35,8 @@ public record NodeStatus(
     List<Member> nodes,
     List<ZoneStatus> zones,
     @Nullable String preferredLeaderZone,
-    List<Suspension> suspensions) {
+    List<Suspension> suspensions,
+    @Nullable String voterRecordFailure) {
   /** Starts the item of {@code waitingFor} that names the partitions which no node serves. */
   public static final String UNSERVED_PREFIX = "a serving replica of ";
 
@@ -48,6 +50,7 @@ public record NodeStatus(
             .map(node -> "node %s is degraded: %s".formatted(node.id(), node.health()));
     return Stream.of(
             degraded,
+            Optional.ofNullable(voterRecordFailure).stream(),
             listClockWarnings().stream(),
             findZoneWarning().stream(),
             findPreferenceWarning().stream(),

@@ -64,7 +64,8 @@ final class InMemoryLog {
         1,
         0,
         Map.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   private synchronized List<Entry> awaitEntries(int firstIndex, Duration timeout)
