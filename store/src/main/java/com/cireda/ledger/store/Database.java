@@ -62,8 +62,7 @@ final class Database implements AutoCloseable {
   private final RocksDB database;
   private final ColumnFamilies families;
   private final int factsFamilyId;
-  private final OpenRecord openRecord;
-  private final TableFileRecord tableRecord;
+  private final EditDetector editDetector;
   private final List<AbstractNativeReference> options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final CompactRangeOptions compactOptions = new CompactRangeOptions();
@@ -75,9 +74,6 @@ final class Database implements AutoCloseable {
 
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private volatile @Nullable StoreException failure;
-  private volatile boolean isEdited;
-  private volatile boolean hasForeignWrite;
-  private volatile boolean hasLostTableFiles;
 
   Database(
       RocksDB database,
@@ -85,11 +81,7 @@ final class Database implements AutoCloseable {
       List<AbstractNativeReference> options,
       OpenRecord openRecord,
       boolean wasOpenedElsewhere) {
-    this.openRecord = openRecord;
-    tableRecord = new TableFileRecord(openRecord.directory());
-    isEdited = wasOpenedElsewhere;
-    // Until detectEdit has read the record, a close must not overwrite it.
-    hasLostTableFiles = wasOpenedElsewhere;
+    editDetector = new EditDetector(openRecord, wasOpenedElsewhere, this::listTableFiles);
     this.families = families;
     factsFamilyId = families.facts().getID();
     this.database = database;
@@ -284,15 +276,11 @@ final class Database implements AutoCloseable {
   /** Finds a write by another program, which raises the sequence number but not its stored copy. */
   void detectEdit() {
     byte[] stored = get(StoreKeys.SEQUENCE);
-    if (stored != null && Longs.fromByteArray(stored) < getSequence()) {
-      isEdited = true;
-      hasForeignWrite = true;
-    }
-    if (!isEdited) {
-      openRecord.writeRecord();
-    }
-    hasLostTableFiles = isEdited && tableRecord.contradictsFiles(listTableFiles());
-    recordTableFiles(/* isComplete= */ false);
+    editDetector.detectEdit(stored != null && Longs.fromByteArray(stored) < getSequence());
+  }
+
+  EditDetector getEditDetector() {
+    return editDetector;
   }
 
   private Set<String> listTableFiles() {
@@ -301,49 +289,14 @@ final class Database implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Keeps a record that is the evidence of a loss. */
-  private void recordTableFiles(boolean isComplete) {
-    if (!hasLostTableFiles) {
-      tableRecord.writeRecord(listTableFiles(), isComplete);
-    }
-  }
-
   /** Runs {@code merge}, which removes table files. One thread at a time calls this. */
   private void runMerge(NativeCall<@Nullable Object> merge) {
     this.<@Nullable Object>runNativeCall(() -> {
-      if (!hasLostTableFiles) {
-        tableRecord.deleteRecord();
-      }
+      editDetector.deleteTableRecord();
       merge.call();
-      recordTableFiles(/* isComplete= */ false);
+      editDetector.recordTableFiles(/* isComplete= */ false);
       return null;
     });
-  }
-
-  Path getDirectory() {
-    return openRecord.directory();
-  }
-
-  boolean hasLostTableFiles() {
-    return hasLostTableFiles;
-  }
-
-  boolean isEdited() {
-    return isEdited;
-  }
-
-  boolean hasForeignWrite() {
-    return hasForeignWrite;
-  }
-
-  void markVerified() {
-    if (isEdited) {
-      openRecord.writeRecord();
-      tableRecord.deleteRecord();
-      hasLostTableFiles = false;
-      hasForeignWrite = false;
-      isEdited = false;
-    }
   }
 
   /** Writes atomically. One thread at a time calls this. */
@@ -351,7 +304,8 @@ final class Database implements AutoCloseable {
     runNativeCall(() -> {
       try (WriteBatch batch = new WriteBatch(encoded)) {
         long sequence = database.getLatestSequenceNumber() + batch.count() + 1;
-        batch.put(StoreKeys.SEQUENCE, Longs.toByteArray(hasForeignWrite ? -1 : sequence));
+        batch.put(
+            StoreKeys.SEQUENCE, Longs.toByteArray(editDetector.hasForeignWrite() ? -1 : sequence));
         database.write(writeOptions, batch);
       }
       return null;
@@ -489,7 +443,7 @@ final class Database implements AutoCloseable {
     try {
       snapshots.forEach(database::releaseSnapshot);
       snapshots.clear();
-      recordTableFiles(/* isComplete= */ true);
+      editDetector.recordTableFiles(/* isComplete= */ true);
       database.close();
       compactOptions.close();
       writeOptions.close();

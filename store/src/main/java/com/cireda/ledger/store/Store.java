@@ -111,7 +111,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   }
 
   public Path getDirectory() {
-    return database.getDirectory();
+    return database.getEditDetector().getDirectory();
   }
 
   public StoreState getState() {
@@ -120,12 +120,12 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   /** Returns whether another program has opened the store since {@link #markVerified}. */
   public boolean isEdited() {
-    return database.isEdited();
+    return database.getEditDetector().isEdited();
   }
 
   /** Returns whether that program is known to have written rows, and not only read them. */
   public boolean hasForeignWrite() {
-    return database.hasForeignWrite();
+    return database.getEditDetector().hasForeignWrite();
   }
 
   /**
@@ -133,12 +133,12 @@ public final class Store implements KeyValueReader, AutoCloseable {
    * compaction.
    */
   public boolean hasLostTableFiles() {
-    return database.hasLostTableFiles();
+    return database.getEditDetector().hasLostTableFiles();
   }
 
   /** Records that the content equals that of another replica. */
   public void markVerified() {
-    database.markVerified();
+    database.getEditDetector().markVerified();
   }
 
   /** Returns the index that the store would at least have after a crash. */

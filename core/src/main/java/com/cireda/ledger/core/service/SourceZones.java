@@ -34,7 +34,9 @@ public final class SourceZones {
     Source source = snapshot.getSource(sourceId);
     presentZone = parseZone(source.getTimeZone());
     earlierZones =
-        environments.listEarlierTimeZones(source).stream().map(SourceZones::parseZone).toList();
+        environments.getTimeZones().listEarlierTimeZones(source).stream()
+            .map(SourceZones::parseZone)
+            .toList();
   }
 
   public boolean hasChanged() {
@@ -59,6 +61,7 @@ public final class SourceZones {
         systemTime,
         _ ->
             environments
+                .getTimeZones()
                 .findTimeZone(sourceId, systemTime)
                 .map(SourceZones::parseZone)
                 .orElse(presentZone));

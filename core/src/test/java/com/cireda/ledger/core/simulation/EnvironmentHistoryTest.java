@@ -85,7 +85,10 @@ class EnvironmentHistoryTest {
     }
     compiledTexts.clear();
 
-    catalog.getEnvironments().listLatestBundles(List.of("active", "removed", "new"), 12);
+    catalog
+        .getEnvironments()
+        .getRuleHistory()
+        .listLatestBundles(List.of("active", "removed", "new"), 12);
 
     assertThat(compiledTexts)
         .containsExactly(formatBundle("active", 12, "true"), formatBundle("removed", 2, "true"));

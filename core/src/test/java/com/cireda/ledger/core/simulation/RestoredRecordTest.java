@@ -167,7 +167,7 @@ class RestoredRecordTest {
   private void withdrawDisputedRecord() {
     ledger
         .ledger
-        .getIngestion()
+        .getQuarantine()
         .resolveQuarantined(
             ROOT,
             "lab",

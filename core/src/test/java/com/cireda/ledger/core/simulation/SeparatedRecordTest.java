@@ -96,7 +96,7 @@ class SeparatedRecordTest {
       assertThat(listOpenItems("lab")).hasSize(1);
       ledger
           .ledger
-          .getIngestion()
+          .getQuarantine()
           .resolveQuarantined(
               ROOT, "lab", listOpenItems("lab").getFirst().getQuarantineId(), "one person");
     }
@@ -196,7 +196,7 @@ class SeparatedRecordTest {
 
     splitWithRival(
         1,
-        () -> ledger.ledger.getIngestion().resolveQuarantined(ROOT, "lab", itemId, "one person"));
+        () -> ledger.ledger.getQuarantine().resolveQuarantined(ROOT, "lab", itemId, "one person"));
 
     assertThat(listOpenItems("lab")).hasSize(1);
   }

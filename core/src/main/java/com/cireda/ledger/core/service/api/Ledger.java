@@ -17,6 +17,7 @@ import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
+import com.cireda.ledger.core.service.ingestion.QuarantineService;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.matching.CandidateService;
@@ -109,7 +110,7 @@ public final class Ledger {
 
   /** The services whose writes are idempotent by their content. */
   public record RepeatableServices(
-      IdentityService identity, ReviewService reviews, IngestionService ingestion) {}
+      IdentityService identity, ReviewService reviews, QuarantineService quarantine) {}
 
   /**
    * Returns services for one write, which is never applied after a refusal under {@code requestId}.
@@ -119,7 +120,7 @@ public final class Ledger {
     return new RepeatableServices(
         new IdentityService(transactions, SplitEffects::addEffects),
         new ReviewService(transactions),
-        new IngestionService(cluster, transactions));
+        new QuarantineService(transactions));
   }
 
   /** See {@link Transactions#refuseRequest}. */
@@ -174,6 +175,10 @@ public final class Ledger {
 
   public IngestionService getIngestion() {
     return ingestion;
+  }
+
+  public QuarantineService getQuarantine() {
+    return new QuarantineService(new Transactions(cluster, null));
   }
 
   public LatestVersionService getLatestVersions() {

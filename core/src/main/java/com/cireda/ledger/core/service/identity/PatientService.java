@@ -102,7 +102,7 @@ public final class PatientService {
               var plan = new PatientPlan(snapshot, sourceId, options);
               outcomes.clear();
               statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
-              Set<String> linkedIds = plan.linkMatchingPatients(isSnapshotCurrent);
+              Set<String> linkedIds = plan.getInlineLinks().linkMatchingPatients(isSnapshotCurrent);
               outcomes.replaceAll(outcome ->
                   outcome.status() == PatientOutcome.Status.UNLINKED
                           && linkedIds.contains(outcome.patientId())

@@ -39,8 +39,8 @@ public final class ReferenceChecker {
    */
   public void addChanges(Proposal proposal, boolean claimsMembers) {
     if (claimsMembers) {
-      plan.claimMembers(proposal);
+      plan.getChanges().claimMembers(proposal);
     }
-    plan.addPatientChanges(proposal);
+    plan.getChanges().addPatientChanges(proposal);
   }
 }

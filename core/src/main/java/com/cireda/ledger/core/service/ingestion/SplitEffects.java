@@ -113,10 +113,10 @@ public final class SplitEffects {
           .map(Fact::getSourceId)
           .distinct()
           .forEach(id -> proposal.requireUnchanged(Registers.formatLinks(id), snapshot.index()));
-      IngestionService.addRoutedFacts(
+      FactRouting.addRoutedFacts(
           snapshot,
           otherFacts.getFirst().getSourceId(),
-          IngestionService.routeFacts(snapshot, otherFacts),
+          FactRouting.routeFacts(snapshot, otherFacts),
           proposal);
     }
   }
@@ -202,8 +202,8 @@ public final class SplitEffects {
             () -> SeparatedRecords.restoreRecords(snapshot, sides, missing, proposal),
             MAX_ENTRY_BYTES,
             proposal);
-    IngestionService.addRoutedFacts(
-        snapshot, sourceId, IngestionService.routeFacts(snapshot, facts), proposal);
+    FactRouting.addRoutedFacts(
+        snapshot, sourceId, FactRouting.routeFacts(snapshot, facts), proposal);
     return proposal;
   }
 

@@ -237,7 +237,7 @@ public final class EarlierLosses implements ChartRepair {
     String sourceId = suspected.getFirst().fact().getSourceId();
     var entries = new RecordEntries(snapshot, sourceId, proposal);
     entries.loadEntries(suspected.stream().map(loss -> loss.fact().getRecordId()).toList());
-    var overwritten = new OverwrittenResults(snapshot, sourceId, entries, proposal);
+    var overwritten = new OverwrittenResults(snapshot, sourceId, entries);
     var restorations = new ArrayList<Fact>();
     for (SuspectedLoss loss : suspected) {
       if (loss.isSeparateResult()) {

@@ -4,12 +4,11 @@ import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
-import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.records.PatientConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
-import com.cireda.ledger.core.service.records.versions.RecordInstances;
+import com.cireda.ledger.core.service.records.versions.InstanceDirectory;
 import com.cireda.ledger.records.Derivations;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.versions.InstanceMatcher;
@@ -37,12 +36,12 @@ public final class OverwrittenResults {
 
   private final RecordEntries entries;
   private final EarlierReleases releases;
-  private final RecordInstances instances;
+  private final InstanceDirectory instances;
 
-  OverwrittenResults(Snapshot snapshot, String sourceId, RecordEntries entries, Proposal proposal) {
+  OverwrittenResults(Snapshot snapshot, String sourceId, RecordEntries entries) {
     this.entries = entries;
     releases = new EarlierReleases(snapshot, sourceId, new SourceZones(snapshot, sourceId));
-    instances = new RecordInstances(snapshot, entries, releases, proposal);
+    instances = new InstanceDirectory(snapshot, entries, releases);
   }
 
   static boolean isResult(Fact stored) {

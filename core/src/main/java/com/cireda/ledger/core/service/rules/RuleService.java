@@ -101,7 +101,7 @@ public final class RuleService {
     Snapshot snapshot = transactions.beginRead(user, asOf);
     Environment environment = snapshot.getEnvironment();
     long activatedAt = environment.rulesActivatedAt();
-    String text = snapshot.catalog().getEnvironments().getBundleText(activatedAt);
+    String text = snapshot.catalog().getEnvironments().getRuleHistory().getBundleText(activatedAt);
     return new AsOf<>(
         snapshot.asOf(), new ActiveBundle(activatedAt, text, environment.rules().getRules()));
   }
@@ -196,8 +196,10 @@ public final class RuleService {
     List<Rule> proposedRules = compileBundle(snapshot, text).getRules();
     proposedRules.forEach(rule -> proposedIds.add(rule.id()));
     Map<String, Long> changeTimes =
-        environments.findMembershipChangeTimes(
-            Sets.symmetricDifference(activeIds, proposedIds), snapshot.asOf());
+        environments
+            .getRuleHistory()
+            .findMembershipChangeTimes(
+                Sets.symmetricDifference(activeIds, proposedIds), snapshot.asOf());
     // A mere removal adds no line, not even to a value set that no rule's version covers.
     boolean addsLines =
         activeIds.containsAll(proposedIds)
@@ -256,7 +258,7 @@ public final class RuleService {
 
   private static String getActiveText(Snapshot snapshot) {
     long activatedAt = snapshot.getEnvironment().rulesActivatedAt();
-    return snapshot.catalog().getEnvironments().getBundleText(activatedAt);
+    return snapshot.catalog().getEnvironments().getRuleHistory().getBundleText(activatedAt);
   }
 
   /**
@@ -275,6 +277,7 @@ public final class RuleService {
           snapshot
               .catalog()
               .getEnvironments()
+              .getRuleHistory()
               .listLatestBundles(
                   bundle.getRules().stream().map(Rule::id).toList(), snapshot.asOf()));
       return bundle;

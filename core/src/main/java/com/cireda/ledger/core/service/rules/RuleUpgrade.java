@@ -51,6 +51,7 @@ final class RuleUpgrade {
         snapshot
             .catalog()
             .getEnvironments()
+            .getRuleHistory()
             .listLatestBundles(RuleBundles.parseRuleIds(bundled), snapshot.asOf());
     return RULE_VERSION
         .matcher(bundled)

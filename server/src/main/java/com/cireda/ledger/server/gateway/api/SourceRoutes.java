@@ -263,7 +263,7 @@ public final class SourceRoutes {
   private Reply listReadings(Request request) {
     return Replies.ofRead(
         ledger
-            .getIngestion()
+            .getQuarantine()
             .listReadings(
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),
@@ -276,7 +276,7 @@ public final class SourceRoutes {
     return Replies.ofCommit(
         ledger
             .getRepeatableServices(request.computeRequestId())
-            .ingestion()
+            .quarantine()
             .resolveQuarantined(
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),

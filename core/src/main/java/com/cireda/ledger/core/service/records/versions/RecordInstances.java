@@ -9,7 +9,6 @@ import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
-import com.cireda.ledger.core.service.legacy.OverwrittenResults;
 import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import com.cireda.ledger.core.service.records.PatientConflicts;
 import com.cireda.ledger.core.service.records.RecordConflicts;
@@ -28,14 +27,9 @@ import com.cireda.ledger.records.WithdrawalPolicy.Order;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.records.versions.Reissues;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,15 +46,10 @@ public final class RecordInstances {
   /** No source can send a control character, so no record has such an id. */
   static final String SECOND_ID_PREFIX = "\u0002";
 
-  /** The types whose start, unlike that of a problem, is the same in every resend. */
-  private static final Set<Fact.Type> MOVABLE_TYPES =
-      Set.of(Fact.Type.LAB, Fact.Type.VITAL, Fact.Type.MEDICATION_ORDER, Fact.Type.ENCOUNTER);
-
-  private final Snapshot snapshot;
   private final RecordEntries entries;
-  private final EarlierReleases releases;
   private final Proposal proposal;
-  private final Map<String, String> holdersByPatientId = new HashMap<>();
+  private final InstanceDirectory directory;
+  private final EqualDraws equalDraws;
 
   /** The base ids of the batch's rows so far, by group. */
   private final Map<String, Set<String>> batchBaseIds = new HashMap<>();
@@ -68,17 +57,14 @@ public final class RecordInstances {
   /** The records that a row reached under another id of its member. */
   private final Set<String> joinedIds = new LinkedHashSet<>();
 
-  /** The base ids whose replaced draws have their own records. */
-  private final Set<String> checkedBaseIds = new HashSet<>();
-
   private final List<Fact> result = new ArrayList<>();
 
   public RecordInstances(
       Snapshot snapshot, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
-    this.releases = releases;
-    this.snapshot = snapshot;
     this.entries = entries;
     this.proposal = proposal;
+    directory = new InstanceDirectory(snapshot, entries, releases);
+    equalDraws = new EqualDraws(entries, proposal, result);
   }
 
   /** The entries of {@code rows} must be loaded, and those of the result will be. */
@@ -90,7 +76,7 @@ public final class RecordInstances {
         relatedIds.add(getBaseId(row));
         String groupId = row.getPrefix() ? row.getRecordId() : row.getGroupPrefix();
         if (groupIds.add(groupId)) {
-          relatedIds.addAll(listGroupedIds(groupId));
+          relatedIds.addAll(directory.listGroupedIds(groupId));
         }
         if (!row.getFiling().getInstance().getId().isEmpty()) {
           relatedIds.add(SECOND_ID_PREFIX + row.getFiling().getInstance().getId());
@@ -116,10 +102,11 @@ public final class RecordInstances {
     String baseId = getBaseId(row);
     RecordInstance stated = row.getFiling().getInstance();
     RecordInstance instance =
-        describeFact(stated.toBuilder().clearBaseId().clearRecurring(), row, baseId)
+        InstanceDirectory.describeFact(
+                stated.toBuilder().clearBaseId().clearRecurring(), row, baseId)
             .setSentAt(row.getFiling().getOrder().getSentAt())
             .build();
-    List<RecordInstance> known = listInstances(baseId, row);
+    List<RecordInstance> known = directory.listInstances(baseId, row);
     if (known.size() >= RecordLimits.MAX_INSTANCE_COUNT) {
       RecordLimits.proposeQuarantine(
           row, "has " + RecordLimits.MAX_INSTANCE_COUNT + " instances", proposal);
@@ -135,153 +122,23 @@ public final class RecordInstances {
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
       result.add(filed);
       if (instance.getRole() == Role.CORRECTION && row.getType() == Fact.Type.LAB) {
-        separateEqualDraws(
+        equalDraws.separateEqualDraws(
             filed,
             baseId,
             instance,
             select(known, other -> other.getStoredSuffix().equals(suffix)));
       }
-      addInstance(baseId, instance.toBuilder().setStoredSuffix(suffix).build());
+      directory.addInstance(baseId, instance.toBuilder().setStoredSuffix(suffix).build());
       if (!stated.getId().isEmpty()) {
         trackSecondId(filed);
       } else if (known.size() > 1) {
-        separateUndeletedDraws(filed, baseId, suffix);
+        equalDraws.separateUndeletedDraws(filed, baseId, suffix);
       }
     }
   }
 
-  /**
-   * Finals with one value and several times are stored as one record, which {@code instances}
-   * describe. They may be separate draws, so the first {@code correction} of the value at one time
-   * moves the others to disputed records.
-   */
-  private void separateEqualDraws(
-      Fact row, String baseId, RecordInstance correction, List<RecordInstance> instances) {
-    List<RecordInstance> finals = select(instances, known -> known.getRole() != Role.PROVISIONAL);
-    List<RecordInstance> draws = select(finals, known -> known.getTime() != correction.getTime());
-    if (draws.isEmpty()
-        || correction.getContentDigest() == 0
-        || !correction.getId().isEmpty()
-        || finals.stream()
-            .noneMatch(known ->
-                known.getTime() == correction.getTime()
-                    && known.getContentDigest() != correction.getContentDigest())
-        || !finals.stream()
-            .allMatch(known ->
-                known.getRole() == Role.ORIGINAL
-                    && known.getPatientId().equals(row.getPatientId())
-                    && known.getSentAt() != 0
-                    && known.getSentAt() < correction.getSentAt())) {
-      return;
-    }
-    List<Fact> versions = listVersions(row);
-    if (!versions.stream().allMatch(FactContents::isActive)) {
-      return;
-    }
-    var recordIds = new LinkedHashSet<>(List.of(row.getRecordId()));
-    recordIds.addAll(moveDraws(row, baseId, draws, versions));
-    if (recordIds.size() > 1) {
-      RecordConflicts.proposeItem(
-          RecordConflicts.createDispute(
-                  RecordConflicts.formatItemId(row),
-                  row,
-                  List.of(),
-                  recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
-                  "was sent with one value and several times, and corrected for one time, so all are effective. If it is one result, keep the correction")
-              .setDisputesDuplicates(true)
-              .build(),
-          row,
-          proposal);
-    }
-  }
-
-  /**
-   * As {@link #separateEqualDraws}, for the draws at whose time the record of {@code row} has no
-   * deletion. The row may be a deletion, or a final that arrives after one.
-   */
-  private void separateUndeletedDraws(Fact row, String baseId, String suffix) {
-    List<RecordInstance> instances =
-        select(
-            entries.getEntry(baseId).getInstancesList(),
-            known -> known.getStoredSuffix().equals(suffix) && known.getRole() != Role.PROVISIONAL);
-    List<RecordInstance> deletions = select(instances, known -> known.getContentDigest() == 0);
-    List<RecordInstance> finals = select(instances, known -> known.getContentDigest() != 0);
-    Set<Long> deletedTimes =
-        deletions.stream().map(RecordInstance::getTime).collect(Collectors.toSet());
-    long deletedAt = deletions.stream().mapToLong(RecordInstance::getSentAt).min().orElse(0);
-    List<RecordInstance> draws = select(finals, known -> !deletedTimes.contains(known.getTime()));
-    if (draws.isEmpty()
-        || draws.size() == finals.size()
-        || !instances.stream()
-            .allMatch(known -> known.hasTime() && known.getPatientId().equals(row.getPatientId()))
-        || !finals.stream()
-            .allMatch(known ->
-                known.getRole() == Role.ORIGINAL
-                    && known.getSentAt() != 0
-                    && known.getSentAt() <= deletedAt)) {
-      return;
-    }
-    List<Fact> versions =
-        listVersions(row).stream()
-            .filter(version -> FactContents.isActive(version) && version.getType() == Fact.Type.LAB)
-            .toList();
-    Set<String> recordIds = moveDraws(row, baseId, draws, versions);
-    if (!recordIds.isEmpty()) {
-      RecordConflicts.proposeDispute(
-          row,
-          versions,
-          recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
-          "was sent with one value and several times, and deleted for one time, so the others are effective. If it is one result, withdraw them",
-          proposal);
-    }
-  }
-
-  /** Returns the stored versions of the record of {@code row}, and the batch's so far. */
-  private List<Fact> listVersions(Fact row) {
-    entries.loadEntries(List.of(row.getRecordId()));
-    entries.countComparedRevisions(result.size());
-    var versions = new ArrayList<>(entries.readRevisions(List.of(row.getRecordId())));
-    result.stream()
-        .filter(fact -> fact.getRecordId().equals(row.getRecordId()))
-        .forEach(versions::add);
-    return versions;
-  }
-
-  /**
-   * Copies each of {@code draws} from {@code versions} to its own record, and returns their ids.
-   */
-  private Set<String> moveDraws(
-      Fact row, String baseId, List<RecordInstance> draws, List<Fact> versions) {
-    var recordIds = new LinkedHashSet<String>();
-    for (RecordInstance draw : draws) {
-      String suffix = draw.getSentSuffix() + formatSuffix(draw);
-      versions.stream()
-          .filter(version -> version.getValidFrom() == draw.getTime())
-          .max(Comparator.comparingLong(Fact::getRevision))
-          .ifPresent(version -> {
-            RecordHolders entry = entries.getEntry(baseId);
-            entries.putEntry(
-                baseId,
-                entry.toBuilder()
-                    .setInstances(
-                        entry.getInstancesList().indexOf(draw),
-                        draw.toBuilder().setStoredSuffix(suffix))
-                    .build());
-            recordIds.add(baseId + suffix);
-            result.add(
-                version.toBuilder()
-                    .clearSystemTime()
-                    .clearFiling()
-                    .setGroupPrefix(row.getGroupPrefix())
-                    .setRecordId(baseId + suffix)
-                    .build());
-          });
-    }
-    return recordIds;
-  }
-
   private void trackJoin(String baseId, RecordInstance known, Fact row) {
-    if (!known.getPatientId().equals(row.getPatientId()) && isOwn(known, row)) {
+    if (!known.getPatientId().equals(row.getPatientId()) && directory.isOwn(known, row)) {
       joinedIds.add(baseId + known.getStoredSuffix());
     }
   }
@@ -356,7 +213,7 @@ public final class RecordInstances {
         proposal);
   }
 
-  private static String formatSuffix(RecordInstance instance) {
+  static String formatSuffix(RecordInstance instance) {
     return formatSuffix(
         instance.getPatientId(),
         instance.getId(),
@@ -376,7 +233,7 @@ public final class RecordInstances {
       Fact row, InstanceMatcher matcher, List<RecordInstance> known) {
     RecordInstance instance = matcher.row();
     boolean isActive = row.getStatus() == Fact.Status.ACTIVE;
-    List<RecordInstance> own = select(known, other -> isOwn(other, row));
+    List<RecordInstance> own = select(known, other -> directory.isOwn(other, row));
     Map<String, List<RecordInstance>> ownBySuffix =
         own.stream().collect(Collectors.groupingBy(RecordInstance::getStoredSuffix));
     List<RecordInstance> candidates = matcher.matchOwn(own);
@@ -429,7 +286,7 @@ public final class RecordInstances {
           ? List.of()
           : suffixes.subList(0, 1);
     }
-    List<RecordInstance> others = select(known, other -> !isOwn(other, row));
+    List<RecordInstance> others = select(known, other -> !directory.isOwn(other, row));
     // A withdrawal may precede the link or merge that joins two ids, so it needs no equal content.
     suffixes =
         listSuffixes(
@@ -440,8 +297,8 @@ public final class RecordInstances {
                 : select(
                     others,
                     other ->
-                        !isLinked(other.getPatientId(), row)
-                            || !isLinked(row.getPatientId(), row)));
+                        !directory.isLinked(other.getPatientId(), row)
+                            || !directory.isLinked(row.getPatientId(), row)));
     if (suffixes.size() == 1) {
       return suffixes;
     }
@@ -566,7 +423,7 @@ public final class RecordInstances {
   private void addPrefixRetraction(Fact row) {
     RecordInstance stated = row.getFiling().getInstance();
     var matcher = new InstanceMatcher(stated, stated.getRecurring());
-    var baseIds = new LinkedHashSet<>(listGroupedIds(row.getRecordId()));
+    var baseIds = new LinkedHashSet<>(directory.listGroupedIds(row.getRecordId()));
     baseIds.addAll(batchBaseIds.getOrDefault(row.getRecordId(), Set.of()));
     var allIds = new HashSet<String>();
     var coveredIds = new LinkedHashSet<String>();
@@ -574,15 +431,15 @@ public final class RecordInstances {
       if (allIds.contains(baseId)) {
         continue;
       }
-      List<RecordInstance> known = listInstances(baseId, row);
-      List<RecordInstance> own = select(known, other -> isOwn(other, row));
+      List<RecordInstance> known = directory.listInstances(baseId, row);
+      List<RecordInstance> own = select(known, other -> directory.isOwn(other, row));
       boolean isReused =
           stated.getRecurring()
               || listSuffixes(own).size()
                   > own.stream().map(RecordInstance::getSentSuffix).distinct().count();
       for (RecordInstance other : known) {
         allIds.add(baseId + other.getStoredSuffix());
-        if (isOwn(other, row)
+        if (directory.isOwn(other, row)
             ? !isReused || matcher.isNear(other)
             : own.isEmpty() && matcher.isNear(other)) {
           coveredIds.add(baseId + other.getStoredSuffix());
@@ -650,122 +507,6 @@ public final class RecordInstances {
     }
     entries.putEntry(entryId, RecordHolders.newBuilder().addAllInstances(kept).build());
     RecordLimits.checkDerivedRowCount(result.size());
-  }
-
-  /** The instances of a record that was stored without any are derived from its charts. */
-  public List<RecordInstance> listInstances(String baseId, Fact row) {
-    RecordHolders entry = entries.getEntry(baseId);
-    if (entry.getInstancesCount() == 0 && entry.getHoldersCount() > 0) {
-      var recordIds = new ArrayList<>(List.of(baseId));
-      if (row.getPrefix() || !row.getFiling().getInstance().getBaseId().isEmpty()) {
-        listGroupedIds(row.getPrefix() ? row.getRecordId() : row.getGroupPrefix()).stream()
-            .filter(id -> id.startsWith(baseId + "#"))
-            .forEach(recordIds::add);
-      }
-      var instances = new LinkedHashMap<Fact, RecordInstance>();
-      for (Fact stored : entries.readRevisions(recordIds)) {
-        if (stored.getStatus() == Fact.Status.ACTIVE
-            && instances.size() < RecordLimits.MAX_INSTANCE_COUNT) {
-          RecordInstance.Builder instance =
-              describeFact(RecordInstance.newBuilder(), stored, baseId);
-          if (row.getFiling().getInstance().hasTime() || stored.getType() == Fact.Type.LAB) {
-            instance.setTime(stored.getValidFrom());
-          }
-          instances.put(
-              stored,
-              instance
-                  .setRole(
-                      stored.getQualifiersList().contains("pending")
-                          ? Role.PROVISIONAL
-                          : Role.ORIGINAL)
-                  .setStoredSuffix(instance.getSentSuffix())
-                  .build());
-        }
-      }
-      new ReusedNumbers(releases, row.getFiling().getInstance().getRecurring(), this::isOwn)
-          .separateRecords(instances, entries.readRevisions(recordIds))
-          .forEach(instance -> addInstance(baseId, instance));
-      if (row.getFiling().getInstance().getRecurring()) {
-        ReusedNumbers.separatePostedResources(baseId, entries);
-      }
-    }
-    if (checkedBaseIds.add(baseId)) {
-      separateReplacedDraws(baseId);
-    }
-    return entries.getEntry(baseId).getInstancesList();
-  }
-
-  /** Releases before 0.4.0 stored two draws under one number as the revisions of one result. */
-  private void separateReplacedDraws(String baseId) {
-    List<RecordInstance> instances = entries.getEntry(baseId).getInstancesList();
-    if (instances.size() < 2) {
-      return;
-    }
-    var timesBySuffix = LinkedHashMultimap.<String, Long>create();
-    select(instances, known -> known.getRole() == Role.ORIGINAL)
-        .forEach(known -> timesBySuffix.put(known.getStoredSuffix(), known.getTime()));
-    List<String> recordIds =
-        timesBySuffix.keySet().stream()
-            .filter(suffix -> timesBySuffix.get(suffix).size() > 1)
-            .map(baseId::concat)
-            .toList();
-    entries.loadEntries(recordIds);
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
-    for (Collection<Fact> revisions :
-        Multimaps.index(entries.readRevisions(recordIds), RecordKey::of).asMap().values()) {
-      OverwrittenResults.listReplacedDraws(List.copyOf(revisions), upgradeTime)
-          .forEach(draw -> OverwrittenResults.separateVersion(draw, baseId, entries));
-    }
-  }
-
-  /** Keeps the earliest sending of equal instances. */
-  private void addInstance(String baseId, RecordInstance instance) {
-    RecordHolders entry = entries.getEntry(baseId);
-    for (int index = 0; index < entry.getInstancesCount(); index++) {
-      RecordInstance known = entry.getInstances(index);
-      if (known.getContentDigest() == instance.getContentDigest()
-          && known.toBuilder().setSentAt(instance.getSentAt()).build().equals(instance)) {
-        if (instance.getSentAt() < known.getSentAt()) {
-          entries.putEntry(baseId, entry.toBuilder().setInstances(index, instance).build());
-        }
-        return;
-      }
-    }
-    entries.putEntry(baseId, entry.toBuilder().addInstances(instance).build());
-  }
-
-  private static RecordInstance.Builder describeFact(
-      RecordInstance.Builder instance, Fact fact, String baseId) {
-    // The instance's time is in the zone in which the record was first stored.
-    Fact content =
-        fact.getFiling().getClock().hasLocalRecordTime()
-            ? fact.toBuilder().setValidFrom(instance.getTime()).build()
-            : fact;
-    return instance
-        .setPatientId(fact.getPatientId())
-        .setSentSuffix(fact.getRecordId().substring(baseId.length()))
-        .setContentDigest(
-            fact.getStatus() == Fact.Status.ACTIVE && MOVABLE_TYPES.contains(fact.getType())
-                ? FactContents.hashEssentials(content).asInt()
-                : 0);
-  }
-
-  private List<String> listGroupedIds(String groupId) {
-    return groupId.isEmpty() ? List.of() : entries.getEntry(groupId).getGroupedRecordIdsList();
-  }
-
-  private boolean isOwn(RecordInstance instance, Fact row) {
-    return instance.getPatientId().equals(row.getPatientId())
-        || getHolder(instance.getPatientId(), row).equals(getHolder(row.getPatientId(), row));
-  }
-
-  private boolean isLinked(String patientId, Fact row) {
-    return Keys.isMember(getHolder(patientId, row));
-  }
-
-  private String getHolder(String patientId, Fact row) {
-    return holdersByPatientId.computeIfAbsent(
-        patientId, _ -> snapshot.getHolder(row.getSourceId(), patientId));
   }
 
   private static List<String> listSuffixes(List<RecordInstance> instances) {

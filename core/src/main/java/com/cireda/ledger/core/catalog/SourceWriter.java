@@ -1,0 +1,103 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.SourceProgress;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Stores an entry's changes of sources: their configuration, watermarks and quarantine items. */
+record SourceWriter(
+    Quarantine quarantine,
+    DisputeIndex disputes,
+    LostIntervals lostIntervals,
+    EngineVersions engineVersions) {
+  Environment registerSource(
+      Environment environment, Source configuration, long systemTime, KeyValueWriter writer) {
+    Source source = applyConfiguration(environment, configuration);
+    if (!environment.sources().containsKey(source.getSourceId())) {
+      Optional<QuarantineItem> item =
+          lostIntervals
+              .findLastInterval(systemTime)
+              .filter(lost -> lost.restoreTime() >= engineVersions.findStartTime(3))
+              .map(RestoreItems::createForUnknownSource);
+      if (item.isPresent()) {
+        source = quarantine.openItem(source, item.get(), systemTime, writer);
+      }
+    }
+    return putSource(environment, source, systemTime, writer);
+  }
+
+  /** Opens an item for each source, if the entry at {@code systemTime} ends a lost interval. */
+  Environment holdWatermarks(Environment environment, long systemTime, KeyValueWriter writer) {
+    LostIntervals.Interval lost = lostIntervals.findLastInterval(systemTime).orElseThrow();
+    if (lost.restoreTime() != systemTime) {
+      return environment;
+    }
+    QuarantineItem item = RestoreItems.createForRestoredSource(lost);
+    Environment held = environment;
+    for (Source source : environment.sources().values()) {
+      // The item covers what the backup's listeners lost, and a running one registers again.
+      Source restored = source.toBuilder().clearListenerSessions().build();
+      held =
+          putSource(
+              held, quarantine.openItem(restored, item, systemTime, writer), systemTime, writer);
+    }
+    return held;
+  }
+
+  private static Source applyConfiguration(Environment environment, Source configuration) {
+    Source.Builder source =
+        environment
+            .sources()
+            .getOrDefault(configuration.getSourceId(), Source.getDefaultInstance())
+            .toBuilder();
+    String zone = source.getTimeZone();
+    if (environment.engineVersion() >= 3
+        && !zone.isEmpty()
+        && !zone.equals(configuration.getTimeZone())
+        && !source.getEarlierTimeZonesList().contains(zone)) {
+      source.addEarlierTimeZones(zone);
+    }
+    return source
+        .setSourceId(configuration.getSourceId())
+        .setKind(configuration.getKind())
+        .setMaxLagMicros(configuration.getMaxLagMicros())
+        .setScope(configuration.getScope())
+        .setTimeZone(configuration.getTimeZone())
+        .setTimeZoneUnstated(configuration.getTimeZoneUnstated())
+        .setMayEnroll(configuration.getMayEnroll())
+        .setCompleteExports(configuration.getCompleteExports())
+        .setUnterminatedFiles(configuration.getUnterminatedFiles())
+        .setAcknowledgedMllp(configuration.getAcknowledgedMllp())
+        .build();
+  }
+
+  Source applyProgress(
+      Environment environment, SourceProgress progress, long systemTime, KeyValueWriter writer) {
+    var source =
+        Objects.requireNonNull(environment.sources().get(progress.getSourceId())).toBuilder();
+    disputes.applyProgress(progress, environment.engineVersion(), systemTime, writer);
+    quarantine.applyProgress(
+        Watermarks.applyStatements(progress, source, systemTime), source, systemTime, writer);
+    Watermarks.raiseWatermark(source);
+    return source.build();
+  }
+
+  Environment putSource(
+      Environment environment, Source source, long systemTime, KeyValueWriter writer) {
+    Source previous = environment.sources().get(source.getSourceId());
+    if (source.equals(previous)) {
+      return environment;
+    }
+    if (previous == null) {
+      writer.put(Table.SOURCE_IDS, Keys.encode(source.getSourceId()), new byte[0]);
+    }
+    writer.put(Table.SOURCES, Keys.encode(source.getSourceId(), systemTime), source.toByteArray());
+    return environment.withSource(source);
+  }
+}

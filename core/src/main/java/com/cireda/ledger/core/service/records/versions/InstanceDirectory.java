@@ -1,0 +1,167 @@
+package com.cireda.ledger.core.service.records.versions;
+
+import static com.cireda.ledger.records.versions.InstanceMatcher.select;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.OverwrittenResults;
+import com.cireda.ledger.core.service.legacy.ReusedNumbers;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.RecordLimits;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.records.FactContents;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The instances that are stored for each base id. On first use it derives those of a record that an
+ * earlier release stored, and separates the draws that such a release overwrote.
+ */
+public final class InstanceDirectory {
+  /** The types whose start, unlike that of a problem, is the same in every resend. */
+  private static final Set<Fact.Type> MOVABLE_TYPES =
+      Set.of(Fact.Type.LAB, Fact.Type.VITAL, Fact.Type.MEDICATION_ORDER, Fact.Type.ENCOUNTER);
+
+  private final Snapshot snapshot;
+  private final RecordEntries entries;
+  private final EarlierReleases releases;
+  private final Map<String, String> holdersByPatientId = new HashMap<>();
+
+  /** The base ids whose replaced draws have their own records. */
+  private final Set<String> checkedBaseIds = new HashSet<>();
+
+  public InstanceDirectory(Snapshot snapshot, RecordEntries entries, EarlierReleases releases) {
+    this.snapshot = snapshot;
+    this.entries = entries;
+    this.releases = releases;
+  }
+
+  /** The instances of a record that was stored without any are derived from its charts. */
+  public List<RecordInstance> listInstances(String baseId, Fact row) {
+    RecordHolders entry = entries.getEntry(baseId);
+    if (entry.getInstancesCount() == 0 && entry.getHoldersCount() > 0) {
+      var recordIds = new ArrayList<>(List.of(baseId));
+      if (row.getPrefix() || !row.getFiling().getInstance().getBaseId().isEmpty()) {
+        listGroupedIds(row.getPrefix() ? row.getRecordId() : row.getGroupPrefix()).stream()
+            .filter(id -> id.startsWith(baseId + "#"))
+            .forEach(recordIds::add);
+      }
+      var instances = new LinkedHashMap<Fact, RecordInstance>();
+      for (Fact stored : entries.readRevisions(recordIds)) {
+        if (stored.getStatus() == Fact.Status.ACTIVE
+            && instances.size() < RecordLimits.MAX_INSTANCE_COUNT) {
+          RecordInstance.Builder instance =
+              describeFact(RecordInstance.newBuilder(), stored, baseId);
+          if (row.getFiling().getInstance().hasTime() || stored.getType() == Fact.Type.LAB) {
+            instance.setTime(stored.getValidFrom());
+          }
+          instances.put(
+              stored,
+              instance
+                  .setRole(
+                      stored.getQualifiersList().contains("pending")
+                          ? Role.PROVISIONAL
+                          : Role.ORIGINAL)
+                  .setStoredSuffix(instance.getSentSuffix())
+                  .build());
+        }
+      }
+      new ReusedNumbers(releases, row.getFiling().getInstance().getRecurring(), this::isOwn)
+          .separateRecords(instances, entries.readRevisions(recordIds))
+          .forEach(instance -> addInstance(baseId, instance));
+      if (row.getFiling().getInstance().getRecurring()) {
+        ReusedNumbers.separatePostedResources(baseId, entries);
+      }
+    }
+    if (checkedBaseIds.add(baseId)) {
+      separateReplacedDraws(baseId);
+    }
+    return entries.getEntry(baseId).getInstancesList();
+  }
+
+  /** Releases before 0.4.0 stored two draws under one number as the revisions of one result. */
+  private void separateReplacedDraws(String baseId) {
+    List<RecordInstance> instances = entries.getEntry(baseId).getInstancesList();
+    if (instances.size() < 2) {
+      return;
+    }
+    var timesBySuffix = LinkedHashMultimap.<String, Long>create();
+    select(instances, known -> known.getRole() == Role.ORIGINAL)
+        .forEach(known -> timesBySuffix.put(known.getStoredSuffix(), known.getTime()));
+    List<String> recordIds =
+        timesBySuffix.keySet().stream()
+            .filter(suffix -> timesBySuffix.get(suffix).size() > 1)
+            .map(baseId::concat)
+            .toList();
+    entries.loadEntries(recordIds);
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    for (Collection<Fact> revisions :
+        Multimaps.index(entries.readRevisions(recordIds), RecordKey::of).asMap().values()) {
+      OverwrittenResults.listReplacedDraws(List.copyOf(revisions), upgradeTime)
+          .forEach(draw -> OverwrittenResults.separateVersion(draw, baseId, entries));
+    }
+  }
+
+  /** Keeps the earliest sending of equal instances. */
+  void addInstance(String baseId, RecordInstance instance) {
+    RecordHolders entry = entries.getEntry(baseId);
+    for (int index = 0; index < entry.getInstancesCount(); index++) {
+      RecordInstance known = entry.getInstances(index);
+      if (known.getContentDigest() == instance.getContentDigest()
+          && known.toBuilder().setSentAt(instance.getSentAt()).build().equals(instance)) {
+        if (instance.getSentAt() < known.getSentAt()) {
+          entries.putEntry(baseId, entry.toBuilder().setInstances(index, instance).build());
+        }
+        return;
+      }
+    }
+    entries.putEntry(baseId, entry.toBuilder().addInstances(instance).build());
+  }
+
+  static RecordInstance.Builder describeFact(
+      RecordInstance.Builder instance, Fact fact, String baseId) {
+    // The instance's time is in the zone in which the record was first stored.
+    Fact content =
+        fact.getFiling().getClock().hasLocalRecordTime()
+            ? fact.toBuilder().setValidFrom(instance.getTime()).build()
+            : fact;
+    return instance
+        .setPatientId(fact.getPatientId())
+        .setSentSuffix(fact.getRecordId().substring(baseId.length()))
+        .setContentDigest(
+            fact.getStatus() == Fact.Status.ACTIVE && MOVABLE_TYPES.contains(fact.getType())
+                ? FactContents.hashEssentials(content).asInt()
+                : 0);
+  }
+
+  List<String> listGroupedIds(String groupId) {
+    return groupId.isEmpty() ? List.of() : entries.getEntry(groupId).getGroupedRecordIdsList();
+  }
+
+  boolean isOwn(RecordInstance instance, Fact row) {
+    return instance.getPatientId().equals(row.getPatientId())
+        || getHolder(instance.getPatientId(), row).equals(getHolder(row.getPatientId(), row));
+  }
+
+  boolean isLinked(String patientId, Fact row) {
+    return Keys.isMember(getHolder(patientId, row));
+  }
+
+  private String getHolder(String patientId, Fact row) {
+    return holdersByPatientId.computeIfAbsent(
+        patientId, _ -> snapshot.getHolder(row.getSourceId(), patientId));
+  }
+}
