@@ -87,7 +87,11 @@ class ProviderSignInTest {
              "groups": {"admin": ["admins"], "auditor": ["auditors"], "clinician": ["nurses"]}}
             """
                 .formatted(issuer));
-    node = new TestNode(config -> config.withSetting("oidcFile", settings));
+    node =
+        new TestNode(config ->
+            config
+                .withSetting("oidcFile", settings)
+                .withSetting("backupDir", directory.resolve("backups")));
   }
 
   @AfterAll
