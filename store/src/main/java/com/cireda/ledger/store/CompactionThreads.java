@@ -60,7 +60,7 @@ final class CompactionThreads implements AutoCloseable {
         for (Map.Entry<Store, Compactor> entry : List.copyOf(compactors.entrySet())) {
           try {
             if (minUrgency == Urgency.OVERDUE) {
-              entry.getKey().buildKeyFilterIfDue();
+              entry.getKey().buildDueKeyFilters();
             }
             hasMerged |= mergeAndPause(entry.getValue(), minUrgency);
           } catch (StoreException _) {

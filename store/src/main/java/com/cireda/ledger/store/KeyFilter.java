@@ -1,7 +1,5 @@
 package com.cireda.ledger.store;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.zip.CRC32C;
@@ -22,23 +20,7 @@ final class KeyFilter {
   }
 
   void addKey(byte[] key) {
-    addHash(hashKey(key));
-  }
-
-  /** Loads all words first, because an atomic update waits for its own cache miss. */
-  void addKeys(List<byte[]> keys) {
-    long[] hashes = new long[keys.size()];
-    Arrays.setAll(hashes, index -> hashKey(keys.get(index)));
-    long missingBits = 0;
-    for (long hash : hashes) {
-      missingBits |= selectBits(hash) & ~words.getPlain(selectWord(hash));
-    }
-    for (int index = 0; missingBits != 0 && index < hashes.length; index++) {
-      addHash(hashes[index]);
-    }
-  }
-
-  private void addHash(long hash) {
+    long hash = hashKey(key);
     long bits = selectBits(hash);
     if ((words.getAndAccumulate(selectWord(hash), bits, (word, added) -> word | added) & bits)
         != bits) {

@@ -59,6 +59,9 @@ public final class StorageEngine implements AutoCloseable {
   private static final int MIN_RING_BYTES = 16 << 10;
   private static final int MAX_RING_BYTES = 4 << 20;
 
+  /** With a heap of 6 GiB, a filter then holds 24 million keys. */
+  private static final int CATALOG_FILTER_BYTES_PER_RING_BYTE = 8;
+
   /** Keeps a ring, with its array header, within a whole number of the collector's regions. */
   private static final int ARRAY_HEADER_BYTES = 64;
 
@@ -175,7 +178,13 @@ public final class StorageEngine implements AutoCloseable {
       var compactor =
           new Compactor(opened, isCatalog ? CATALOG_MERGE_WIDTH : PARTITION_MERGE_WIDTH);
       var store =
-          new Store(opened, compactor, compactionThreads.getAppendRate(), ringBytes, drainThreads);
+          new Store(
+              opened,
+              compactor,
+              compactionThreads.getAppendRate(),
+              ringBytes,
+              isCatalog ? CATALOG_FILTER_BYTES_PER_RING_BYTE * ringBytes : ringBytes,
+              drainThreads);
       compactionThreads.addStore(store, compactor);
       return store;
     } catch (RocksDBException e) {

@@ -36,7 +36,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   private final Compactor compactor;
   private final AppendRate appendRate;
   private final WriteBuffer buffer;
-  private final RecordKeys recordKeys;
+  private final KeyFilters keyFilters;
   private final long openedCommitIndex;
   private final AtomicLong flushedIndex = new AtomicLong();
   private final PriorityQueue<ContentScan> uncapturedScans =
@@ -48,16 +48,17 @@ public final class Store implements KeyValueReader, AutoCloseable {
       Compactor compactor,
       AppendRate appendRate,
       int bufferBytes,
+      int maxFilterBytes,
       Executor drainExecutor) {
     this.database = database;
     this.compactor = compactor;
     this.appendRate = appendRate;
+    keyFilters = new KeyFilters(maxFilterBytes);
     try {
       database.detectEdit();
       byte[] stored = database.get(StoreKeys.STATE);
       StoreState state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
       buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor);
-      recordKeys = new RecordKeys(database, buffer, this, bufferBytes);
       openedCommitIndex = state.commitIndex();
       flushedIndex.set(state.position().index());
     } catch (StoreException e) {
@@ -75,15 +76,31 @@ public final class Store implements KeyValueReader, AutoCloseable {
   public byte @Nullable [] get(Table table, byte[] key) {
     READ_ROW_COUNT.increment();
     byte[] encodedKey = StoreKeys.encode(table, key);
-    return table == Table.RECORDS && !recordKeys.mayContain(encodedKey)
-        ? null
-        : buffer.get(encodedKey);
+    if (!keyFilters.mayContain(encodedKey)) {
+      return null;
+    }
+    byte[] value = buffer.get(encodedKey);
+    if (value == null) {
+      keyFilters.recordMiss(encodedKey);
+    }
+    return value;
   }
 
   @Override
   public <T> T decodeValue(Table table, byte[] key, Function<ByteBuffer, T> decoder) {
     READ_ROW_COUNT.increment();
-    return buffer.decodeValue(StoreKeys.encode(table, key), decoder);
+    byte[] encodedKey = StoreKeys.encode(table, key);
+    if (!keyFilters.mayContain(encodedKey)) {
+      return decoder.apply(ByteBuffer.allocate(0));
+    }
+    return buffer.decodeValue(
+        encodedKey,
+        value -> {
+          if (!value.hasRemaining()) {
+            keyFilters.recordMiss(encodedKey);
+          }
+          return decoder.apply(value);
+        });
   }
 
   @Override
@@ -169,7 +186,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     }
     long digest =
         (state.digest() + position.index()) * DIGEST_MULTIPLIER + writes.computeChecksum();
-    recordKeys.addKeys(writes.getWrites());
+    keyFilters.addKeys(writes.getWrites());
     appendRate.addAppends(writes.getAppendCount());
     buffer.commit(writes.getWrites(), new StoreState(position, position.index(), digest));
   }
@@ -241,8 +258,8 @@ public final class Store implements KeyValueReader, AutoCloseable {
     while (compactor.runMerges(Compactor.Urgency.DUE)) {}
   }
 
-  void buildKeyFilterIfDue() {
-    recordKeys.buildFilterIfDue();
+  void buildDueKeyFilters() {
+    keyFilters.buildDueFilters(database, buffer, this);
   }
 
   /** Flushes, then hard-links a consistent copy into {@code directory}, which must not exist. */

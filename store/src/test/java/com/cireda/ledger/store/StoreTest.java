@@ -316,29 +316,34 @@ class StoreTest {
     }
   }
 
-  @Test
-  void recordsStayVisibleWhileTheirFilterIsBuilt() {
-    assertThat(store.get(Table.RECORDS, KEY)).isNull();
-    int recordCount = 10_000;
+  @ParameterizedTest
+  @EnumSource(names = {"RECORDS", "MEMBERS", "LEGACY_CHARTS"})
+  void rowsStayVisibleWhileTheirFilterIsBuilt(Table table) {
+    assertThat(store.get(table, KEY)).isNull();
+    int rowCount = 10_000;
     var commits =
         CompletableFuture.runAsync(
             () -> {
-              for (int index = 1; index <= recordCount; index++) {
+              for (int index = 1; index <= rowCount; index++) {
                 var writes = new WriteSet();
-                writes.put(Table.RECORDS, Keys.encode(index), KEY);
+                writes.append(table, Keys.encode(index), KEY);
                 store.commit(new Position(index, index), writes);
-                assertThat(store.get(Table.RECORDS, Keys.encode(index))).isEqualTo(KEY);
+                assertThat(store.get(table, Keys.encode(index))).isEqualTo(KEY);
+                assertThat(store.get(table, Keys.encode(-index))).isNull();
               }
             },
             task -> Thread.ofPlatform().start(task));
     do {
-      store.buildKeyFilterIfDue();
+      store.buildDueKeyFilters();
     } while (!commits.isDone());
     commits.join();
 
-    for (int index = 1; index <= recordCount; index++) {
-      assertThat(store.get(Table.RECORDS, Keys.encode(index))).isEqualTo(KEY);
+    for (int index = 1; index <= rowCount; index++) {
+      assertThat(store.get(table, Keys.encode(index))).isEqualTo(KEY);
+      assertThat(store.decodeValue(table, Keys.encode(index), ByteBuffer::remaining))
+          .isEqualTo(KEY.length);
     }
+    assertThat(store.decodeValue(table, KEY, ByteBuffer::remaining)).isZero();
   }
 
   @Test
