@@ -4,7 +4,10 @@ import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
 import com.cireda.ledger.core.service.matching.Matcher;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
 /** Runs the {@link Matcher} on one node, at the pace of the background budget. */
@@ -16,6 +19,8 @@ final class MatchDriver {
 
   private static final int IDLE_TASK_COUNT = 20;
 
+  private final Executor threads =
+      Executors.newCachedThreadPool(PreemptibleThreads.createLowPriorityFactory("matcher-"));
   private final IndexBuilder indexBuilder;
   private final Matcher matcher;
   private final BackgroundBudget budget;
@@ -31,12 +36,21 @@ final class MatchDriver {
   void drainTasks() throws InterruptedException {
     while (isDesignated.getAsBoolean()) {
       long startNanos = System.nanoTime();
-      int taskCount = budget.hasRecentSync() ? TASK_COUNT_BESIDE_SYNCS : IDLE_TASK_COUNT;
-      if (!indexBuilder.advanceMatchIndexes() && !matcher.completeTasks(taskCount)) {
+      if (!indexBuilder.advanceMatchIndexes() && !completeTasks()) {
         return;
       }
       long elapsedNanos = System.nanoTime() - startNanos;
       Thread.sleep(Duration.ofNanos(budget.scaleDuration(elapsedNanos) - elapsedNanos));
     }
+  }
+
+  private boolean completeTasks() {
+    return budget.hasRecentSync()
+        ? matcher.completeTasks(TASK_COUNT_BESIDE_SYNCS)
+        : matcher.completeTasks(
+            IDLE_TASK_COUNT,
+            task ->
+                PreemptibleThreads.runCopiesAndJoin(
+                    task, Runtime.getRuntime().availableProcessors(), threads));
   }
 }

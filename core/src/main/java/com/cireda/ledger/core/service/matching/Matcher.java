@@ -26,6 +26,8 @@ import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -34,6 +36,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the catalog's match tasks: links the patients that the policy permits, and grades the
@@ -45,6 +50,9 @@ public final class Matcher {
   private static final String REGISTER = "matchTasks";
   private static final int MAX_LINK_COUNT = 1000;
 
+  /** A patient's link, or else its changed grade. */
+  private record Outcome(@Nullable Decision decision, @Nullable PatientGrade grade) {}
+
   private final Transactions transactions;
 
   public Matcher(Cluster cluster) {
@@ -53,6 +61,11 @@ public final class Matcher {
 
   /** Completes the oldest {@code taskCount} tasks, and returns false if there are none. */
   public boolean completeTasks(int taskCount) {
+    return completeTasks(taskCount, Runnable::run);
+  }
+
+  /** {@code workers} runs a task on several threads, and returns when all have finished. */
+  public boolean completeTasks(int taskCount, Consumer<Runnable> workers) {
     Snapshot snapshot = transactions.getLocalSnapshot();
     if (listTasks(snapshot, 1).isEmpty()
         || !snapshot
@@ -61,7 +74,7 @@ public final class Matcher {
             .isComplete(IndexBuild.Index.MEMBERS, snapshot.asOf())) {
       return false;
     }
-    var batch = new Batch(taskCount);
+    var batch = new Batch(taskCount, workers);
     while (!batch.isComplete) {
       batch.commitEntry();
     }
@@ -75,6 +88,7 @@ public final class Matcher {
   /** Takes several entries if it opens items, has too many links, or one of them is refused. */
   private final class Batch {
     private final int taskCount;
+    private final Consumer<Runnable> workers;
     private final Set<Identifier> refusedPatients = new HashSet<>();
     private int maxLinkCount = MAX_LINK_COUNT;
     private List<Link> links = List.of();
@@ -82,7 +96,8 @@ public final class Matcher {
     private boolean hasOpenedItems;
     private boolean isComplete;
 
-    Batch(int taskCount) {
+    Batch(int taskCount, Consumer<Runnable> workers) {
+      this.workers = workers;
       this.taskCount = taskCount;
     }
 
@@ -125,34 +140,18 @@ public final class Matcher {
           return proposal;
         }
       }
-      var finder = new CandidateFinder(snapshot);
-      var automaticLinks = new AutomaticLinks(snapshot);
       var decisions = new ArrayList<Decision>();
       var progress = MatchProgress.newBuilder();
       isComplete = true;
-      for (Identifier identifier : listPatients(snapshot, finder, tasks)) {
-        PatientGrade stored =
-            snapshot.catalog().getMatchIndexes().getGrades().findGrade(identifier);
-        if (stored == null || !finder.isUnlinked(identifier)) {
-          continue;
-        }
-        if (decisions.size() == maxLinkCount) {
+      for (Outcome outcome :
+          FluentIterable.from(Iterables.partition(listPatients(snapshot, tasks), MAX_LINK_COUNT))
+              .transformAndConcat(patients -> comparePatients(snapshot, patients))) {
+        if (outcome.decision() != null && decisions.size() == maxLinkCount) {
           isComplete = false;
           break;
         }
-        SourcePatient patient = finder.getPatient(identifier);
-        Optional<Decision> decision =
-            refusedPatients.contains(identifier)
-                ? Optional.empty()
-                : automaticLinks.findLink(patient);
-        if (decision.isPresent()) {
-          decisions.add(decision.get());
-          continue;
-        }
-        MatchGrade grade = finder.gradePatient(patient);
-        if (grade != stored.getGrade()) {
-          progress.addGradesBuilder().setIdentifier(identifier).setGrade(grade);
-        }
+        Optional.ofNullable(outcome.decision()).ifPresent(decisions::add);
+        Optional.ofNullable(outcome.grade()).ifPresent(progress::addGrades);
       }
       if (isComplete) {
         tasks.forEach(task -> progress.addTaskKeys(ByteString.copyFrom(task.key())));
@@ -163,6 +162,39 @@ public final class Matcher {
       proposal.editCatalog().setMatchProgress(progress);
       return links.isEmpty() ? proposal : addAudit(snapshot, proposal);
     }
+
+    private List<Outcome> comparePatients(Snapshot snapshot, List<Identifier> patients) {
+      var outcomes = new Outcome[patients.size()];
+      var nextIndex = new AtomicInteger();
+      workers.accept(() -> {
+        for (int index; (index = nextIndex.getAndIncrement()) < outcomes.length; ) {
+          outcomes[index] = comparePatient(snapshot, patients.get(index));
+        }
+      });
+      return List.of(outcomes);
+    }
+
+    private Outcome comparePatient(Snapshot snapshot, Identifier identifier) {
+      var finder = new CandidateFinder(snapshot);
+      PatientGrade stored = snapshot.catalog().getMatchIndexes().getGrades().findGrade(identifier);
+      if (stored == null || !finder.isUnlinked(identifier)) {
+        return new Outcome(null, null);
+      }
+      SourcePatient patient = finder.getPatient(identifier);
+      Optional<Decision> decision =
+          refusedPatients.contains(identifier)
+              ? Optional.empty()
+              : new AutomaticLinks(snapshot).findLink(patient);
+      if (decision.isPresent()) {
+        return new Outcome(decision.get(), null);
+      }
+      MatchGrade grade = finder.gradePatient(patient);
+      return new Outcome(
+          null,
+          grade == stored.getGrade()
+              ? null
+              : PatientGrade.newBuilder().setIdentifier(identifier).setGrade(grade).build());
+    }
   }
 
   private static List<String> listMemberIds(List<Row> tasks) {
@@ -171,8 +203,8 @@ public final class Matcher {
         .toList();
   }
 
-  private static Set<Identifier> listPatients(
-      Snapshot snapshot, CandidateFinder finder, List<Row> tasks) {
+  private static Set<Identifier> listPatients(Snapshot snapshot, List<Row> tasks) {
+    var finder = new CandidateFinder(snapshot);
     var patients = new LinkedHashSet<Identifier>();
     for (Row row : tasks) {
       MatchTask task = Messages.parse(MatchTask.parser(), row.value());
