@@ -36,8 +36,23 @@ The first policy passed its own cases, and each of these was found afterwards, b
 | A link, once right, stays right | A correction of the number renamed the member; a split left the patient behind | Either side's change opens a quarantine item in its own entry. |
 | Writers of a number should claim it exclusively | Every batch had the same unknown placeholder, so concurrent batches conflicted | Writers share the claim, and a link takes it exclusively. |
 
-What remains is PM5. If only one twin is a member, and the other's record has the sibling's number and no name that tells them apart, it equals a true record of the member.
-Refusing such records would refuse every patient with a nickname, an omitted middle name or no name. The generator's twins always have their distinguishing name.
+## A twin who is no member (PM5)
+
+If only one twin is a member, the roster shows no rival. Each kind of evidence was considered for a record with the sibling's number and an inexact name.
+
+| Evidence | Use |
+|---|---|
+| Another sex | It already prevented the link. |
+| A second number that differs | It prevented the link of a nickname, but not of an omitted middle name, and was ignored if it arrived after the link. Now it counts in all those cases. |
+| A stated multiple birth, on either side | No format read it. Now only the member's exact name links, and a later statement flags an earlier link. |
+| The birth order | Not compared. Some senders give everyone the order 1, so agreement shows nothing. |
+| A nickname, an omitted middle name or a typing error alone | Not used. Over a third of the generator's patients have an inexact name, against a goal of 99% linked. |
+| A missing name alone | Not used. A claims file often has a number, a birth date and no name. Each of its patients would become a probable candidate, and so flag a member. |
+
+The first version compared the patient with the member only. Trying every order of arrival showed that two patients who wait for one enrolment are linked in one entry,
+so that neither sees the other's multiple birth. The other holders of the number are now read too.
+
+Without such evidence the record equals a true record of the member, and PM5 remains. The generator's twins always have their distinguishing name.
 
 ## Measurements
 

@@ -1932,6 +1932,7 @@ components:
         localTime: {type: boolean, description: "Whether statedAt was read in the source's time zone, so that it keeps its order if that changes."}
         version: {type: integer, minimum: 0, description: "If not 0, rises with each statement, and orders two unless both have statedAt."}
         middleName: {type: string, description: "Further given names that name omits. They only tell relatives apart in matching."}
+        multipleBirth: {type: boolean, description: "Whether the patient is a twin or a triplet. Once true, only the member's exact name links automatically."}
         medicareNumber: {type: string}
         socialSecurityNumber: {type: string}
     PatientBatch:

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param localTime whether {@code statedAt} was read in the source's time zone
  * @param version rises with each statement, and orders two unless both have {@code statedAt}
  * @param middleName further given names that {@code name} omits, which tell twins apart
+ * @param multipleBirth whether the patient is a twin or a triplet
  */
 public record PatientStatement(
     String patientId,
@@ -28,7 +29,8 @@ public record PatientStatement(
     @Nullable String socialSecurityNumber,
     @Nullable Boolean localTime,
     @Nullable Long version,
-    @Nullable String middleName) {
+    @Nullable String middleName,
+    @Nullable Boolean multipleBirth) {
   /** Creates a statement whose {@code name} has all known given names. */
   public PatientStatement(
       String patientId,
@@ -60,6 +62,7 @@ public record PatientStatement(
         socialSecurityNumber,
         localTime,
         version,
+        null,
         null);
   }
 

@@ -27,12 +27,21 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
   private static final int MAX_MERGED_MEMBER_COUNT = 1000;
 
   public static MemberIdentity of(Directory directory, Member member, long asOf) {
-    return of(directory, member, Map.of(), asOf);
+    List<SourcePatient> patients =
+        directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf);
+    return of(directory, member, Map.of(), patients, asOf);
   }
 
-  /** {@code plannedMembers} replace the stored versions of merged members, by id. */
+  /**
+   * {@code plannedMembers} replace the stored versions of merged members, by id. {@code patients}
+   * are those that are linked to the member.
+   */
   public static MemberIdentity of(
-      Directory directory, Member member, Map<String, Member> plannedMembers, long asOf) {
+      Directory directory,
+      Member member,
+      Map<String, Member> plannedMembers,
+      List<SourcePatient> patients,
+      long asOf) {
     Traverser<Member> traverser =
         Traverser.forTree(parent ->
             Lists.transform(
@@ -49,8 +58,6 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
                 .toList();
     var strongIds = new LinkedHashSet<String>();
     mergeTree.forEach(merged -> strongIds.addAll(merged.getStrongIdsList()));
-    List<SourcePatient> patients =
-        directory.getSourcePatients().listStored(member.getIdentifiersList(), asOf);
     patients.forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
     // A member who was enrolled from HL7 has no middle name of its own.
     String middleName =
@@ -63,11 +70,14 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
             .map(SourcePatient::getMiddleName)
             .findFirst()
             .orElse("");
+    boolean isMultipleBirth = patients.stream().anyMatch(SourcePatient::getMultipleBirth);
     return new MemberIdentity(
         member,
         mergeTree.stream().map(Member::getMemberId).toList(),
         mergeTree.stream()
-            .map(merged -> Person.of(merged.getDemographics(), strongIds).addMiddleName(middleName))
+            .map(merged ->
+                Person.of(merged.getDemographics(), strongIds)
+                    .addDetails(middleName, isMultipleBirth))
             .distinct()
             .toList());
   }
@@ -78,7 +88,8 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
         member,
         memberIds,
         persons.stream()
-            .map(own -> new Person(own.name(), own.birthDate(), own.sex(), copy))
+            .map(own ->
+                new Person(own.name(), own.birthDate(), own.sex(), copy, own.isMultipleBirth()))
             .toList());
   }
 

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
  * @param isLocalTime whether {@code statedAt} was read in the source's time zone
  * @param version if not 0, orders two statements unless both have {@code statedAt}
  * @param middleName further given names that the name omits, or empty
+ * @param isMultipleBirth whether the record states that the patient is a twin or a triplet
  */
 public record PatientStatement(
     List<Id> identifiers,
@@ -32,7 +33,8 @@ public record PatientStatement(
     List<String> strongIds,
     boolean isLocalTime,
     long version,
-    String middleName) {
+    String middleName,
+    boolean isMultipleBirth) {
   /** These are never issued, and usually mask or replace a number. */
   private static final Pattern UNISSUED_SSN = Pattern.compile("(000|99999)\\d+|\\d{5}0000");
 
@@ -49,7 +51,7 @@ public record PatientStatement(
       VitalStatus vitalStatus,
       OptionalLong statedAt,
       List<String> strongIds) {
-    this(identifiers, purpose, demographics, vitalStatus, statedAt, strongIds, false, 0, "");
+    this(identifiers, purpose, demographics, vitalStatus, statedAt, strongIds, false, 0, "", false);
   }
 
   /** Returns the patient's middle name after this statement. */

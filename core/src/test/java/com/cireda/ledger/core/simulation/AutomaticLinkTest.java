@@ -14,8 +14,6 @@ import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
@@ -281,7 +279,7 @@ class AutomaticLinkTest {
 
     match.putMember("m", edited);
     match.putMember("m", edited.replace("Margaret", "Margaret Ann"));
-    assertThat(listItemPatientIds("lab")).hasSize(itemCount);
+    assertThat(match.listItemPatientIds("lab")).hasSize(itemCount);
   }
 
   @Test
@@ -307,8 +305,8 @@ class AutomaticLinkTest {
         .setPatientId("merged");
     match.ledger.getIdentity().commitChange(ROOT, change.build());
 
-    assertThat(listItemPatientIds("lab")).containsExactly("p");
-    assertThat(listItemPatientIds("clinic")).containsExactly("merged");
+    assertThat(match.listItemPatientIds("lab")).containsExactly("p");
+    assertThat(match.listItemPatientIds("clinic")).containsExactly("merged");
   }
 
   @ParameterizedTest
@@ -342,7 +340,7 @@ class AutomaticLinkTest {
     } else {
       match.putMember("merged", MARGARET.replace(NUMBER, "7TR4NA2CD58"));
     }
-    assertThat(listItemPatientIds("lab")).containsExactly("p");
+    assertThat(match.listItemPatientIds("lab")).containsExactly("p");
   }
 
   @Test
@@ -353,16 +351,7 @@ class AutomaticLinkTest {
 
     match.sendStatements(
         "clinic", true, parseStatement("m", MARGARET.replace(NUMBER, "7TR4NA2CD58")));
-    assertThat(listItemPatientIds("lab")).containsExactly("p");
-  }
-
-  private List<String> listItemPatientIds(String sourceId) {
-    Snapshot snapshot =
-        new Transactions(match.scenario.cluster.connectGateway(_ -> {}), null)
-            .beginRead(ROOT, OptionalLong.empty());
-    return IdentityLedger.listOpenItems(snapshot, sourceId).stream()
-        .flatMap(item -> item.getPatientIdsList().stream())
-        .toList();
+    assertThat(match.listItemPatientIds("lab")).containsExactly("p");
   }
 
   @Test

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.PatientService;
@@ -104,6 +105,15 @@ final class MatchLedger {
         .value()
         .getFirst()
         .getMemberId();
+  }
+
+  List<String> listItemPatientIds(String sourceId) {
+    Snapshot snapshot =
+        new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+            .beginRead(ROOT, OptionalLong.empty());
+    return IdentityLedger.listOpenItems(snapshot, sourceId).stream()
+        .flatMap(item -> item.getPatientIdsList().stream())
+        .toList();
   }
 
   MatchCounts getCounts(long asOf) {

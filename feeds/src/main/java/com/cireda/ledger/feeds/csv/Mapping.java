@@ -137,7 +137,8 @@ public record Mapping(
       @Nullable String sex,
       @Nullable String deceasedAt,
       @Nullable String medicareNumber,
-      @Nullable String socialSecurityNumber) {
+      @Nullable String socialSecurityNumber,
+      @Nullable String multipleBirth) {
     public PatientColumns {
       requireField(name, "name");
       requireField(birthDate, "birthDate");

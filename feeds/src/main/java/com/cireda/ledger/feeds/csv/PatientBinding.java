@@ -18,6 +18,7 @@ final class PatientBinding {
   private final Cell deceasedAt;
   private final Cell medicareNumber;
   private final Cell socialSecurityNumber;
+  private final Cell multipleBirth;
 
   PatientBinding(Mapping.PatientColumns columns, Header header, DateParser dates) {
     this.dates = dates;
@@ -27,6 +28,7 @@ final class PatientBinding {
     deceasedAt = header.bindCell(columns.deceasedAt());
     medicareNumber = header.bindCell(columns.medicareNumber());
     socialSecurityNumber = header.bindCell(columns.socialSecurityNumber());
+    multipleBirth = header.bindCell(columns.multipleBirth());
   }
 
   PatientStatement readStatement(
@@ -50,13 +52,26 @@ final class PatientBinding {
         medicareNumber.readValue(row),
         socialSecurityNumber.readValue(row),
         statedAt != null && !Times.isPartialDate(statedAt) && dates.isLocal(revisedAt, row),
-        null);
+        null,
+        null,
+        isMultipleBirth(row) ? true : null);
+  }
+
+  private boolean isMultipleBirth(List<String> row) {
+    return switch (readCode(multipleBirth, row)) {
+      case "y", "yes", "t", "true", "1", "1.0" -> true;
+      case "", "n", "no", "f", "false", "0", "0.0", "u", "unk", "unknown", "n/a" -> false;
+      default -> throw multipleBirth.createError(row, "yes or no, true or false, or Y, N, 1 or 0");
+    };
+  }
+
+  private static String readCode(Cell cell, List<String> row) {
+    return Normalizer.normalize(cell.readValue(row), Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
   }
 
   /** A value that is read as unknown would switch off the check against the member's sex. */
   private @Nullable String readSex(List<String> row) {
-    return switch (Normalizer.normalize(sex.readValue(row), Normalizer.Form.NFKC)
-        .toLowerCase(Locale.ROOT)) {
+    return switch (readCode(sex, row)) {
       case "1", "1.0", "m", "male", "man" -> "male";
       case "2", "2.0", "f", "female", "woman" -> "female";
       case "o", "x", "other", "nonbinary", "non-binary" -> "other";

@@ -4,13 +4,24 @@ import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
 import java.util.Objects;
+import org.hl7.fhir.r4.model.BooleanType;
 import org.hl7.fhir.r4.model.HumanName;
+import org.hl7.fhir.r4.model.IntegerType;
 import org.hl7.fhir.r4.model.Patient;
 import org.jspecify.annotations.Nullable;
 
 /** Translates demographics and the links between patients. */
 final class PatientResources {
   private PatientResources() {}
+
+  /** An integer is the patient's birth order. */
+  private static boolean isMultipleBirth(Patient patient) {
+    return switch (patient.getMultipleBirth()) {
+      case BooleanType flag -> flag.hasValue() && flag.booleanValue();
+      case IntegerType order -> order.hasValue() && order.getValue() > 0;
+      case null, default -> false;
+    };
+  }
 
   static void translatePatient(Patient patient, Translation translation) {
     String patientId = ResourceFacts.getId(patient);
@@ -46,7 +57,9 @@ final class PatientResources {
                     patient, "MC", ".*/us-(mbi|medicare)|urn:oid:2.16.840.1.113883.4.927"),
                 findIdentifier(patient, "SS", ".*/us-ssn|urn:oid:2.16.840.1.113883.4.1"),
                 null,
-                ResourceFacts.readCounter(patient))));
+                ResourceFacts.readCounter(patient),
+                null,
+                isMultipleBirth(patient) ? true : null)));
     for (Patient.PatientLinkComponent link : patient.getLink()) {
       boolean survives = link.getType() == Patient.LinkType.REPLACES;
       if (survives || link.getType() == Patient.LinkType.REPLACEDBY) {

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class IdentitySegments {
    */
   private static final Set<String> MEMBER_ID_TYPES = Set.of("MB", "SN", "MA", "MC");
 
+  private static final Pattern LATER_BIRTH_ORDER = Pattern.compile("0*[2-8]");
   private static final int OTHER_ID_COUNT_MAX = 8;
 
   private IdentitySegments() {}
@@ -169,7 +171,14 @@ final class IdentitySegments {
                     && !Times.isPartialDate(statedAt)
                     && context.createRecordedClock().isLocal(),
                 null,
-                toNullable(patient.getText(5, 3)))));
+                toNullable(patient.getText(5, 3)),
+                isMultipleBirth(patient) ? true : null)));
+  }
+
+  /** Some senders give every patient the birth order 1 in PID-25. */
+  private static boolean isMultipleBirth(Hl7Segment patient) {
+    return patient.getText(24).equalsIgnoreCase("Y")
+        || LATER_BIRTH_ORDER.matcher(patient.getText(25)).matches();
   }
 
   /** Links pair two PID segments. Merges and changes pair each PID with the MRG that follows it. */

@@ -35,10 +35,15 @@ public final class MatchPolicy {
         && comparison.birthDate() == DateAgreement.SAME
         && comparison.sex() != Agreement.DIFFERENT
         && switch (comparison.name()) {
-          case SAME -> true;
-          case VARIANT, OTHER_FAMILY_NAME, UNKNOWN -> comparison.differentIdTypes().isEmpty();
+          case SAME, VARIANT, OTHER_FAMILY_NAME, UNKNOWN ->
+              comparison.isNameExact() || !suggestsTwin(comparison);
           case SIMILAR, DIFFERENT -> false;
         };
+  }
+
+  /** Returns whether a twin, who need not be a member, may have presented the number. */
+  private static boolean suggestsTwin(Comparison comparison) {
+    return comparison.isMultipleBirth() || !comparison.differentIdTypes().isEmpty();
   }
 
   /** Returns whether two holders of one number are more likely relatives than one person. */

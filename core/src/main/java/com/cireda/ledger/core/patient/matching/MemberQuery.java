@@ -17,7 +17,7 @@ public record MemberQuery(List<String> words, String birthDate) {
   /** A member is also indexed without a name, so that the birth date alone finds it. */
   public static List<String> listIndexKeys(Demographics demographics) {
     String date = demographics.getBirthDate();
-    var stated = new Person(PersonName.parse(demographics.getName()), date, "", List.of());
+    var stated = new Person(PersonName.parse(demographics.getName()), date, "", List.of(), false);
     var keys = new ArrayList<>(BlockingKeys.listKeys(stated));
     if (date.length() == DateAgreement.DATE_LENGTH && stated.name().listFullWords().isEmpty()) {
       keys.add(BlockingKeys.formatDatePrefix(date));

@@ -7,14 +7,20 @@ import java.util.Collection;
 import java.util.List;
 
 /** The fields that matching compares, without placeholders. */
-public record Person(PersonName name, String birthDate, String sex, List<String> strongIds) {
+public record Person(
+    PersonName name,
+    String birthDate,
+    String sex,
+    List<String> strongIds,
+    boolean isMultipleBirth) {
   public static Person of(SourcePatient patient) {
     return of(patient.getCurrent(), patient.getStrongIdsList())
-        .addMiddleName(patient.getMiddleName());
+        .addDetails(patient.getMiddleName(), patient.getMultipleBirth());
   }
 
-  public Person addMiddleName(String middleName) {
-    return new Person(name.addMiddleName(middleName), birthDate, sex, strongIds);
+  /** Adds the fields that only a source's patients have. */
+  public Person addDetails(String middleName, boolean isMultipleBirth) {
+    return new Person(name.addMiddleName(middleName), birthDate, sex, strongIds, isMultipleBirth);
   }
 
   public static Person of(Demographics stated, Collection<String> strongIds) {
@@ -23,7 +29,8 @@ public record Person(PersonName name, String birthDate, String sex, List<String>
         PersonName.parse(Placeholders.isPossibleName(known.getName()) ? "" : known.getName()),
         known.getBirthDate(),
         known.getSex(),
-        strongIds.stream().filter(id -> !Placeholders.isStrongId(id)).distinct().toList());
+        strongIds.stream().filter(id -> !Placeholders.isStrongId(id)).distinct().toList(),
+        false);
   }
 
   /** Returns whether nothing could match this person. */

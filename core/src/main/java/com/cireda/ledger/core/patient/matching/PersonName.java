@@ -62,6 +62,13 @@ public record PersonName(List<String> words, String suffix) {
     return new PersonName(List.copyOf(extended), suffix);
   }
 
+  /** Returns whether neither name has a word or a suffix that the other lacks. */
+  boolean hasSameWords(PersonName other) {
+    return words.containsAll(other.words)
+        && other.words.containsAll(words)
+        && suffix.equals(other.suffix);
+  }
+
   /** Returns whether both names end in the same word. */
   public boolean hasSameFamilyName(PersonName other) {
     return !words.isEmpty()

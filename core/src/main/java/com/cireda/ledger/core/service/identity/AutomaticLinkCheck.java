@@ -48,6 +48,7 @@ final class AutomaticLinkCheck {
             known.toBuilder()
                 .setCurrent(merged)
                 .setMiddleName(statement.mergeMiddleName(known))
+                .setMultipleBirth(known.getMultipleBirth() || statement.isMultipleBirth())
                 .clearStrongIds()
                 .addAllStrongIds(
                     PatientStatement.mergeStrongIds(
@@ -59,7 +60,12 @@ final class AutomaticLinkCheck {
     Comparison withItself = Comparison.of(before, after);
     Directory directory = snapshot.catalog().getDirectory();
     // A steward may since have edited the member.
-    return !(withItself.name() == NameAgreement.SAME && MatchPolicy.permitsLink(withItself))
+    boolean keepsEvidence =
+        withItself.name() == NameAgreement.SAME
+            && MatchPolicy.permitsLink(withItself)
+            && after.isMultipleBirth() == before.isMultipleBirth()
+            && after.strongIds().size() <= before.strongIds().size();
+    return !keepsEvidence
         && !MatchPolicy.permitsLink(
             MemberIdentity.of(directory, member, snapshot.asOf()).compareWith(after));
   }

@@ -93,6 +93,7 @@ public final class AutomaticLinks {
           && (comparison.name().isAtLeast(NameAgreement.VARIANT) || !mayBeMasked(holders, patient))
           && (comparison.name() == NameAgreement.SAME
               || !hasOtherPatient(holders, patient.getIdentifier()))
+          && (comparison.isNameExact() || !hasMultipleBirth(holders))
           && !isDistinct(identity, patient.getIdentifier())
           && !isShared(holders, identity, patient.getIdentifier())
           && !hasOtherOwner(allMemberIds, memberId, person)
@@ -117,6 +118,13 @@ public final class AutomaticLinks {
   private static boolean hasOtherPatient(StrongIdHolders holders, Identifier own) {
     return holders.getIdentifiersList().stream()
         .anyMatch(id -> id.getSourceId().equals(own.getSourceId()) && !id.equals(own));
+  }
+
+  /** Covers the patients that are linked in the same entry, and those that stay unlinked. */
+  private boolean hasMultipleBirth(StrongIdHolders holders) {
+    return holders.getIdentifiersList().stream()
+        .anyMatch(
+            id -> directory.getSourcePatients().getVersion(id, snapshot.asOf()).getMultipleBirth());
   }
 
   /** Releases before 0.4.0 stored the digests of values such as XXX-XX-1234 too. */

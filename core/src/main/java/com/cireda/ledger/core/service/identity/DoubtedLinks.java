@@ -72,7 +72,7 @@ public final class DoubtedLinks {
       addItem(
           patient,
           "evidence-" + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + snapshot.asOf()),
-          "%s was linked automatically to member '%s', by a number, name and birth date that the member no longer has; split it if it is another person, and then resolve this item"
+          "%s was linked automatically to member '%s', but the member's numbers, name, birth date or multiple birth no longer support that; split it if it is another person, and then resolve this item"
               .formatted(IdentityPlan.describeIdentifier(patient), link.getMemberId()));
       flagNumberHolders(link, Person.of(loss.patient()));
       if (change.hasIdentityChange()) {

@@ -33,7 +33,9 @@ final class LinkEvidence {
   LinkEvidence(Snapshot snapshot, CatalogChange change) {
     this.snapshot = snapshot;
     directory = snapshot.catalog().getDirectory();
+    Map<String, Member> plannedMembers = new HashMap<>();
     for (Member member : change.getMembersList()) {
+      plannedMembers.put(member.getMemberId(), member);
       Member stored = snapshot.findMember(member.getMemberId());
       if (stored != null && !removeIdentifiers(stored).equals(removeIdentifiers(member))) {
         changedMembers.put(member.getMemberId(), member);
@@ -48,11 +50,26 @@ final class LinkEvidence {
       Identifier id = patient.getIdentifier();
       changedPatients.put(id, patient);
       String holder = snapshot.getHolder(id.getSourceId(), id.getPatientId());
-      if (Keys.isMember(holder)
-          && !patient.getStrongIdsList().containsAll(getStored(id).getStrongIdsList())) {
-        changedMembers.putIfAbsent(holder, snapshot.getMember(holder));
+      String memberId = Keys.isMember(holder) ? holder : patient.getMemberId();
+      if (!memberId.isEmpty() && changesEvidence(patient, !Keys.isMember(holder))) {
+        Member stored = snapshot.findMember(memberId);
+        if (stored != null) {
+          changedMembers.putIfAbsent(memberId, plannedMembers.getOrDefault(memberId, stored));
+        }
       }
     }
+  }
+
+  /** A further number or a multiple birth can put the link of an inexact name in doubt. */
+  private boolean changesEvidence(SourcePatient patient, boolean isNewLink) {
+    if (isNewLink) {
+      // An automatic link has at least one of the member's numbers.
+      int knownIdCount = patient.getMatchedMemberId().isEmpty() ? 0 : 1;
+      return patient.getMultipleBirth() || patient.getStrongIdsCount() > knownIdCount;
+    }
+    SourcePatient stored = getStored(patient.getIdentifier());
+    return patient.getMultipleBirth() != stored.getMultipleBirth()
+        || !patient.getStrongIdsList().equals(stored.getStrongIdsList());
   }
 
   /** Only a merge or split takes an identifier away, and that raises the identity version. */
@@ -90,9 +107,12 @@ final class LinkEvidence {
       Map<String, Member> plannedMembers,
       Set<Identifier> unconfirmedIds,
       Function<Identifier, SourcePatient> getPatient) {
-    var identity =
-        MemberIdentity.of(directory, removeIdentifiers(member), plannedMembers, snapshot.asOf());
-    var strongIds = new ArrayList<>(identity.getStrongIds());
+    List<SourcePatient> patients = member.getIdentifiersList().stream().map(getPatient).toList();
+    var identity = MemberIdentity.of(directory, member, plannedMembers, patients, snapshot.asOf());
+    var strongIds =
+        new ArrayList<>(
+            MemberIdentity.of(directory, member, plannedMembers, List.of(), snapshot.asOf())
+                .getStrongIds());
     var unsupported = new ArrayList<Identifier>();
     for (Identifier id : member.getIdentifiersList()) {
       if (unconfirmedIds.contains(id)) {

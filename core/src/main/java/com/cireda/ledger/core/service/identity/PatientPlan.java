@@ -236,10 +236,13 @@ final class PatientPlan {
           Status.CONTRADICTED,
           "patient '"
               + patientId
-              + "' was linked automatically, by a number, name and birth date that this record no longer has; a steward must confirm the person or split the member");
+              + "' was linked automatically, but this record's numbers, name, birth date or multiple birth no longer support that; a steward must confirm the person or split the member");
     }
     if (!isOutdated && snapshot.getEnvironment().engineVersion() >= 4) {
       known.setMiddleName(sent.mergeMiddleName(previous));
+    }
+    if (sent.isMultipleBirth() && snapshot.getEnvironment().engineVersion() >= 4) {
+      known.setMultipleBirth(true);
     }
     if (reconciliation.hasLatestVitalStatus()
         && statement.withdrawsDeath()

@@ -57,7 +57,8 @@ public final class PatientJson {
         readStrongIds(fields),
         fields.getFlag("localTime"),
         fields.findLong("version", 0, Long.MAX_VALUE).orElse(0L),
-        fields.find("middleName", Texts::checkLabel).orElse(""));
+        fields.find("middleName", Texts::checkLabel).orElse(""),
+        fields.getFlag("multipleBirth"));
   }
 
   public static IdentityEvent readEvent(JsonFields fields) {
