@@ -1,5 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.DeviceClient;
@@ -14,6 +16,7 @@ import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.client.tablet.TabletStorage;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,6 +53,10 @@ final class FixtureClient {
 
   Instant readSystemTime() {
     return Instant.parse(admin.get("/v1/sources").required("asOf").asText());
+  }
+
+  String readMetrics() {
+    return new String(transport.execute(Request.get("/metrics", null)).decodeBody(), UTF_8);
   }
 
   void putSource(String sourceId, Source source) {
@@ -103,9 +110,13 @@ final class FixtureClient {
   }
 
   Tablet createTablet(String deviceId) {
+    return createTablet(deviceId, new MemoryTabletStorage());
+  }
+
+  Tablet createTablet(String deviceId, TabletStorage storage) {
     return new Tablet(
         new DeviceClient(transport, deviceId, tokensById.get(deviceId)),
-        new MemoryTabletStorage(),
+        storage,
         InstantSource.system());
   }
 

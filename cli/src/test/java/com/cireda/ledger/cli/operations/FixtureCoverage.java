@@ -103,17 +103,24 @@ final class FixtureCoverage {
   private static final Set<String> UNSTORED_FIELDS =
       Set.of(
           "cireda.Fact.group_prefix",
-          "cireda.Fact.filing",
           "cireda.QuarantineItem.corrects",
           "cireda.RecordInstance.base_id",
           "cireda.RecordInstance.recurring",
           "cireda.Action.was_conflict",
           "cireda.Fact.code_name",
+          "cireda.Filing.clock",
+          "cireda.Filing.delivery",
+          "cireda.Filing.earlier_reading",
+          "cireda.Filing.order",
+          "cireda.Filing.restatement_revision",
+          "cireda.InheritedActions.incomplete",
+          "cireda.Severity.UNKNOWN",
+          "cireda.UnknownRecords.Item.Reason.UNLINKED_PATIENT",
           "cireda.CatalogChange.engine_version");
 
-  /** Only a chart of at least 75,000 facts or 24 MiB has rows in these tables. */
-  private static final Set<String> FULL_CHART_TABLES =
-      Set.of("NEARLY_FULL_CHARTS", "QUARANTINED_FACTS", "QUARANTINED_FACT_DIGESTS");
+  /** Only a member with over 1 GiB of actions has such a review. */
+  private static final Set<String> OVERSIZED_NAMES =
+      Set.of("cireda.ReviewItem.Cause.INCOMPLETE_SCAN");
 
   /** A fixture's cluster is never restored from a backup. */
   private static final Set<String> RESTORE_ONLY_NAMES =
@@ -122,6 +129,7 @@ final class FixtureCoverage {
           "cireda.CatalogChange.restored_backup_time",
           "cireda.Verdict.Reason.CONFLICT_BEFORE_RESTORE",
           "cireda.ReviewItem.Cause.RESTORE",
+          "cireda.ReviewItem.Cause.SEQUENCE_REUSE",
           "cireda.ReviewItem.Cause.UNDECRYPTABLE");
 
   /** A fixture's cluster has no identity provider. */
@@ -135,10 +143,13 @@ final class FixtureCoverage {
   private static final Set<String> DEFECT_ONLY_NAMES =
       Set.of("cireda.Cause.SUSPENSION", "cireda.Verdict.Reason.MEMBER_SUSPENDED");
 
-  /** Only release 0.1.0 wrote these, so its fixture covers them. */
-  private static final Set<String> FORMAT_1_NAMES =
+  /** Only earlier releases wrote these, so their fixtures cover them. */
+  private static final Set<String> EARLIER_RELEASE_NAMES =
       Set.of(
           "LEGACY_CHARTS",
+          "RECENT_ACCESSES",
+          "cireda.RecentAccesses.device_id",
+          "cireda.RecordHolders.restatement_start_stated",
           "cireda.ActionBatch.citations",
           "cireda.ActionBatch.columns",
           "cireda.MemberSync.actions",
@@ -149,6 +160,10 @@ final class FixtureCoverage {
       Set.of(
           "cireda.ChartIndex.streamed_legacy_bytes",
           "cireda.Fact.former_reading",
+          "cireda.Slice.list_index_keys",
+          "cireda.IndexBuild.next_key",
+          "cireda.MatchProgress.earlier_member_ids",
+          "cireda.MatchProgress.earlier_patients",
           "cireda.PatientPair.is_truncated");
 
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
@@ -157,9 +172,10 @@ final class FixtureCoverage {
   List<String> listMissing() {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
-        .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
+        .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !OVERSIZED_NAMES.contains(name))
         .filter(name -> !DEFECT_ONLY_NAMES.contains(name) && !PROVIDER_ONLY_NAMES.contains(name))
-        .filter(name -> !FORMAT_1_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
+        .filter(
+            name -> !EARLIER_RELEASE_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
         .toList();
   }
 

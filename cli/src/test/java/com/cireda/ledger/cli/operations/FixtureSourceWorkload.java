@@ -41,6 +41,7 @@ final class FixtureSourceWorkload {
     sendUnsavedRows();
     sendIdentityEvents();
     reportDeaths();
+    reportListenerSessions();
     Instant beforeZoneChange = client.readSystemTime();
     changeTimeZone();
     recordReads(beforeZoneChange);
@@ -66,7 +67,34 @@ final class FixtureSourceWorkload {
 
   private void setTimeZone(String timeZone) {
     client.sendAsAdmin(
-        "PUT", SOURCE_PATH, Map.of("kind", "clinic", "mayEnroll", true, "timeZone", timeZone));
+        "PUT",
+        SOURCE_PATH,
+        Map.of(
+            "kind",
+            "clinic",
+            "mayEnroll",
+            true,
+            "timeZone",
+            timeZone,
+            "completeExports",
+            true,
+            "unterminatedFiles",
+            true,
+            "acknowledgedMllp",
+            true));
+  }
+
+  /** One session ends, and the other holds the watermark until it times out. */
+  private void reportListenerSessions() {
+    String path = SOURCE_PATH + "/listener-sessions";
+    client.sendBatch(SOURCE_ID, ObservationBatch.of(List.of(), start));
+    for (String sessionId : List.of("ended", "silent")) {
+      client.postAs(SOURCE_ID, path, Map.of("sessionId", sessionId, "drainedThrough", start));
+    }
+    client.postAs(SOURCE_ID, path, Map.of("sessionId", "ended", "ended", true));
+    client.sendBatch(SOURCE_ID, ObservationBatch.of(List.of(), start.plusSeconds(1)));
+    client.getAdmin().advanceClock(Duration.ofMinutes(6));
+    client.sendBatch(SOURCE_ID, ObservationBatch.of(List.of(), start.plusSeconds(2)));
   }
 
   /** Two results share a number, and a correction names the second. */

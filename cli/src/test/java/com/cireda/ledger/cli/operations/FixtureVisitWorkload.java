@@ -1,5 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.api.Coding;
 import com.cireda.ledger.client.api.Finding;
@@ -7,6 +9,7 @@ import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
@@ -63,6 +66,8 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
     tablet.syncWithAccess("examined", "a visit");
     recordFindings(tablet, start);
     fileConflicts(tablet);
+    readNotices(tablet);
+    relayAction();
 
     Instant end = client.readSystemTime();
     String packageId = tablet.findPackage("examined").orElseThrow().payload().packageId();
@@ -105,6 +110,25 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
       }
     }
     tablet.sync();
+  }
+
+  private static void readNotices(Tablet tablet) {
+    EmbeddedCluster.POLLING.waitUntil(
+        "the tablet has a conflict",
+        () -> tablet.sync().failure() == null && !tablet.getUnreadConflicts().isEmpty());
+    tablet.markNoticeRead(tablet.getUnreadConflicts().getFirst());
+    tablet.sync();
+  }
+
+  /** The next user of a tablet uploads a finding that the previous one left. */
+  private void relayAction() {
+    client.registerDevice("left", "examiner");
+    var storage = new MemoryTabletStorage();
+    Tablet tablet = client.createTablet("left", storage);
+    tablet.syncWithAccess("examined", "a visit");
+    tablet.recordFinding(tablet.findPackage("examined").orElseThrow().payload(), createPulse(80));
+    client.registerDevice("relaying", "successor");
+    assertThat(client.createTablet("relaying").relayActions(storage).failure()).isNull();
   }
 
   private static Finding createPulse(int value) {

@@ -54,6 +54,8 @@ final class FixtureWorkload {
   private final Instant start;
   private final FixtureFacts facts;
   private final FixtureSourceWorkload sourceWorkload;
+  private final FixtureMatchWorkload matchWorkload;
+  private final FixtureRecordWorkload recordWorkload;
   private List<MemberPackage> firstPackages;
 
   FixtureWorkload(FixtureClient client) {
@@ -62,6 +64,8 @@ final class FixtureWorkload {
     start = client.readSystemTime();
     facts = new FixtureFacts(start);
     sourceWorkload = new FixtureSourceWorkload(client, facts);
+    matchWorkload = new FixtureMatchWorkload(client, facts);
+    recordWorkload = new FixtureRecordWorkload(client, facts);
   }
 
   /** Records answers of which none depends on the time at which it is requested. */
@@ -122,10 +126,14 @@ final class FixtureWorkload {
         .forEach(path -> client.recordRead(path + "asOf=" + end));
     client.recordRead("/.well-known/jwks.json");
     sourceWorkload.writeHistory();
+    matchWorkload.writeHistory();
+    recordWorkload.writeHistory();
+    new FixtureChartWorkload(client, facts).writeHistory();
     updateAndResolveReview();
     undermineManyActions();
     exceedActionLimit();
     exceedNoticeLimit();
+    recordDecisionCounts();
   }
 
   /** The caller stops the node before recomputation has reached all of these members. */
@@ -149,6 +157,8 @@ final class FixtureWorkload {
     client.recordFacts("claims", facts.createDiabetesClaim("revised", "claim-7/line-3", 1));
     client.recordUpload("tablet", createActions(List.of(findFirstPackage("split")), "accept"));
     sourceWorkload.writeFollowUp();
+    matchWorkload.writeFollowUp();
+    recordWorkload.writeFollowUp();
   }
 
   void readFollowUp() {
@@ -157,6 +167,8 @@ final class FixtureWorkload {
     client.recordRead("/v1/members/revised/facts");
     client.recordRead("/v1/members/split/actions");
     sourceWorkload.readFollowUp();
+    matchWorkload.readFollowUp();
+    recordWorkload.readFollowUp();
   }
 
   /** Seals a chart segment and archives a member's earlier versions. */
@@ -454,6 +466,10 @@ final class FixtureWorkload {
         "the device has 500 notices",
         () -> client.sendSync("noticed", request).notices().size(),
         count -> count == 500);
+  }
+
+  private void recordDecisionCounts() {
+    client.recordRead("/v1/reports/decisions?asOf=" + client.readSystemTime());
   }
 
   /** Enrolls the member with a recommendation, which a new device accepts repeatedly. */
