@@ -189,9 +189,9 @@ class SuspensionTest {
   private void plantDefect(TestNode node) throws ReflectiveOperationException {
     Object supervisor = node.findComponent(ReplicaSupervisor.class);
     var replicas = (LocalReplicas) readField(supervisor, "replicas");
-    Object environments = replicas.getCatalog().getCatalog().getEnvironments();
+    Object rules = replicas.getCatalog().getCatalog().getEnvironments().getRuleHistory();
     Function<String, RuleBundle> compiler = text -> addDefect(RuleBundles.compile(text));
-    getField(environments, "compiler").set(environments, compiler);
+    getField(rules, "compiler").set(rules, compiler);
   }
 
   private RuleBundle addDefect(RuleBundle bundle) {
