@@ -30,4 +30,4 @@ A survivor's lists merge those of every member in its merge tree (NEW16). Copyin
 ## Actions past 1 GiB
 
 A retraction, merge or split that stops scanning now opens one `incompleteScan` review. The index of actions by time does not remove that scan, which needs them by
-cited record, so K49 stays open.
+cited record, which [summaries](bugs/K49-action-scan-in-apply.md) provide.

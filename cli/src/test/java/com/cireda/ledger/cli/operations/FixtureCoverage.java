@@ -265,6 +265,7 @@ final class FixtureCoverage {
       case RECORDS -> List.of(RecordEntryCodec.decodeEntry(value.toByteArray()));
       case EVENTS -> List.of(FlatEvent.parseMessage(value.toByteArray()));
       case ABRIDGED_EVENTS -> parseMessage(AbridgedEvent.parser(), value);
+      case ACTION_SUMMARIES -> List.of();
       case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
       case WITHDRAWALS -> parseMessage(Withdrawal.parser(), value);
       case PROFILES -> parseMessage(Member.parser(), value);

@@ -106,6 +106,7 @@ public final class SliceOutline {
             Slice.AUDIT_FIELD_NUMBER,
             Slice.CHANGE_ID_FIELD_NUMBER,
             Slice.ROW_WRITES_FIELD_NUMBER,
+            Slice.ACTION_SUMMARIES_FIELD_NUMBER,
             Slice.REPORTS_CHART_CHANGES_FIELD_NUMBER,
             Slice.FACTS_RULES_ACTIVATED_AT_FIELD_NUMBER -> {}
         default -> concernsEveryone = true;

@@ -1,9 +1,11 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.AbridgedEvent;
+import com.cireda.ledger.core.model.ActionSummary;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.SummarizedTimes;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.ActionBatches.CountedAction;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -13,17 +15,23 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Finds one member's applied actions on the versions that pass a filter. Its cost follows the syncs
- * that applied an action, not the member's other events or its versions.
+ * Finds one member's applied actions on the versions that pass a filter. It reads the newest
+ * events, and of those that {@link ActionSummaries} cover only the ones whose actions the visitor
+ * takes.
  */
 final class ActionScan {
   /** Up to this size, reading every version shows which events need no scan, usually all. */
@@ -38,24 +46,27 @@ final class ActionScan {
   private static final ScanLimit EVENT_BATCH = new ScanLimit(64, 1 << 20);
 
   interface Visitor {
-    /** If false, the newest action of a citation stands for the others of its event. */
+    /** If false, the newest action on a version stands for others by the same device. */
     boolean needsEachAction();
 
-    void visitAction(MemberEvent event, DecidedAction decided, int actionCount);
+    /** {@code eventTime} is that of the {@code newest} of the actions. */
+    void visitActions(
+        VersionId id,
+        String deviceId,
+        long eventTime,
+        int actionCount,
+        Supplier<DecidedAction> newest);
   }
 
   private final KeyValueReader reader;
   private final String memberId;
-  private final Predicate<RecommendationVersion> filter;
+  private final ActionFilter filter;
   private final Map<VersionId, Boolean> isSelectedByVersion = new HashMap<>();
   private long remainingBytes;
   private long eventBytes;
+  private MemberEvent lastRead = MemberEvent.getDefaultInstance();
 
-  ActionScan(
-      KeyValueReader reader,
-      String memberId,
-      Predicate<RecommendationVersion> filter,
-      long maxBytes) {
+  ActionScan(KeyValueReader reader, String memberId, ActionFilter filter, long maxBytes) {
     this.reader = reader;
     this.memberId = memberId;
     this.filter = filter;
@@ -68,6 +79,103 @@ final class ActionScan {
    */
   boolean visitActions(long beforeTime, Visitor visitor) {
     long earliestTime = findEarliestTime();
+    if (earliestTime >= beforeTime) {
+      return true;
+    }
+    long summarizedTime =
+        ActionSummaries.parseEndTime(
+            ActionSummaries.planLastRead(0, memberId, beforeTime).execute(reader));
+    if (!visitRange(Math.max(earliestTime, summarizedTime), beforeTime, visitor)) {
+      return false;
+    }
+    if (summarizedTime <= earliestTime) {
+      return true;
+    }
+    Set<RecordKey> records = filter.citedRecords();
+    for (ActionSummary summary :
+        records == null
+            ? ActionSummaries.scanSummaries(reader, memberId, beforeTime)
+            : ActionSummaries.scanCitingSummaries(reader, memberId, beforeTime, records)) {
+      if (summary.getEndTime() <= earliestTime) {
+        break;
+      }
+      if (remainingBytes <= 0) {
+        return false;
+      }
+      // Outside of apply, another summary may have been stored since the range was read.
+      if (summary.getEndTime() <= summarizedTime) {
+        visitSummary(summary, visitor);
+      }
+    }
+    return true;
+  }
+
+  /** Whether {@code decided} is one that a change of its version's evidence undermines. */
+  static boolean isAppliedDecision(DecidedAction decided) {
+    return decided.getVerdict().getReason() == Verdict.Reason.APPLIED
+        && !decided.getAction().hasObservation();
+  }
+
+  private void visitSummary(ActionSummary summary, Visitor visitor) {
+    remainingBytes -= summary.getSerializedSize();
+    int[] selectedIndexes =
+        IntStream.range(0, summary.getGroupsCount())
+            .filter(index -> isSelected(toVersionId(summary.getGroups(index))))
+            .toArray();
+    if (selectedIndexes.length > 0 && visitor.needsEachAction()) {
+      SummarizedTimes times = ActionSummaries.readTimes(reader, memberId, summary);
+      var eventTimes = new TreeSet<Long>();
+      for (int index : selectedIndexes) {
+        long time = 0;
+        for (long interval : times.getGroups(index).getIntervalsList()) {
+          time += interval;
+          eventTimes.add(time);
+        }
+      }
+      eventTimes.descendingSet().forEach(time -> visitEvent(readEvent(time), visitor));
+      return;
+    }
+    for (int index : selectedIndexes) {
+      ActionSummary.Group group = summary.getGroups(index);
+      VersionId id = toVersionId(group);
+      long time = group.getLastEventTime();
+      visitor.visitActions(
+          id, group.getDeviceId(), time, group.getCount(), () -> readNewestAction(id, time));
+    }
+  }
+
+  private VersionId toVersionId(ActionSummary.Group group) {
+    return new VersionId(memberId, group.getRuleId(), group.getVersion());
+  }
+
+  private DecidedAction readNewestAction(VersionId id, long eventTime) {
+    return ActionBatches.countActions(memberId, readEvent(eventTime)).reversed().stream()
+        .map(CountedAction::action)
+        .filter(decided ->
+            isAppliedDecision(decided) && VersionId.of(memberId, decided.getAction()).equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private MemberEvent readEvent(long systemTime) {
+    if (lastRead.getSystemTime() == systemTime) {
+      return lastRead;
+    }
+    byte[] key = Keys.encode(memberId, systemTime);
+    byte[] copy =
+        eventBytes < MAX_UNABRIDGED_EVENT_BYTES ? null : reader.get(Table.ABRIDGED_EVENTS, key);
+    byte[] row = copy != null ? copy : Objects.requireNonNull(reader.get(Table.EVENTS, key));
+    remainingBytes -= row.length;
+    eventBytes += row.length;
+    lastRead =
+        copy != null
+            ? Messages.parse(AbridgedEvent.parser(), copy).getEvent()
+            : FlatEvent.parseMessage(row);
+    return lastRead;
+  }
+
+  /** Visits the events of a range without its summaries. Returns false if the limit ended that. */
+  private boolean visitRange(long earliestTime, long beforeTime, Visitor visitor) {
     long endTime = beforeTime;
     while (endTime > earliestTime
         && remainingBytes > 0
@@ -128,6 +236,10 @@ final class ActionScan {
 
   /** Returns a system time that no selected version precedes. */
   private long findEarliestTime() {
+    Predicate<RecommendationVersion> predicate = filter.predicate();
+    if (predicate == null) {
+      return 0;
+    }
     long earliestTime = Long.MAX_VALUE;
     long listedBytes = 0;
     byte[] prefix = Keys.encode(memberId);
@@ -138,7 +250,8 @@ final class ActionScan {
         return 0;
       }
       RecommendationVersion version = Messages.parse(RecommendationVersion.parser(), row.value());
-      if (isSelectedByVersion.computeIfAbsent(VersionId.of(version), _ -> filter.test(version))) {
+      if (isSelectedByVersion.computeIfAbsent(
+          VersionId.of(version), _ -> predicate.test(version))) {
         earliestTime = Math.min(earliestTime, version.getSystemTime());
       }
     }
@@ -154,20 +267,32 @@ final class ActionScan {
       }
     }
     if (selected.isEmpty() || !visitor.needsEachAction()) {
-      selected.forEach(counted -> visitor.visitAction(event, counted.action(), counted.count()));
+      selected.forEach(counted -> visitAction(event, counted.action(), counted.count(), visitor));
       return;
     }
     for (DecidedAction decided : ActionBatches.unpackActions(memberId, event).reversed()) {
       if (isSelected(decided)) {
-        visitor.visitAction(event, decided, 1);
+        visitAction(event, decided, 1, visitor);
       }
     }
   }
 
+  private void visitAction(MemberEvent event, DecidedAction decided, int count, Visitor visitor) {
+    visitor.visitActions(
+        VersionId.of(memberId, decided.getAction()),
+        event.getDeviceId(),
+        event.getSystemTime(),
+        count,
+        () -> decided);
+  }
+
   private boolean isSelected(DecidedAction decided) {
-    return decided.getVerdict().getReason() == Verdict.Reason.APPLIED
-        && !decided.getAction().hasObservation()
-        && isSelectedByVersion.computeIfAbsent(
-            VersionId.of(memberId, decided.getAction()), id -> filter.test(readVersion(id)));
+    return isAppliedDecision(decided) && isSelected(VersionId.of(memberId, decided.getAction()));
+  }
+
+  private boolean isSelected(VersionId id) {
+    Predicate<RecommendationVersion> predicate = filter.predicate();
+    return predicate == null
+        || isSelectedByVersion.computeIfAbsent(id, _ -> predicate.test(readVersion(id)));
   }
 }

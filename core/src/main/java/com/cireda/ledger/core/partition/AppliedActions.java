@@ -5,8 +5,6 @@ import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.InheritedActions;
-import com.cireda.ledger.core.model.MemberEvent;
-import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -72,10 +70,7 @@ final class AppliedActions {
    * filter}.
    */
   AppliedActions addOwn(
-      KeyValueReader reader,
-      String memberId,
-      long beforeTime,
-      Predicate<RecommendationVersion> filter) {
+      KeyValueReader reader, String memberId, long beforeTime, ActionFilter filter) {
     var scan = new ActionScan(reader, memberId, filter, maxScannedBytes);
     isComplete &=
         scan.visitActions(
@@ -87,12 +82,17 @@ final class AppliedActions {
               }
 
               @Override
-              public void visitAction(MemberEvent event, DecidedAction decided, int actionCount) {
-                VersionId id = VersionId.of(memberId, decided.getAction());
-                Supplier<AppliedAction> factory = () -> joinWithVersion(scan, id, event, decided);
-                offerAction(id, event.getDeviceId(), 1, factory);
+              public void visitActions(
+                  VersionId id,
+                  String deviceId,
+                  long eventTime,
+                  int actionCount,
+                  Supplier<DecidedAction> newest) {
+                Supplier<AppliedAction> factory =
+                    () -> joinWithVersion(scan, id, deviceId, eventTime, newest.get());
+                offerAction(id, deviceId, 1, factory);
                 if (actionCount > 1) {
-                  offerAction(id, event.getDeviceId(), actionCount - 1, factory);
+                  offerAction(id, deviceId, actionCount - 1, factory);
                 }
               }
             });
@@ -181,11 +181,11 @@ final class AppliedActions {
   }
 
   private AppliedAction joinWithVersion(
-      ActionScan scan, VersionId id, MemberEvent event, DecidedAction decided) {
+      ActionScan scan, VersionId id, String deviceId, long eventTime, DecidedAction decided) {
     var action =
         AppliedAction.newBuilder()
-            .setDeviceId(event.getDeviceId())
-            .setActionTime(event.getSystemTime())
+            .setDeviceId(deviceId)
+            .setActionTime(eventTime)
             .setAction(decided)
             .setRuleId(id.ruleId());
     AppliedAction.Builder later = oldestByVersion.get(id);

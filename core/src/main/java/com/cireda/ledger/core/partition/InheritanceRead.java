@@ -40,7 +40,9 @@ public record InheritanceRead(
           reader,
           source.getHolder(),
           systemTime,
-          version -> isInherited.test(version.getSupportingList()));
+          engineVersion >= 4
+              ? ActionFilter.ALL
+              : ActionFilter.of(version -> isInherited.test(version.getSupportingList())));
     }
     actions.addInherited(
         reader,

@@ -26,6 +26,7 @@ public enum ListIndex {
   AUDIT_BY_ACTOR("u", IndexBuild.Index.AUDIT);
 
   private static final String NEWS_TAG = "!";
+  private static final String SUMMARY_REQUEST_TAG = "?";
 
   private final String tag;
   private final IndexBuild.Index build;
@@ -69,6 +70,11 @@ public enum ListIndex {
    */
   public static byte[] encodeNewsKey(long systemTime) {
     return Keys.encode(NEWS_TAG, systemTime);
+  }
+
+  /** Returns the key that asks for a summary of a member's actions, until it has been written. */
+  public static byte[] encodeSummaryRequest(byte[] memberKey) {
+    return Bytes.concat(SUMMARY_REQUEST_TAG.getBytes(UTF_8), memberKey);
   }
 
   /**

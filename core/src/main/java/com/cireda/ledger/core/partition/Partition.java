@@ -109,6 +109,9 @@ public final class Partition {
       feed.putKey(FeedKey.Kind.IDENTITY_CHANGE, slice.getChangeId());
     }
     slice.getRowWritesList().forEach(write -> applyRowWrite(write, writer));
+    slice
+        .getActionSummariesList()
+        .forEach(write -> ActionSummaries.applyWrite(write, reader, context));
     if (slice.hasAudit()) {
       AuditRecord audit = slice.getAudit().toBuilder().setSystemTime(systemTime).build();
       writer.put(Table.AUDIT, Keys.encode(systemTime), audit.toByteArray());

@@ -10,7 +10,6 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberUpdate;
-import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.Verdict;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +115,9 @@ final class ReviewCollector {
         before,
         ReviewItem.Cause.SPLIT,
         findApplied(
-            before, version -> Recommendations.isAffected(version, endedVersion, separated)));
+            before,
+            ActionFilter.of(
+                version -> Recommendations.isAffected(version, endedVersion, separated))));
   }
 
   /**
@@ -178,7 +178,9 @@ final class ReviewCollector {
         ReviewItem.Cause.RETRACTION,
         findApplied(
             before,
-            version -> isUndermined.test(version.getRuleId(), version.getSupportingList())));
+            new ActionFilter(
+                version -> isUndermined.test(version.getRuleId(), version.getSupportingList()),
+                mayLackEvidence ? null : isEquivalentByReplacedRecord.keySet())));
     Supplier<Map<RecordKey, Fact>> streamedRevisions =
         Suppliers.memoize(() ->
             UnreadEvidence.readStreamedRevisions(
@@ -290,8 +292,7 @@ final class ReviewCollector {
             .build());
   }
 
-  private AppliedActions findApplied(
-      MemberStore.Head head, Predicate<RecommendationVersion> filter) {
+  private AppliedActions findApplied(MemberStore.Head head, ActionFilter filter) {
     var actions = new AppliedActions(environment.engineVersion());
     return Recommendations.hasDecision(head.state())
         ? actions.addOwn(reader, head.member().getMemberId(), Long.MAX_VALUE, filter)

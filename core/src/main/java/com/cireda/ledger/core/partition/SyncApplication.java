@@ -254,6 +254,14 @@ final class SyncApplication {
           context.environment(),
           context.writer());
     }
+    if (!outcome.verdicts().isEmpty()
+        && ActionSummaries.isSampled(
+            sync.memberKey(), context.systemTime(), outcome.event().length)) {
+      ListIndex.putKey(
+          ListIndex.encodeSummaryRequest(sync.memberKey()),
+          context.environment(),
+          context.writer());
+    }
     AbridgedEvents.putCopy(sync, outcome.event(), outcome.previousDecisionTime(), context);
     raiseReviews(sync, outcome.verdicts());
     return outcome.event();

@@ -44,7 +44,7 @@ final class UnreadEvidence {
               reader,
               memberId,
               Long.MAX_VALUE,
-              version -> inspector.test(version.getSupportingList()));
+              ActionFilter.of(version -> inspector.test(version.getSupportingList())));
     }
     var _ =
         actions.addInherited(

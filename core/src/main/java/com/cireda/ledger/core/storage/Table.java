@@ -10,6 +10,8 @@ public enum Table {
   EVENTS(3),
   /** Member and system time to an {@code AbridgedEvent}, for the events that are mostly text. */
   ABRIDGED_EVENTS(30),
+  /** The rows that {@code ActionSummaries} encodes. */
+  ACTION_SUMMARIES(66),
   /** Member, rule and version to {@code RecommendationVersion}. */
   VERSIONS(4),
   /** Member, rule and version to {@code Withdrawal}. */

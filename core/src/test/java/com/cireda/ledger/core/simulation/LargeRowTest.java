@@ -17,6 +17,7 @@ import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.partition.InheritanceRead;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.ActionSummarizer;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
@@ -40,7 +41,6 @@ import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -264,13 +264,14 @@ class LargeRowTest {
 
   /** Reads of the partition, and its syncs that need a worker, wait for this scan. */
   @Test
-  @KnownIssue("K49")
   void scanDoesNotGrowWithTheActionsThatItOnlyCounts() {
-    syncSmallActions(0, 50_000);
-    long earlierBytes = countBytesScannedByAMerge();
-    syncSmallActions(50_000, 100_000);
+    for (int round = 0; round < 3; round++) {
+      syncSmallActions(round * 300_000L, (round + 1) * 300_000L);
+      new ActionSummarizer(gateway).summarizeMember("m0");
 
-    assertThat(countBytesScannedByAMerge()).isLessThan(earlierBytes * 3 / 2);
+      // Each round adds 1.7 MB of events. The selected actions can span two summaries.
+      assertThat(countBytesScannedByAMerge()).isLessThan(3 << 19);
+    }
   }
 
   @Test
@@ -335,6 +336,7 @@ class LargeRowTest {
             Environment.ENGINE_VERSION);
     long maxScannedBytes = 0;
     for (SimulatedNode node : cluster.getNodes()) {
+      node.getReplica(read.partition()).advanceTo(cluster.getLastPosition().index());
       var scannedBytes = new AtomicLong();
       read.execute(
           Reflection.newProxy(
@@ -342,7 +344,10 @@ class LargeRowTest {
               (_, method, arguments) -> {
                 Object result =
                     method.invoke(node.getReplica(read.partition()).getStore(), arguments);
-                scannedBytes.addAndGet(result instanceof List<?> rows ? countBytes(rows) : 0);
+                scannedBytes.addAndGet(
+                    result instanceof List<?> rows
+                        ? countBytes(rows)
+                        : result instanceof byte[] value ? value.length : 0);
                 return result;
               }));
       maxScannedBytes = Math.max(maxScannedBytes, scannedBytes.get());

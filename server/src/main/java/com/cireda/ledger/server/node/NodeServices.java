@@ -3,6 +3,7 @@ package com.cireda.ledger.server.node;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.ActionSummarizer;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.RefusalReporter;
@@ -210,6 +211,11 @@ final class NodeServices implements NodeRuntime {
         "refusals",
         Duration.ofSeconds(2),
         () -> runOnOneMember(() -> RefusalReporter.publishCounts(cluster)));
+    var summarizer = new ActionSummarizer(cluster);
+    tasks.schedulePeriodicTask(
+        "action-summaries",
+        Duration.ofSeconds(5),
+        () -> runOnOneMember(summarizer::summarizeRequestedMembers));
     var indexBuilder = new IndexBuilder(cluster);
     tasks.schedulePeriodicTask(
         "list-indexes",

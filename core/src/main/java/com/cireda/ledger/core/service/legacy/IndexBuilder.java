@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.IndexBuild.Index;
 import com.cireda.ledger.core.model.MatchProgress;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.partition.ActionSummaries;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.ListIndex;
 import com.cireda.ledger.core.service.Cluster;
@@ -221,8 +222,11 @@ public final class IndexBuilder {
     if (!FlatEvent.parseMessage(row.value()).hasActions()) {
       return List.of();
     }
-    String memberId = Keys.decodeId(Arrays.copyOf(row.key(), row.key().length - Long.BYTES));
-    return List.of(
-        ListIndex.ACTIONS_BY_MEMBER.encodeKey(memberId, ReviewIndex.decodeTime(row.key())));
+    byte[] memberKey = Arrays.copyOf(row.key(), row.key().length - Long.BYTES);
+    long time = ReviewIndex.decodeTime(row.key());
+    byte[] key = ListIndex.ACTIONS_BY_MEMBER.encodeKey(Keys.decodeId(memberKey), time);
+    return ActionSummaries.isSampled(memberKey, time, row.value().length)
+        ? List.of(key, ListIndex.encodeSummaryRequest(memberKey))
+        : List.of(key);
   }
 }

@@ -1,0 +1,23 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.timeline.RecordKey;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects actions by the version that they cite.
+ *
+ * @param predicate null selects every version without reading it
+ * @param citedRecords if not null, only a version that one of these supports passes {@code
+ *     predicate}
+ */
+record ActionFilter(
+    @Nullable Predicate<RecommendationVersion> predicate, @Nullable Set<RecordKey> citedRecords) {
+  static final ActionFilter ALL = new ActionFilter(null, null);
+
+  static ActionFilter of(Predicate<RecommendationVersion> predicate) {
+    return new ActionFilter(predicate, null);
+  }
+}
