@@ -153,13 +153,16 @@ final class PackageCheck {
     if (!reply.recalls().stream()
         .allMatch(recalled ->
             attempt.request().held().contains(recalled)
-                || (isCited(recalled, attempt.request(), reply)
+                || ((attempt.request().cited().contains(recalled)
+                        || reply.citesPackage(recalled, attempt.request()))
                     && hasChangedIdentity(recalled, reply)))) {
       findings.reportViolation(
           Violation.Kind.RECALL,
           attempt.operation() + " recalled a package that the device did not list");
     }
-    for (SyncRequest.HeldPackage held : attempt.request().held()) {
+    for (SyncRequest.HeldPackage held :
+        Stream.concat(attempt.request().held().stream(), attempt.request().cited().stream())
+            .toList()) {
       ShownState shown = packagesById.get(held.packageId());
       if (shown != null && shown.memberId().equals(held.memberId())) {
         catalog
@@ -174,17 +177,6 @@ final class PackageCheck {
       }
     }
     findings.addCount("recalls", reply.recalls().size());
-  }
-
-  /** The notices and verdicts of an incremental reply cite packages, as the request does. */
-  private static boolean isCited(
-      SyncRequest.HeldPackage recalled, SyncRequest request, SyncReply reply) {
-    SyncReply.Download download = reply.download();
-    return request.cited().contains(recalled)
-        || (download != null
-            && (download.noticePackageIds().contains(recalled.packageId())
-                || request.actions().stream()
-                    .anyMatch(action -> recalled.packageId().equals(action.packageId()))));
   }
 
   /** Only a change of identity recalls a package that is cited but not held. */

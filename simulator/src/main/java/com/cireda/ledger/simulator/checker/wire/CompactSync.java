@@ -58,7 +58,8 @@ final class CompactSync {
               wire.getHead().getPackageCount() - wire.getPackagesCount(),
               wire.getHead().hasAccess(),
               wire.getHead().getReply().getNoticesList().stream()
-                  .map(Wire.Notice::getPackageId)
+                  .map(notice ->
+                      new SyncRequest.HeldPackage(notice.getMemberId(), notice.getPackageId()))
                   .toList()));
     }
     Wire.SyncReply reply = CompactCodec.parseReply(content);

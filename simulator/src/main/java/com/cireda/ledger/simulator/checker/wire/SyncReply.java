@@ -22,13 +22,34 @@ public record SyncReply(
    *
    * @param issuedCount the packages that it sends instead of renewing them
    * @param missingCount those of them that its truncation lost
-   * @param noticePackageIds the packages that its notices cite
+   * @param noticePackages the packages that its notices cite
    */
   public record Download(
-      int issuedCount, int missingCount, boolean hasAccess, List<String> noticePackageIds) {}
+      int issuedCount,
+      int missingCount,
+      boolean hasAccess,
+      List<SyncRequest.HeldPackage> noticePackages) {}
 
   public boolean isIncremental() {
     return download != null;
+  }
+
+  /**
+   * Whether a notice or a conflict of this incremental reply to {@code request} cites {@code item}.
+   */
+  public boolean citesPackage(SyncRequest.HeldPackage item, SyncRequest request) {
+    return download != null
+        && (download.noticePackages().contains(item)
+            || request.actions().stream()
+                .anyMatch(action ->
+                    item.memberId().equals(action.memberId())
+                        && item.packageId().equals(action.packageId())
+                        && isConflict(action.sequence())));
+  }
+
+  private boolean isConflict(long sequence) {
+    return results.stream()
+        .anyMatch(result -> result.sequence() == sequence && result.outcome().equals("conflict"));
   }
 
   /** A flattened JWS. */

@@ -45,6 +45,35 @@ class SyncReplyTest {
   }
 
   @Test
+  void replyCitesOnlyThePackagesOfItsNoticesAndConflicts() {
+    var request =
+        new SyncRequest(List.of(createAction(1), createAction(2)), List.of(), null, List.of());
+    var reply =
+        new SyncReply(
+            1,
+            2L,
+            null,
+            List.of(
+                new Verdict(1, "applied", null, 1), new Verdict(2, "conflict", "superseded", 1)),
+            List.of(),
+            List.of(),
+            new SyncReply.Download(0, 0, false, List.of(new SyncRequest.HeldPackage("m", "p-3"))),
+            null);
+
+    assertThat(Stream.of("p-1", "p-2", "p-3", "p-4"))
+        .filteredOn(
+            packageId -> reply.citesPackage(new SyncRequest.HeldPackage("m", packageId), request))
+        .containsExactly("p-2", "p-3");
+    assertThat(Stream.of("p-2", "p-3"))
+        .noneMatch(packageId ->
+            reply.citesPackage(new SyncRequest.HeldPackage("other", packageId), request));
+  }
+
+  private static Action createAction(long sequence) {
+    return new Action(sequence, "m", "p-" + sequence, "m:a", 1, "accept", null, null, null, null);
+  }
+
+  @Test
   void summaryFailsIfTheHeadLacksAField() {
     assertThatThrownBy(() -> summarizePayloads(PAYLOAD.replace("\"stale\":false,", "")))
         .hasMessageContaining("stale");
