@@ -99,6 +99,15 @@ class CheckerTest {
   }
 
   @Test
+  void detectsMissingRecallOfACitedPackage() throws IOException {
+    SampleHistory.Step step = history.getStep("recall");
+    step.request = step.request.replace("'held'", "'cited'");
+    step.reply = step.reply.replace("'recalls'", "'other'");
+
+    assertThat(listViolationKinds()).contains(Violation.Kind.RECALL);
+  }
+
+  @Test
   void detectsInvalidSignature() throws IOException {
     history.getStep("download d1").hasValidSignature = false;
 
