@@ -65,3 +65,8 @@ The entry still records its packages. Omitting them would save little, since the
 
 Zones 15, 55 and 70 ms apart, four partitions, and three tablets of 20 members that synced in a loop; one run on shared CPUs. The worst wait was 0.7 s without a fault,
 1.0 s with an exception in one member's sync, and 0.9 s with one in another's append. Every sync got status 200. After a restart without the defects, both members had their advice again.
+
+## News
+
+The independent check stopped all replicas of half the partitions. For 40 s every long poll answered `false`, also after critical alerts of the other members:
+the detector read all partitions in one batch, which failed. It now keeps a position per partition, skips the halted ones, and reads them when they return.

@@ -10,9 +10,11 @@ import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -45,7 +47,10 @@ public final class NewsDetector {
 
   private final Transactions transactions;
   private final SequencedMap<String, Long> newsTimesByMember = new LinkedHashMap<>();
+  private final Map<Integer, Long> scannedTimesByPartition = new HashMap<>();
   private long scannedTime;
+
+  /** The time of the last scan that found news, which is older if its partition had halted. */
   private long lastNewsTime;
 
   public NewsDetector(Cluster cluster) {
@@ -65,14 +70,20 @@ public final class NewsDetector {
     return watch -> watch.checkedTime < snapshot.asOf() && hasNews(watch, snapshot);
   }
 
+  /** A halted partition is read once it serves again, so that it delays no other's news. */
   private void scanIndex(Snapshot snapshot) {
-    byte[] from =
-        ListIndex.encodeNewsKey(Math.max(scannedTime, snapshot.asOf() - WINDOW_MICROS) + 1);
     byte[] to = ListIndex.encodeNewsKey(snapshot.asOf() + 1);
     List<Read.Scan> scans =
         IntStream.range(0, snapshot.catalog().getPartitionCount())
-            .mapToObj(partition ->
-                new Read.Scan(partition, Table.LIST_INDEXES, from, to, ScanLimit.BATCH, false))
+            .filter(partition -> !snapshot.cluster().isHalted(partition))
+            .mapToObj(partition -> {
+              long afterTime =
+                  Math.max(
+                      scannedTimesByPartition.getOrDefault(partition, 0L),
+                      snapshot.asOf() - WINDOW_MICROS);
+              byte[] from = ListIndex.encodeNewsKey(afterTime + 1);
+              return new Read.Scan(partition, Table.LIST_INDEXES, from, to, ScanLimit.BATCH, false);
+            })
             .toList();
     Iterator<List<Row>> answers = snapshot.streamRows(scans);
     for (Read.Scan scan : scans) {
@@ -80,20 +91,19 @@ public final class NewsDetector {
       for (Row row :
           RowScanner.scanRows(
               scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read))) {
-        String memberId =
-            Keys.decodeId(Arrays.copyOfRange(row.key(), from.length, row.key().length));
+        String memberId = Keys.decodeId(Arrays.copyOfRange(row.key(), to.length, row.key().length));
         if (snapshot.catalog().getSchedule().mayHaveVisit(memberId, snapshot.asOf())) {
+          lastNewsTime = snapshot.asOf();
           addNews(
               memberId,
-              Keys.decodeNumber(
-                  Arrays.copyOfRange(row.key(), from.length - Long.BYTES, from.length)));
+              Keys.decodeNumber(Arrays.copyOfRange(row.key(), to.length - Long.BYTES, to.length)));
         }
       }
+      scannedTimesByPartition.put(scan.partition(), snapshot.asOf());
     }
   }
 
   private void addNews(String memberId, long systemTime) {
-    lastNewsTime = Math.max(lastNewsTime, systemTime);
     newsTimesByMember.putLast(memberId, systemTime);
     if (newsTimesByMember.size() > MAX_MEMBER_COUNT) {
       newsTimesByMember.pollFirstEntry();

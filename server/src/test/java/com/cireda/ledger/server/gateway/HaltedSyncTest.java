@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -102,6 +103,33 @@ class HaltedSyncTest {
   }
 
   @Test
+  void newsOfOtherPartitionsIsSignalledAndThatOfTheHaltedOneAfterItsReturn() throws Exception {
+    var haltedOnlyTablet = new TestTablet(node, halted);
+    String downloadTime = haltedOnlyTablet.sendSync("{}").getText("/systemTime");
+    halted.reportEgfr(2, 20);
+    String laterTime = tablet.sendSync("{}").getText("/systemTime");
+    haltPartition();
+
+    CompletableFuture<Boolean> delayedNews =
+        CompletableFuture.supplyAsync(() -> pollNews(haltedOnlyTablet, downloadTime));
+    served.reportEgfr(2, 20);
+    assertThat(pollNews(tablet, laterTime)).isTrue();
+
+    resumePartition();
+    assertThat(delayedNews.get()).isTrue();
+  }
+
+  private boolean pollNews(TestTablet device, String afterTime) {
+    return node.post(
+            "/v1/devices/" + device.deviceId + "/news",
+            device.token,
+            "{'after': '%s', 'waitSeconds': 20}".formatted(afterTime))
+        .json()
+        .get("news")
+        .asBoolean();
+  }
+
+  @Test
   void tabletGetsNewAdviceForOneMemberAndKeepsThePackageOfTheOther() throws Exception {
     try (var transport =
         new Transport(
@@ -126,6 +154,7 @@ class HaltedSyncTest {
         assertThat(device.findPackage(halted.memberId).orElseThrow().isOutdated()).isTrue();
         assertThat(device.countPendingActions()).isOne();
       }
+      assertThat(device.awaitNews(Duration.ofSeconds(1))).isFalse();
 
       resumePartition();
       assertThat(device.sync().results())
