@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each read to a replica of its partition: the local one if it serves, otherwise one batch
- * per remote node. It avoids the nodes that are not healthy. An attempt that fails or times out is
- * repeated on another replica; the first answer wins.
+ * per remote node. It avoids the nodes that are slow or not healthy. An attempt that fails or times
+ * out is repeated on another replica; the first answer wins.
  */
 public final class ReadRouter {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
@@ -51,6 +51,7 @@ public final class ReadRouter {
   private final Reports reports;
   private final BackgroundBudget budget;
   private final NodeMonitor monitor;
+  private final ResponderDelays delays;
   private final Map<String, Long> lateNanosByNodeId = new ConcurrentHashMap<>();
 
   public ReadRouter(
@@ -59,7 +60,9 @@ public final class ReadRouter {
       PeerTransport transport,
       Reports reports,
       BackgroundBudget budget,
-      NodeMonitor monitor) {
+      NodeMonitor monitor,
+      ResponderDelays delays) {
+    this.delays = delays;
     this.budget = budget;
     this.monitor = monitor;
     this.nodeId = nodeId;
@@ -120,15 +123,30 @@ public final class ReadRouter {
     lateNanosByNodeId.put(lateId, System.nanoTime());
   }
 
-  /** Returns the partitions by the node that a read would ask first. */
+  /**
+   * Returns the partitions by the nodes that are to push their rows. A slow node gets a second one
+   * beside it, not instead: its rows then show when it has recovered, and no sync waits for that
+   * test.
+   */
   public Map<String, BitSet> assignPartitions() {
+    delays.findSlowNodes();
     Topology topology = replicas.getTopology();
     Set<String> zoneNodeIds = topology.findZoneMembers(nodeId);
     var assigned = new HashMap<String, BitSet>();
     for (int partition = 0; partition < topology.placements().size(); partition++) {
-      String chosenId = chooseNode(topology, partition, Set.of(), zoneNodeIds, assigned.keySet());
-      if (chosenId != null) {
-        assigned.computeIfAbsent(chosenId, _ -> new BitSet()).set(partition);
+      String firstId =
+          chooseNode(topology, partition, Set.of(), zoneNodeIds, assigned.keySet(), false);
+      if (firstId == null) {
+        continue;
+      }
+      assigned.computeIfAbsent(firstId, _ -> new BitSet()).set(partition);
+      String secondId =
+          delays.getExcessNanos(firstId) == 0
+              ? null
+              : chooseNode(
+                  topology, partition, Set.of(firstId), zoneNodeIds, assigned.keySet(), true);
+      if (secondId != null) {
+        assigned.computeIfAbsent(secondId, _ -> new BitSet()).set(partition);
       }
     }
     return assigned;
@@ -136,25 +154,30 @@ public final class ReadRouter {
 
   /**
    * Prefers a serving node that is healthy and keeps up, then this node, then one in its zone, then
-   * the nearest, then one that is asked anyway.
+   * the nearest, then one that is asked anyway. With {@code avoidsSlowNodes}, a slow node counts as
+   * farther by its delay, and as outside the zone.
    */
   private @Nullable String chooseNode(
       Topology topology,
       int partition,
       Set<String> excludedIds,
       Set<String> zoneNodeIds,
-      Set<String> chosenIds) {
+      Set<String> chosenIds,
+      boolean avoidsSlowNodes) {
     String bestId = null;
     double bestScore = -1;
     for (String candidateId : topology.getPlacement(partition).listHolders()) {
+      long excessNanos = avoidsSlowNodes ? delays.getExcessNanos(candidateId) : 0;
+      long distanceRank =
+          monitor.getDistanceRank(candidateId) + excessNanos / NodeMonitor.DISTANCE_STEP_NANOS;
       double score =
           (reports.isReachable(candidateId) ? 64 : 0)
               + (reports.isServing(candidateId, partition) ? 32 : 0)
               + (monitor.getHealth(candidateId) == Health.HEALTHY ? 16 : 0)
               + (isStraggler(candidateId) || wasLate(candidateId) ? 0 : 8)
               + (candidateId.equals(nodeId) ? 4 : 0)
-              + (zoneNodeIds.contains(candidateId) ? 2 : 0)
-              + 1.0 / (1 + monitor.getDistanceRank(candidateId))
+              + (zoneNodeIds.contains(candidateId) && excessNanos == 0 ? 2 : 0)
+              + 1.0 / (1 + distanceRank)
               + ((chosenIds.contains(candidateId) ? 1 : 0)
                       + ThreadLocalRandom.current().nextDouble())
                   / 4096;
@@ -309,7 +332,8 @@ public final class ReadRouter {
                     group.partition(),
                     group.askedNodeIds(),
                     zoneNodeIds,
-                    groupsByNode.keySet())
+                    groupsByNode.keySet(),
+                    true)
                 : null;
         if (chosenId != null) {
           group.askedNodeIds().add(chosenId);

@@ -38,6 +38,7 @@ final class NodeMetrics {
     Gauge.builder("system.load.average.1m", system::getSystemLoadAverage).register(meters);
     FunctionCounter.builder("cireda.store.read.rows", runtime, _ -> Store.countReadRows())
         .register(meters);
+    Gauge.builder("cireda.slow.responders", runtime::countSlowResponders).register(meters);
     new FileDescriptorMetrics().bindTo(meters);
     FunctionCounter.builder(
             "cireda.idle.sync.records", runtime, _ -> (double) IdleSyncCounter.getRecordCount())

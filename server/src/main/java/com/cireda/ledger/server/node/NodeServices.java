@@ -33,6 +33,7 @@ import com.cireda.ledger.server.cluster.ReadRouter;
 import com.cireda.ledger.server.cluster.RemoteCheckpoints;
 import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
+import com.cireda.ledger.server.cluster.ResponderDelays;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Role;
@@ -81,6 +82,7 @@ final class NodeServices implements NodeRuntime {
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final Reports reports;
+  private final ResponderDelays responderDelays;
   private final BackgroundBudget budget = new BackgroundBudget();
   private final RulePreparation rulePreparation;
   private final Cluster cluster;
@@ -111,11 +113,14 @@ final class NodeServices implements NodeRuntime {
     var transport = resources.add(new PeerTransport(config));
     replicas = new LocalReplicas(config.partitionCount());
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
-    var router = new ReadRouter(nodeId, replicas, transport, reports, budget, log.getMonitor());
+    responderDelays = new ResponderDelays(log.getMonitor(), System::nanoTime);
+    var router =
+        new ReadRouter(
+            nodeId, replicas, transport, reports, budget, log.getMonitor(), responderDelays);
     secretFingerprint = new ClusterSecret(config.clusterSecret()).computeFingerprint();
     var writer = new LogWriter(log, replicas, secretFingerprint);
     rulePreparation = new RulePreparation(replicas, reports);
-    var syncRows = new SyncRowCollector();
+    var syncRows = new SyncRowCollector(responderDelays);
     var syncs =
         new SyncSubmitter(nodeId, writer, syncRows, router::recordLateNode, log.getMonitor());
     cluster = new NodeCluster(writer, syncs, replicas, router, rulePreparation::awaitNodes);
@@ -449,6 +454,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public long countUnreachableNodes() {
     return health.countUnreachableNodes();
+  }
+
+  @Override
+  public long countSlowResponders() {
+    return responderDelays.countSlowNodes();
   }
 
   @Override

@@ -80,6 +80,9 @@ public interface NodeRuntime {
   /** Counts the stores whose content was not compared with a peer's since they were opened. */
   long countUnscrubbedStores();
 
+  /** Counts the nodes whose rows have lately reached this gateway much later than the others'. */
+  long countSlowResponders();
+
   /** Returns the current load. Does not block. */
   BackgroundBudget getBackgroundBudget();
 

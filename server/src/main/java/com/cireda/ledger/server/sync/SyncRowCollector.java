@@ -3,6 +3,7 @@ package com.cireda.ledger.server.sync;
 import com.cireda.ledger.core.partition.RecentRows;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.SyncCommit;
+import com.cireda.ledger.server.cluster.ResponderDelays;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -23,9 +24,15 @@ public final class SyncRowCollector {
 
   private final Map<Long, PendingSync> syncsByIndex = new ConcurrentHashMap<>();
   private final Queue<PendingSync> readySyncs = new ConcurrentLinkedQueue<>();
+  private final ResponderDelays delays;
+
+  public SyncRowCollector(ResponderDelays delays) {
+    this.delays = delays;
+  }
 
   /** Completes with the rows of {@code partitionCount} partitions, or fewer once it has expired. */
-  CompletableFuture<SyncCommit> collectRows(Cluster.Commit commit, int partitionCount) {
+  public CompletableFuture<SyncCommit> collectRows(Cluster.Commit commit, int partitionCount) {
+    delays.recordCommit(commit.position().index());
     // Within compute, so that it cannot be removed as an orphan meanwhile.
     PendingSync sync =
         syncsByIndex.compute(
@@ -46,11 +53,11 @@ public final class SyncRowCollector {
   void addRows(long index, int partition, List<byte[]> rows, ByteString recentRows) {
     PendingSync sync = syncsByIndex.computeIfAbsent(index, _ -> new PendingSync());
     synchronized (sync) {
-      if (!sync.isClosed) {
-        sync.rowsByPartition.put(partition, rows);
-        if (!recentRows.isEmpty()) {
-          sync.recentRowsByPartition.put(partition, recentRows.toByteArray());
-        }
+      // Of two responders, the first one's rows count.
+      if (!sync.isClosed
+          && sync.rowsByPartition.putIfAbsent(partition, rows) == null
+          && !recentRows.isEmpty()) {
+        sync.recentRowsByPartition.put(partition, recentRows.toByteArray());
       }
     }
     if (closeIfReady(sync, false)) {
@@ -66,6 +73,9 @@ public final class SyncRowCollector {
   }
 
   public void addBatch(SyncRowBatch batch) {
+    if (!batch.getNodeId().isEmpty()) {
+      delays.recordRows(batch.getNodeId(), batch.getItems(0).getIndex());
+    }
     for (SyncRowBatch.Item item : batch.getItemsList()) {
       addRows(
           item.getIndex(),
@@ -98,7 +108,9 @@ public final class SyncRowCollector {
     Cluster.Commit commit;
     synchronized (sync) {
       commit = sync.commit;
-      if (commit == null || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) {
+      if (commit == null
+          || sync.isClosed
+          || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) {
         return false;
       }
       sync.isClosed = true;

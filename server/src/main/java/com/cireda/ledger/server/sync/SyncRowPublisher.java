@@ -74,6 +74,7 @@ public final class SyncRowPublisher implements SyncRowSink {
             .findMember(gatewayId)
             .ifPresent(gateway ->
                 transport.sendMessage(
-                    gateway.address(), PeerRequest.newBuilder().setSyncRows(batch))));
+                    gateway.address(),
+                    PeerRequest.newBuilder().setSyncRows(batch.setNodeId(nodeId)))));
   }
 }

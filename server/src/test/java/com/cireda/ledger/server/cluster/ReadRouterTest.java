@@ -74,7 +74,13 @@ class ReadRouterTest {
                   method.getName().equals("getHealth") ? Health.HEALTHY : (Object) 0L);
       var router =
           new ReadRouter(
-              "n3", createReplicas(members), transport, reports, new BackgroundBudget(), monitor);
+              "n3",
+              createReplicas(members),
+              transport,
+              reports,
+              new BackgroundBudget(),
+              monitor,
+              new ResponderDelays(monitor, () -> 0));
       List<Read> reads = List.of(new Read.Get(0, Table.CHARTS, Keys.encode("m")));
 
       var large =
@@ -91,7 +97,7 @@ class ReadRouterTest {
   }
 
   /** Returns the state of a node that has no replica itself. */
-  private static LocalReplicas createReplicas(List<Topology.Member> members)
+  static LocalReplicas createReplicas(List<Topology.Member> members)
       throws ReflectiveOperationException {
     var replicas = new LocalReplicas(1);
     Field topology = LocalReplicas.class.getDeclaredField("closedTopology");
