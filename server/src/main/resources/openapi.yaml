@@ -1689,7 +1689,7 @@ components:
     idempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Unique to a request, and the same in all its attempts. The first that is applied or refused decides the others.
+      description: Unique to a request, and the same in all its attempts. The first that is applied or refused decides the others. A resent batch of observations is instead a redelivery, with a later systemTime.
       schema: {type: string}
     prefer:
       name: Prefer
