@@ -47,11 +47,15 @@ record SortedRuns(List<Run> runs, long version, long lastSequence, long flushedA
         sequence > lastSequence ? System.nanoTime() : flushedAtNanos);
   }
 
-  /** Returns the runs that are due to be merged, or none. */
+  /**
+   * Returns the runs that are due to be merged, or none. A family's first merge takes all of them
+   * and so fills the last level. Without one, RocksDB compresses level 0 with the last level's
+   * dictionary, which LZ4 loads again for each block.
+   */
   List<Run> findDueRuns(double width) {
     return new MergePolicy(width)
         .findMerge(runs.stream().mapToLong(Run::byteCount).toArray())
-        .map(merge -> runs.subList(merge.from(), merge.to()))
+        .map(merge -> runs.getLast().level() == 0 ? runs : runs.subList(merge.from(), merge.to()))
         .orElse(List.of());
   }
 }
