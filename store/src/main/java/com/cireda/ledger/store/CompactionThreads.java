@@ -22,8 +22,11 @@ import java.util.concurrent.TimeUnit;
 final class CompactionThreads implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  /** Gives the merges that are not late a quarter of one thread's CPU time and disk bandwidth. */
-  private static final int PAUSE_FACTOR = 3;
+  /**
+   * Gives the merges that are not late half of one thread's CPU time and disk bandwidth. A node at
+   * capacity needs over a quarter, and reads pay for every run that waits.
+   */
+  private static final int PAUSE_FACTOR = 1;
 
   private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
