@@ -45,7 +45,7 @@ public record ChartDerivation(
         new ChartRecords(chart, environment.engineVersion()).iterateRecords(asOf);
     if (chart.isStreamed()) {
       return ChartSummarizer.summarizeRecords(
-          records, RecordFilter.EMPTY, environment, asOf, encoder);
+          records, List.of(), RecordFilter.EMPTY, environment, asOf, encoder);
     }
     List<RecordHistory> loaded = ImmutableList.copyOf(records);
     return summarizeRecords(loaded, RecordFilter.EMPTY, loaded.size() >= MIN_RECORD_COUNT);
@@ -97,6 +97,12 @@ public record ChartDerivation(
         checkpointSink.accept(checkpoint);
       }
     }
-    return ChartSummarizer.summarizeRecords(records, omitted, environment, asOf, encoder);
+    return ChartSummarizer.summarizeRecords(
+        records,
+        records.subList(Math.max(0, records.size() - RecentRecords.MAX_COUNT), records.size()),
+        omitted,
+        environment,
+        asOf,
+        encoder);
   }
 }

@@ -28,6 +28,8 @@ public final class ChartState {
   /** Null if the state cannot be extended. */
   private final @Nullable ByteSpan filter;
 
+  private final ByteSpan recentRecords;
+
   /** Decodes a result of {@link #getBytes}. */
   public ChartState(byte[] encoded) {
     this.encoded = encoded;
@@ -36,11 +38,17 @@ public final class ChartState {
     for (ChartSection section : SECTIONS) {
       sections.put(section, input.readBytes());
     }
+    recentRecords = input.readBytes();
     filter = input.isAtEnd() ? null : input.readBytes();
   }
 
-  static ChartState of(Validity validity, List<ByteSpan> sections, @Nullable RecordFilter filter) {
+  static ChartState of(
+      Validity validity,
+      List<ByteSpan> sections,
+      RecentRecords recent,
+      @Nullable RecordFilter filter) {
     var parts = new ArrayList<>(sections);
+    parts.add(recent.encodeEntries());
     if (filter != null) {
       parts.add(filter.getBytes());
     }
@@ -73,6 +81,10 @@ public final class ChartState {
 
   ByteSpan getSection(ChartSection section) {
     return Objects.requireNonNull(sections.get(section));
+  }
+
+  RecentRecords decodeRecentRecords() {
+    return new RecentRecords(recentRecords);
   }
 
   @Nullable RecordFilter findFilter() {

@@ -17,6 +17,7 @@ import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary.ItemEncoder;
 import com.cireda.ledger.core.view.ChartSummary.Validity;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,7 @@ public final class ChartSummarizer {
   private final @Nullable ChartState base;
   private final Map<ChartSection, SectionBuilder> builders = new EnumMap<>(ChartSection.class);
   private final Set<RecordKey> disputedKeys = new HashSet<>();
+  private final RecentRecords recent;
   private RecordFilter.@Nullable Builder filter;
   private long validUntil;
 
@@ -58,17 +60,31 @@ public final class ChartSummarizer {
     this.asOf = asOf;
     this.base = base;
     this.filter = filter.toBuilder();
+    recent = base == null ? new RecentRecords(ByteSpan.EMPTY) : base.decodeRecentRecords();
     validUntil = base == null ? Long.MAX_VALUE : base.getValidity().validUntil();
   }
 
-  /** {@code omitted} has the ids of the chart's records that {@code records} lacks. */
+  /**
+   * Derives a chart.
+   *
+   * @param latest the last of {@code records}, or none
+   * @param omitted has the ids of the chart's records that {@code records} lacks
+   */
   static ChartState summarizeRecords(
       Iterable<RecordHistory> records,
+      List<RecordHistory> latest,
       RecordFilter omitted,
       Environment environment,
       long asOf,
       ItemEncoder encoder) {
     var summarizer = new ChartSummarizer(environment, asOf, null, omitted);
+    for (RecordHistory record : latest) {
+      RecentRecords.Entry entry = RecentRecords.Entry.of(record, asOf);
+      // A checkpoint lacks the facts that its older records hide.
+      if (entry != null && !omitted.mayConcern(record.getRevisions().getFirst())) {
+        summarizer.recent.putEntry(entry);
+      }
+    }
     try {
       records.forEach(summarizer::addRecord);
     } catch (RecordTooLargeException _) {
@@ -80,7 +96,7 @@ public final class ChartSummarizer {
 
   /**
    * Returns the chart as of {@code asOf}, at a cost that follows the changed sections. Returns null
-   * if that needs facts that {@code base} lacks, as after a correction.
+   * if that needs facts that {@code base} lacks, as after an old record's correction.
    *
    * @param blocks has all that the chart gained after {@code completeAfter}, and may have others
    */
@@ -96,15 +112,41 @@ public final class ChartSummarizer {
       return null;
     }
     List<ChartBlock> added = blocks.listBlocksBetween(base.getValidity().asOf(), asOf);
-    if (filter.mayConcernAny(added)) {
+    if (Iterables.any(added, block -> block.getUnlinkedCount() > 0)) {
       return null;
     }
     var summarizer = new ChartSummarizer(environment, asOf, base, filter);
-    Timeline.ofBlocks(added, _ -> true, environment.engineVersion())
-        .getRecords()
-        .values()
-        .forEach(summarizer::addRecord);
+    for (RecordHistory record :
+        Timeline.ofBlocks(added, _ -> true, environment.engineVersion()).getRecords().values()) {
+      if (!summarizer.tryAddRevisions(record, filter)) {
+        return null;
+      }
+    }
     return summarizer.buildState(encoder);
+  }
+
+  /** {@code record} has only the revisions that follow the base, whose filter is {@code known}. */
+  private boolean tryAddRevisions(RecordHistory record, RecordFilter known) {
+    RecentRecords.Entry entry = RecentRecords.Entry.of(record, asOf);
+    if (Iterables.any(record.getRevisions(), known::mayConcern)) {
+      RecentRecords.Entry earlier = entry == null ? null : recent.findEntry(entry);
+      if (entry == null || earlier == null || known.mayCover(record.getRevisions().getFirst())) {
+        return false;
+      }
+      if (entry.revision() <= earlier.revision()) {
+        return entry.revision() < earlier.revision()
+            || entry.contentHash() == earlier.contentHash();
+      }
+      if (earlier.section() != null
+          && !getBuilder(earlier.section()).tryRemoveCandidate(earlier.recordHash())) {
+        return false;
+      }
+    }
+    if (entry != null) {
+      recent.putEntry(entry);
+    }
+    addRecord(record);
+    return true;
   }
 
   private ChartState buildState(ItemEncoder encoder) {
@@ -123,6 +165,7 @@ public final class ChartSummarizer {
     return ChartState.of(
         new Validity(asOf, validUntil, environment.rulesActivatedAt(), environment.engineVersion()),
         sections,
+        recent,
         filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT ? null : filter.build());
   }
 
@@ -222,6 +265,7 @@ public final class ChartSummarizer {
   }
 
   private SectionBuilder getBuilder(ChartSection section) {
-    return builders.computeIfAbsent(section, _ -> new SectionBuilder(getBaseSection(section)));
+    return builders.computeIfAbsent(
+        section, _ -> new SectionBuilder(getBaseSection(section), recent));
   }
 }

@@ -24,6 +24,9 @@ final class RecordFilter {
   /** Masks the hash of a retracted prefix. By itself, it says that there is one. */
   private static final int RETRACTED_MASK = 0x27d4eb2f;
 
+  /** Masks the hash of a disputed record's id. */
+  private static final int DISPUTED_MASK = 0x165667b1;
+
   private final ByteSpan encoded;
   private final IntBuffer hashes;
   private final boolean hasPrefixRetraction;
@@ -55,7 +58,24 @@ final class RecordFilter {
     return false;
   }
 
-  private boolean mayConcern(Fact fact) {
+  boolean mayConcern(Fact fact) {
+    String id = fact.getRecordId();
+    int hash = hashRecord(fact);
+    for (String disputedId : fact.getDisputedRecordIdsList()) {
+      if (containsHash(hashId(fact, disputedId))) {
+        return true;
+      }
+    }
+    return containsHash(hash)
+        || mayCover(fact)
+        || (fact.getPrefix()
+            && (id.isEmpty()
+                || !isSeparator(id.charAt(id.length() - 1))
+                || containsHash(hash ^ GROUP_MASK)));
+  }
+
+  /** Whether a prefix retraction or a dispute may apply to the record of {@code fact}. */
+  boolean mayCover(Fact fact) {
     String id = fact.getRecordId();
     long state = getSeed(fact);
     for (int index = 0; index < id.length(); index++) {
@@ -64,16 +84,7 @@ final class RecordFilter {
         return true;
       }
     }
-    for (String disputedId : fact.getDisputedRecordIdsList()) {
-      if (containsHash(hashId(fact, disputedId))) {
-        return true;
-      }
-    }
-    return containsHash(toHash(state))
-        || (fact.getPrefix()
-            && (id.isEmpty()
-                || !isSeparator(id.charAt(id.length() - 1))
-                || containsHash(toHash(state) ^ GROUP_MASK)));
+    return containsHash(toHash(state) ^ DISPUTED_MASK);
   }
 
   Builder toBuilder() {
@@ -139,6 +150,7 @@ final class RecordFilter {
         }
         for (String disputedId : fact.getDisputedRecordIdsList()) {
           addHash(hashId(fact, disputedId));
+          addHash(hashId(fact, disputedId) ^ DISPUTED_MASK);
         }
       }
     }

@@ -42,11 +42,17 @@ final class SectionBuilder {
                   : NEWEST_FIRST.compare(first, second);
 
   private final List<Candidate> candidates = new ArrayList<>();
+
+  /** The hidden candidates that a revision of a recent record can remove or reveal. */
+  private final List<Candidate> reserves = new ArrayList<>();
+
+  private final RecentRecords recent;
   private int droppedCount;
   private boolean isIncomplete;
 
   /** Continues {@code section}, which is empty, or was encoded by an extensible builder. */
-  SectionBuilder(ByteSpan section) {
+  SectionBuilder(ByteSpan section, RecentRecords recent) {
+    this.recent = recent;
     if (section.getLength() > 0) {
       ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
       isIncomplete = input.get() != 0;
@@ -79,6 +85,8 @@ final class SectionBuilder {
     candidates.add(candidate);
     if (candidates.size() == 2 * MAX_CANDIDATE_COUNT) {
       removeHidden();
+      candidates.addAll(reserves);
+      reserves.clear();
       if (candidates.size() > MAX_CANDIDATE_COUNT) {
         candidates.sort(NEWEST_FIRST);
         droppedCount += candidates.size() - MAX_CANDIDATE_COUNT;
@@ -87,9 +95,16 @@ final class SectionBuilder {
     }
   }
 
+  /** Returns false, and leaves this builder unusable, unless exactly one has {@code recordHash}. */
+  boolean tryRemoveCandidate(int recordHash) {
+    int previousCount = candidates.size();
+    candidates.removeIf(candidate -> candidate.recordHash == recordHash);
+    return candidates.size() == previousCount - 1;
+  }
+
   /** Whether the encoded section has every candidate. Call it after {@link #encodeSection}. */
   boolean isExtensible() {
-    return droppedCount == 0 && candidates.size() <= MAX_EXTENSIBLE_COUNT;
+    return droppedCount == 0 && candidates.size() + reserves.size() <= MAX_EXTENSIBLE_COUNT;
   }
 
   /** Takes every group's newest fact before any group's second. */
@@ -121,6 +136,7 @@ final class SectionBuilder {
     for (int group = 0; shownCount < totalCount && group < groups.size(); group++) {
       unshown.addAll(groups.get(group).subList(shownCounts[group], groups.get(group).size()));
     }
+    unshown.addAll(reserves);
     if (!isExtensible()) {
       unshown.clear();
     }
@@ -143,22 +159,38 @@ final class SectionBuilder {
     return ByteSpan.of(output.array());
   }
 
-  /** Keeps the newest candidates of each series, and sorts them by series. */
+  /** Keeps the newest candidates of each series, sorts them by series, and selects the reserves. */
   private void removeHidden() {
     candidates.sort(BY_SERIES);
     int keptCount = 0;
-    int seriesStart = 0;
+    // Of the current series: its candidates so far, and those of them that are not recent.
+    int rank = 0;
+    int settledRank = 0;
+    boolean isKept = true;
+    boolean isRevealable = true;
+    Candidate previous = null;
     for (int index = 0; index < candidates.size(); index++) {
       Candidate candidate = candidates.get(index);
-      Candidate first = candidates.get(seriesStart);
-      if (candidate.groupHash != first.groupHash || candidate.seriesHash != first.seriesHash) {
-        seriesStart = keptCount;
+      if (previous == null
+          || candidate.groupHash != previous.groupHash
+          || candidate.seriesHash != previous.seriesHash) {
+        rank = 0;
+        settledRank = 0;
       }
       // Simultaneous facts stay together, because nothing tells which of them is right.
-      if (keptCount - seriesStart < candidate.getRole().getShownCount()
-          || candidate.time == candidates.get(keptCount - 1).time) {
-        candidates.set(keptCount++, candidate);
+      if (previous == null || rank == 0 || candidate.time != previous.time) {
+        isKept = rank < candidate.getRole().getShownCount();
+        isRevealable = settledRank < candidate.getRole().getShownCount();
       }
+      boolean isRecent = recent.mayContain(candidate);
+      if (isKept) {
+        candidates.set(keptCount++, candidate);
+      } else if (isRevealable || isRecent) {
+        reserves.add(candidate);
+      }
+      rank++;
+      settledRank += isRecent ? 0 : 1;
+      previous = candidate;
     }
     candidates.subList(keptCount, candidates.size()).clear();
   }

@@ -81,19 +81,9 @@ class ChartHistoryTest {
         advanceClock(random.nextInt(40));
       }
 
-      ChartSummary actual = syncChart();
-
-      Snapshot snapshot = readLatest();
-      var whole =
-          new ChartDerivation(snapshot.getEnvironment(), snapshot.asOf(), ItemEncoder.PLAIN, null);
-      assertThat(actual.sections())
-          .as("step %d", step)
-          .isEqualTo(
-              snapshot
-                  .readChart("m", whole::deriveFromChart)
-                  .toSummary(ItemEncoder.PLAIN)
-                  .sections());
+      ChartSummary actual = syncAndCompareChart(step);
       if (step % 20 == 0) {
+        Snapshot snapshot = readLatest();
         new ChartModel(snapshot.getEnvironment().rules(), snapshot.asOf())
             .checkChart(
                 actual,
@@ -108,6 +98,43 @@ class ChartHistoryTest {
 
     assertThat(pathCounts.elementSet())
         .contains("cached", "extended", "checkpoint", "checkpoint and chart", "chart");
+  }
+
+  /** The facts have few concepts and times, so that revisions often hide and reveal others. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void revisionsOfRecentRecordsNeedNoRead(int seed) {
+    var random = new Random(new Random(seed).nextLong());
+    scenario.enrollMember("m");
+    long today = scenario.getTime() / FactNotation.DAY;
+    var latestFacts = new ArrayList<Fact>();
+    for (int step = 0; step < 300; step++) {
+      int index = latestFacts.size() - (random.nextInt(3) == 0 ? 0 : random.nextInt(1, 7));
+      Fact.Builder fact =
+          fillContent("r" + index, random)
+              .setValidFrom((today - random.nextInt(6)) * FactNotation.DAY);
+      if (index < 0 || index == latestFacts.size()) {
+        latestFacts.add(fact.setRecordId("r" + latestFacts.size()).setRevision(10).build());
+      } else {
+        Fact earlier = latestFacts.get(index);
+        switch (random.nextInt(4)) {
+          case 0 -> fact = earlier.toBuilder();
+          case 1 -> fact.setRevision(earlier.getRevision() - 1);
+          case 2 -> fact.setRevision(earlier.getRevision() + 1).setStatus(Fact.Status.RETRACTED);
+          default -> fact.setRevision(earlier.getRevision() + 1);
+        }
+        if (fact.getRevision() > earlier.getRevision()) {
+          latestFacts.set(index, fact.build());
+        }
+      }
+      scenario.ingestBatch("clinic", List.of(fact.build()), OptionalLong.empty());
+      if (step % 100 == 99) {
+        charts.states.clear();
+      }
+      var _ = syncAndCompareChart(step);
+    }
+    // The others follow a cleared cache, or a compaction of the chart.
+    assertThat(pathCounts.count("extended")).isGreaterThan(285);
   }
 
   @Test
@@ -168,7 +195,10 @@ class ChartHistoryTest {
           fillContent("g" + sentFacts.size() / 3 + "/r" + sentFacts.size(), random).build());
       return sentFacts.getLast();
     }
-    int window = random.nextInt(20) == 0 ? sentFacts.size() : Math.min(50, sentFacts.size());
+    int window =
+        Math.min(
+            sentFacts.size(),
+            random.nextInt(20) == 0 ? Integer.MAX_VALUE : random.nextBoolean() ? 50 : 8);
     Fact earlier = sentFacts.get(sentFacts.size() - 1 - random.nextInt(window));
     String id = earlier.getRecordId();
     Fact.Builder retraction =
@@ -223,6 +253,21 @@ class ChartHistoryTest {
 
   private Snapshot readLatest() {
     return new Transactions(gateway, null).beginRead(Principal.ROOT, OptionalLong.empty());
+  }
+
+  private ChartSummary syncAndCompareChart(int step) {
+    ChartSummary actual = syncChart();
+    Snapshot snapshot = readLatest();
+    var whole =
+        new ChartDerivation(snapshot.getEnvironment(), snapshot.asOf(), ItemEncoder.PLAIN, null);
+    assertThat(actual.sections())
+        .as("step %d", step)
+        .isEqualTo(
+            snapshot
+                .readChart("m", whole::deriveFromChart)
+                .toSummary(ItemEncoder.PLAIN)
+                .sections());
+    return actual;
   }
 
   private ChartSummary syncChart() {
