@@ -12,9 +12,12 @@ import {
 import { isReflectMessage, protoCamelCase, reflect } from "@bufbuild/protobuf/reflect";
 import * as Wire from "../../../target/protobuf/cireda/sync/v1/sync_pb";
 import type { Schemas } from "../shared/schemas";
+import { readChartItems } from "./chartColumns";
 
 /** Generated from sync.proto by `npm run build`. */
 export { Wire };
+
+const CHART_SECTION_NAMES = ["medications", "allergies", "conditions", "results", "vitals"];
 
 const KINDS = {
   accept: Wire.Action_Kind.ACCEPT,
@@ -168,20 +171,19 @@ export function convertPackage(
 }
 
 function convertChart(manifest: Wire.Manifest, flags: Wire.ChartFlags, content: Uint8Array) {
-  const sections = convertMessage<Schemas["Chart"]>(
-    Wire.ChartSchema,
-    fromBinary(Wire.ChartSchema, content),
-  );
+  const chart = fromBinary(Wire.ChartSchema, content);
+  const items = readChartItems(chart);
   return Object.fromEntries(
-    Object.entries(sections).map(([name, section], index) => [
-      name,
+    chart.sections.map(({ omittedCount, incomplete }, index) => [
+      CHART_SECTION_NAMES[index],
       {
-        ...section,
+        items: items[index]?.map((item) => convertMessage(Wire.FactSchema, item)),
+        omittedCount,
         ...convertMessage(
           Wire.StalenessSchema,
           manifest.stalenesses[Number(flags.stalenessIndexes[index])],
         ),
-        incomplete: section.incomplete || flags.incomplete,
+        incomplete: incomplete || flags.incomplete,
       },
     ]),
   );

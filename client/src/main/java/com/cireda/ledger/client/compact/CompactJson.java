@@ -26,6 +26,9 @@ public final class CompactJson {
   private static final DateTimeFormatter SYSTEM_TIME =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
 
+  private static final List<String> CHART_SECTION_NAMES =
+      List.of("medications", "allergies", "conditions", "results", "vitals");
+
   private CompactJson() {}
 
   /** Returns the JSON reply without its {@code packages}. */
@@ -89,14 +92,18 @@ public final class CompactJson {
 
   private static ObjectNode convertChart(
       Wire.Manifest manifest, Wire.ChartFlags flags, ByteString content) {
-    ObjectNode chart = convertMessage(CompactCodec.parseMessage(Wire.Chart.parser(), content));
-    int index = 0;
-    for (JsonNode node : chart) {
-      var section = (ObjectNode) node;
-      section.setAll(convertMessage(manifest.getStalenesses(flags.getStalenessIndexes(index++))));
-      if (flags.getIncomplete()) {
-        section.put("incomplete", true);
-      }
+    Wire.Chart wire = CompactCodec.parseMessage(Wire.Chart.parser(), content);
+    var items = new ChartItems(wire);
+    ObjectNode chart = NODES.objectNode();
+    for (int index = 0; index < CHART_SECTION_NAMES.size(); index++) {
+      Wire.Chart.Section header = wire.getSections(index);
+      ObjectNode section = chart.putObject(CHART_SECTION_NAMES.get(index));
+      section
+          .putArray("items")
+          .addAll(items.readItems(header).stream().map(CompactJson::convertMessage).toList());
+      section.put("omittedCount", header.getOmittedCount());
+      section.put("incomplete", header.getIncomplete() || flags.getIncomplete());
+      section.setAll(convertMessage(manifest.getStalenesses(flags.getStalenessIndexes(index))));
     }
     return chart;
   }

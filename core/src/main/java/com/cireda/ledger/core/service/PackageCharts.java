@@ -28,6 +28,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class PackageCharts {
   private final Environment environment;
   private final RenderedCharts rendered;
   private final Map<String, ChartState> heldStates = new HashMap<>();
+  private final Map<String, Integer> renderedByteCounts = new HashMap<>();
   private final Set<String> unreadIds = new LinkedHashSet<>();
   private final Map<String, List<Row>> answers = new HashMap<>();
 
@@ -60,7 +62,10 @@ public final class PackageCharts {
 
   /** Reads nothing. Call it in the order of the packages. */
   public void planChart(String memberId, ChartWatches.Changes changes) {
-    if (rendered.isHeldByDevice(memberId, validity -> isCurrent(validity, changes))) {
+    OptionalInt byteCount =
+        rendered.findRendering(memberId, validity -> isCurrent(validity, changes));
+    if (byteCount.isPresent()) {
+      renderedByteCounts.put(memberId, byteCount.getAsInt());
       return;
     }
     if (heldBytes > RenderedVersions.MAX_HELD_BYTES) {
@@ -80,7 +85,7 @@ public final class PackageCharts {
     return !unreadIds.isEmpty() || !deferredChanges.isEmpty();
   }
 
-  /** Returns null if the device holds the chart. Call it once for each planned member. */
+  /** Returns null if the renderer has the chart. Call it once for each planned member. */
   public @Nullable ChartSummary readSummary(String memberId) {
     ChartWatches.Changes changes = deferredChanges.remove(memberId);
     ChartState state =
@@ -97,6 +102,11 @@ public final class PackageCharts {
       rendered.putState(memberId, state);
     }
     return state == null ? null : state.toSummary(rendered.getEncoder());
+  }
+
+  /** {@code summary} is the result of {@link #readSummary}. */
+  int countBytes(String memberId, @Nullable ChartSummary summary) {
+    return summary == null ? renderedByteCounts.getOrDefault(memberId, 0) : summary.countBytes();
   }
 
   private boolean isCurrent(ChartSummary.Validity validity, ChartWatches.Changes changes) {

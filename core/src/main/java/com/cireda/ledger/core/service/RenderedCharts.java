@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.ChartCheckpoint;
 import com.cireda.ledger.core.summary.ChartState;
 import com.cireda.ledger.core.view.ChartSummary;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,11 @@ public interface RenderedCharts {
   }
 
   /**
-   * Returns whether the device holds a chart that passes {@code isCurrent}. It then needs no
-   * summary.
+   * Looks for a rendering that passes {@code isCurrent}, and keeps it for the reply, which then
+   * needs no summary. Returns its {@link ChartSummary#countBytes}, or zero if the device holds it.
    */
-  default boolean isHeldByDevice(String memberId, Predicate<ChartSummary.Validity> isCurrent) {
-    return false;
+  default OptionalInt findRendering(String memberId, Predicate<ChartSummary.Validity> isCurrent) {
+    return OptionalInt.empty();
   }
 
   /** Returns a state that was put, however old. */

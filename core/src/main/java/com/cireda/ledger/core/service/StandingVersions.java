@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the devices, and reads the versions that each one's next sync would carry. */
@@ -70,10 +71,10 @@ public final class StandingVersions {
    * Brings the charts of the last device up to date in {@code rendered}, if it syncs through this
    * node. A chart of another node's partition is derived only once, for its checkpoint.
    */
-  public void prepareCharts(RenderedCharts rendered) {
+  public void prepareCharts(Supplier<RenderedCharts> rendered) {
     for (String memberId : chartMemberIds) {
       long changedAt = transactions.getLocalSnapshot().cluster().watchChart(memberId).orElse(0);
-      var charts = new PackageCharts(transactions.getLocalSnapshot(), rendered);
+      var charts = new PackageCharts(transactions.getLocalSnapshot(), rendered.get());
       charts.planChart(
           memberId, new ChartWatches.Changes(changedAt, Long.MAX_VALUE, ByteSpan.EMPTY));
       if (charts.needsReads()) {

@@ -251,7 +251,8 @@ final class SyncAssembly {
         memberCharts = null; // The defect that suspended the member must not fail the others.
       }
       if (budget.tryAddPackage(
-          memberId, event.countHeadBytes() + (summary == null ? 0 : summary.countBytes()))) {
+          memberId,
+          event.countHeadBytes() + (charts == null ? 0 : charts.countBytes(memberId, summary)))) {
         PackageView view =
             assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions());
         packages.add(memberCharts == null ? view : memberCharts.addChart(view, summary));

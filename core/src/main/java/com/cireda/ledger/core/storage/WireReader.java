@@ -105,6 +105,11 @@ public final class WireReader {
     return new ByteSpan(data, offset - length, offset);
   }
 
+  public long readFixed64() {
+    offset += Long.BYTES;
+    return (long) WireWriter.LONGS.get(data, offset - Long.BYTES);
+  }
+
   public long readSignedVarint() {
     return CodedInputStream.decodeZigZag64(readVarint());
   }

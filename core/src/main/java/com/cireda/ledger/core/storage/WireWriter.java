@@ -97,6 +97,12 @@ public final class WireWriter {
     appendBytes(bytes);
   }
 
+  public void appendFixed64(long value) {
+    reserveBytes(Long.BYTES);
+    LONGS.set(data, length, value);
+    length += Long.BYTES;
+  }
+
   public void appendSignedVarint(long value) {
     appendVarint(CodedOutputStream.encodeZigZag64(value));
   }

@@ -87,6 +87,17 @@ final class Candidate {
     return new ChartSummary.Item(content, group, isDisputed);
   }
 
+  /** Copies what {@link #write} wrote, with {@code content} in place of its own. */
+  static void copyItem(ByteBuffer input, ByteSpan content, ByteBuffer output) {
+    output
+        .putShort(input.getShort())
+        .putInt(content.getLength())
+        .put(content.data(), content.start(), content.getLength());
+    ByteSpan replaced = readContent(input);
+    output.put(replaced.data(), replaced.end(), SUFFIX_BYTES);
+    input.position(input.position() + SUFFIX_BYTES);
+  }
+
   void write(int group, ByteBuffer output) {
     output
         .put((byte) group)

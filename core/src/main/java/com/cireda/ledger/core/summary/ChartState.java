@@ -9,6 +9,7 @@ import com.cireda.ledger.core.view.ChartSummary.Validity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,12 +46,12 @@ public final class ChartState {
   static ChartState of(
       Validity validity,
       List<ByteSpan> sections,
-      RecentRecords recent,
-      @Nullable RecordFilter filter) {
+      ByteSpan recentRecords,
+      @Nullable ByteSpan filter) {
     var parts = new ArrayList<>(sections);
-    parts.add(recent.encodeEntries());
+    parts.add(recentRecords);
     if (filter != null) {
-      parts.add(filter.getBytes());
+      parts.add(filter);
     }
     int maxBytes = Validity.BYTES;
     for (ByteSpan part : parts) {
@@ -77,6 +78,18 @@ public final class ChartState {
       decoded.put(section, SectionBuilder.decodeSection(getSection(section)));
     }
     return new ChartSummary(decoded, validity, encoder);
+  }
+
+  /**
+   * Returns this state with the next of {@code contents} in place of each item's, in the order of
+   * the sections. A cache that has the items in another form can so store the state without them.
+   */
+  public ChartState replaceContents(Iterator<ByteSpan> contents) {
+    var replaced = new ArrayList<ByteSpan>();
+    for (ChartSection section : SECTIONS) {
+      replaced.add(SectionBuilder.replaceContents(getSection(section), contents));
+    }
+    return of(validity, replaced, recentRecords, filter);
   }
 
   ByteSpan getSection(ChartSection section) {

@@ -165,8 +165,10 @@ public final class ChartSummarizer {
     return ChartState.of(
         new Validity(asOf, validUntil, environment.rulesActivatedAt(), environment.engineVersion()),
         sections,
-        recent,
-        filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT ? null : filter.build());
+        recent.encodeEntries(),
+        filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT
+            ? null
+            : filter.build().getBytes());
   }
 
   private void addRecord(RecordHistory record) {

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.view.ChartSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -75,6 +76,25 @@ final class SectionBuilder {
       items.add(Candidate.readItem(input));
     }
     return new ChartSummary.Section(items, omittedCount, isIncomplete);
+  }
+
+  /** Returns {@code section} with the next of {@code contents} in place of each item's. */
+  static ByteSpan replaceContents(ByteSpan section, Iterator<ByteSpan> contents) {
+    var replacements = new ArrayList<ByteSpan>();
+    int byteCount = section.getLength();
+    for (ChartSummary.Item item : decodeSection(section).items()) {
+      replacements.add(contents.next());
+      byteCount += replacements.getLast().getLength() - item.content().getLength();
+    }
+    if (replacements.isEmpty()) {
+      return section;
+    }
+    ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
+    ByteBuffer output =
+        ByteBuffer.allocate(byteCount).put(section.data(), section.start(), HEADER_BYTES);
+    input.position(section.start() + HEADER_BYTES);
+    replacements.forEach(content -> Candidate.copyItem(input, content, output));
+    return ByteSpan.of(output.put(input).array());
   }
 
   void markIncomplete() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A package's chart with the flags of the package's system time.
  *
- * @param summary null if the device holds it
+ * @param summary null if the renderer of the reply has it
  * @param hasUnlinkedPatient whether records that are probably the member's are in no section
  */
 public record ChartView(

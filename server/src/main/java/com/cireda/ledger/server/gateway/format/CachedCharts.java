@@ -47,6 +47,6 @@ public final class CachedCharts implements RenderedCharts {
 
   @Override
   public @Nullable BiConsumer<String, ChartCheckpoint> findCheckpointWriter() {
-    return checkpoints.hasSpace() ? checkpoints::addCheckpoint : null;
+    return checkpoints.findWriter();
   }
 }

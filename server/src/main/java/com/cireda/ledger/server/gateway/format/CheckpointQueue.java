@@ -6,6 +6,8 @@ import com.cireda.ledger.core.service.PackageCharts;
 import com.cireda.ledger.core.service.Proposal;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The checkpoints that syncs have made, until a background thread stores them. Thread-safe. */
 public final class CheckpointQueue {
@@ -13,12 +15,9 @@ public final class CheckpointQueue {
 
   private final Map<String, ChartCheckpoint> checkpointsByMember = new ConcurrentHashMap<>();
 
-  boolean hasSpace() {
-    return checkpointsByMember.size() < MAX_COUNT;
-  }
-
-  void addCheckpoint(String memberId, ChartCheckpoint checkpoint) {
-    checkpointsByMember.put(memberId, checkpoint);
+  /** Returns what adds a member's checkpoint, or null if the queue is full. */
+  public @Nullable BiConsumer<String, ChartCheckpoint> findWriter() {
+    return checkpointsByMember.size() < MAX_COUNT ? checkpointsByMember::put : null;
   }
 
   /** A checkpoint whose write fails is dropped, and the next derivation makes another. */

@@ -55,7 +55,8 @@ final class BundleWriter implements RenderedVersions {
     for (int index = 0; index < heldDigests.size(); index++) {
       heldIndexes.put(heldDigests.get(index), index);
     }
-    charts = cachedCharts.new Reply(digest -> findHeld(digest) != null);
+    charts =
+        cachedCharts.new Reply(heldDigests.isEmpty() ? null : digest -> findHeld(digest) != null);
   }
 
   @Override

@@ -2,155 +2,178 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.model.ChartCheckpoint;
 import com.cireda.ledger.core.service.RenderedCharts;
+import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.core.summary.ChartState;
-import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.ChartSummary.Validity;
 import com.cireda.ledger.core.view.ChartView;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.server.gateway.format.CachedCharts;
 import com.cireda.ledger.server.gateway.format.CheckpointQueue;
-import com.google.protobuf.CodedOutputStream;
+import com.google.common.collect.Iterators;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renders charts as {@link Wire.Chart}. Digests are cached apart from the charts, because a reply
- * to a device that holds a chart needs only its digest. Thread-safe.
+ * Caches charts as they are sent, so that a reply copies an unchanged one. Digests are also cached
+ * apart, because a reply to a device that holds a chart needs only its digest. Thread-safe.
  */
 final class CompactCharts {
-  /** The SHA-256 of a rendered chart, and its bytes unless the device holds them. */
+  /** The SHA-256 of a {@link Wire.Chart}, and its bytes unless the device holds them. */
   @SuppressWarnings("ArrayRecordComponent")
   record Rendering(byte[] digest, ByteSpan content) {}
 
-  /** The tag, length and group of an item, at most. */
-  private static final int ITEM_OVERHEAD_BYTES = 10;
+  /** The validity and the digest, with which the values of both caches start. */
+  private static final int HEAD_BYTES = Validity.BYTES + CompactFormat.DIGEST_BYTES;
 
-  private final CachedCharts cache;
+  private static final int CONTENT_OFFSET = HEAD_BYTES + 2 * Integer.BYTES;
 
-  /** By member, a chart's validity and digest. */
-  private final ByteCache digests;
+  /**
+   * By member: the head, {@link ChartSummary#countBytes}, the content's length, the content, and
+   * the state without its items' contents.
+   */
+  private final ByteCache entries;
 
-  CompactCharts(ByteCache states, ByteCache digests, CheckpointQueue checkpoints) {
-    cache =
-        new CachedCharts(
-            states, fact -> WireMessages.encodeFact(fact).build().toByteArray(), checkpoints);
-    this.digests = digests;
+  private final ByteCache heads;
+  private final CheckpointQueue checkpoints;
+  private volatile boolean isUsed;
+
+  CompactCharts(ByteCache entries, ByteCache heads, CheckpointQueue checkpoints) {
+    this.entries = entries;
+    this.heads = heads;
+    this.checkpoints = checkpoints;
   }
 
-  CachedCharts getCache() {
-    return cache;
+  /** Whether a sync has needed a chart in this representation. */
+  boolean isUsed() {
+    return isUsed;
   }
 
-  private static ByteSpan encodeChart(ChartSummary summary) {
-    int itemCount =
-        summary.sections().values().stream().mapToInt(section -> section.items().size()).sum();
-    var output = new WireWriter(summary.countBytes() + ITEM_OVERHEAD_BYTES * itemCount + 64);
-    summary
-        .sections()
-        .forEach((name, section) -> {
-          int start = output.beginField(getFieldNumber(name));
-          section.items().forEach(item -> writeItem(item, output));
-          output.putVarint(Wire.Chart.Section.OMITTED_COUNT_FIELD_NUMBER, section.omittedCount());
-          output.putVarint(
-              Wire.Chart.Section.INCOMPLETE_FIELD_NUMBER, section.isIncomplete() ? 1 : 0);
-          output.endField(start);
-        });
-    return output.toSpan();
+  private static Rendering renderSummary(ChartSummary summary) {
+    ByteSpan content = ChartColumns.encodeChart(summary);
+    MessageDigest digest = CompactFormat.createDigest();
+    digest.update(content.data(), content.start(), content.getLength());
+    return new Rendering(digest.digest(), content);
   }
 
-  private static void writeItem(ChartSummary.Item item, WireWriter output) {
-    output.putHeader(
-        Wire.Chart.Section.ITEMS_FIELD_NUMBER,
-        item.content().getLength()
-            + CodedOutputStream.computeUInt32Size(Wire.Fact.GROUP_FIELD_NUMBER, item.group())
-            + (item.isDisputed()
-                ? CodedOutputStream.computeBoolSize(Wire.Fact.DISPUTED_FIELD_NUMBER, true)
-                : 0));
-    output.appendBytes(item.content());
-    // The field has presence, so zero is written too.
-    output.appendVarint(Wire.Fact.GROUP_FIELD_NUMBER << 3);
-    output.appendVarint(item.group());
-    output.putVarint(Wire.Fact.DISPUTED_FIELD_NUMBER, item.isDisputed() ? 1 : 0);
+  private static byte[] getDigest(byte[] head) {
+    return Arrays.copyOfRange(head, Validity.BYTES, HEAD_BYTES);
   }
 
-  private static int getFieldNumber(ChartSection section) {
-    return switch (section) {
-      case MEDICATIONS -> Wire.Chart.MEDICATIONS_FIELD_NUMBER;
-      case ALLERGIES -> Wire.Chart.ALLERGIES_FIELD_NUMBER;
-      case CONDITIONS -> Wire.Chart.CONDITIONS_FIELD_NUMBER;
-      case RESULTS -> Wire.Chart.RESULTS_FIELD_NUMBER;
-      case VITALS -> Wire.Chart.VITALS_FIELD_NUMBER;
-    };
+  private static ByteSpan getContent(byte[] entry) {
+    int length = ByteBuffer.wrap(entry).getInt(CONTENT_OFFSET - Integer.BYTES);
+    return new ByteSpan(entry, CONTENT_OFFSET, CONTENT_OFFSET + length);
   }
 
-  /** The charts of one reply. For one thread at a time. */
+  /** The charts of one reply, at one system time. For one thread at a time. */
   final class Reply implements RenderedCharts {
-    private final Predicate<byte[]> isDigestHeld;
-    private final Map<String, byte[]> currentDigests = new HashMap<>();
+    private final @Nullable Predicate<byte[]> isDigestHeld;
+    private final Map<String, Rendering> renderings = new HashMap<>();
+    private long retainedBytes;
 
-    Reply(Predicate<byte[]> isDigestHeld) {
+    /** {@code isDigestHeld} is null if the device holds nothing. */
+    Reply(@Nullable Predicate<byte[]> isDigestHeld) {
       this.isDigestHeld = isDigestHeld;
     }
 
     @Override
-    public boolean isHeldByDevice(String memberId, Predicate<Validity> isCurrent) {
-      byte[] cached = digests.get(Keys.encode(memberId), true);
-      if (cached == null || !isCurrent.test(Validity.read(ByteBuffer.wrap(cached)))) {
-        return false;
+    public OptionalInt findRendering(String memberId, Predicate<Validity> isCurrent) {
+      byte[] key = Keys.encode(memberId);
+      byte[] head = isDigestHeld == null ? null : heads.get(key, true);
+      if (head != null
+          && isCurrent.test(Validity.read(ByteBuffer.wrap(head)))
+          && tryRetainHeld(memberId, head)) {
+        return OptionalInt.of(0);
       }
-      byte[] digest = Arrays.copyOfRange(cached, Validity.BYTES, cached.length);
-      currentDigests.put(memberId, digest);
-      return isDigestHeld.test(digest);
+      byte[] entry = entries.get(key, true);
+      if (entry == null || !isCurrent.test(Validity.read(ByteBuffer.wrap(entry)))) {
+        return OptionalInt.empty();
+      }
+      if (tryRetainHeld(memberId, entry)) {
+        heads.put(key, new ByteSpan(entry, 0, HEAD_BYTES));
+        return OptionalInt.of(0);
+      }
+      return tryRetain(memberId, entry)
+          ? OptionalInt.of(ByteBuffer.wrap(entry).getInt(HEAD_BYTES))
+          : OptionalInt.empty();
     }
 
     Rendering renderChart(String memberId, ChartView view) {
-      byte[] digest = currentDigests.get(memberId);
-      if (view.summary() == null) {
-        return new Rendering(Objects.requireNonNull(digest), ByteSpan.EMPTY);
-      }
-      ByteSpan content = encodeChart(view.summary().encodeItems(getEncoder()));
-      if (digest == null) {
-        MessageDigest hasher = CompactFormat.createDigest();
-        hasher.update(content.data(), content.start(), content.getLength());
-        digest = hasher.digest();
-        ByteBuffer entry = ByteBuffer.allocate(Validity.BYTES + digest.length);
-        digests.put(
-            Keys.encode(memberId), view.summary().validity().write(entry).put(digest).array());
-      }
-      return new Rendering(digest, content);
+      Rendering retained = renderings.get(memberId);
+      return retained != null ? retained : renderSummary(Objects.requireNonNull(view.summary()));
     }
 
     @Override
     public ChartSummary.ItemEncoder getEncoder() {
-      return cache.getEncoder();
+      return ChartColumns.ENCODER;
     }
 
     @Override
     public @Nullable ChartState findState(String memberId) {
-      return cache.findState(memberId);
+      byte[] entry = entries.get(Keys.encode(memberId), true);
+      if (entry == null) {
+        return null;
+      }
+      ByteSpan content = getContent(entry);
+      return new ChartState(Arrays.copyOfRange(entry, content.end(), entry.length))
+          .replaceContents(ChartColumns.decodeItems(content).iterator());
     }
 
     @Override
     public void putState(String memberId, ChartState state) {
-      cache.putState(memberId, state);
+      isUsed = true;
+      ChartSummary summary = state.toSummary(getEncoder());
+      Rendering rendering = renderSummary(summary);
+      int contentBytes = rendering.content().getLength();
+      byte[] remainder = state.replaceContents(Iterators.cycle(ByteSpan.EMPTY)).getBytes();
+      byte[] entry =
+          state
+              .getValidity()
+              .write(ByteBuffer.allocate(CONTENT_OFFSET + contentBytes + remainder.length))
+              .put(rendering.digest())
+              .putInt(summary.countBytes())
+              .putInt(contentBytes)
+              .put(rendering.content().data(), rendering.content().start(), contentBytes)
+              .put(remainder)
+              .array();
+      byte[] key = Keys.encode(memberId);
+      entries.put(key, entry);
+      heads.put(key, new ByteSpan(entry, 0, HEAD_BYTES));
+      var _ = tryRetain(memberId, entry);
     }
 
     @Override
     public @Nullable BiConsumer<String, ChartCheckpoint> findCheckpointWriter() {
-      return cache.findCheckpointWriter();
+      return checkpoints.findWriter();
+    }
+
+    private boolean tryRetainHeld(String memberId, byte[] head) {
+      byte[] digest = getDigest(head);
+      if (isDigestHeld == null || !isDigestHeld.test(digest)) {
+        return false;
+      }
+      renderings.put(memberId, new Rendering(digest, ByteSpan.EMPTY));
+      return true;
+    }
+
+    private boolean tryRetain(String memberId, byte[] entry) {
+      if (retainedBytes > RenderedVersions.MAX_HELD_BYTES) {
+        return false;
+      }
+      retainedBytes += entry.length;
+      renderings.put(memberId, new Rendering(getDigest(entry), getContent(entry)));
+      return true;
     }
   }
 }

@@ -7,7 +7,6 @@ import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
-import com.cireda.ledger.server.gateway.format.CachedCharts;
 import com.cireda.ledger.server.gateway.format.CheckpointQueue;
 import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
@@ -127,11 +126,11 @@ public final class VersionCache {
         var _ = generation.json().addVersion(version);
       }
     }
-    for (CachedCharts charts :
-        List.of(generation.compactCharts().getCache(), generation.jsonCharts().getCache())) {
-      if (charts.isUsed()) {
-        source.prepareCharts(charts);
-      }
+    if (generation.compactCharts().isUsed()) {
+      source.prepareCharts(() -> generation.compactCharts().new Reply(null));
+    }
+    if (generation.jsonCharts().getCache().isUsed()) {
+      source.prepareCharts(generation.jsonCharts()::getCache);
     }
     return true;
   }

@@ -15,6 +15,8 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.UnknownRecords;
+import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.ChartSummary;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
@@ -61,6 +63,30 @@ class CompactReplyTest {
             .as("%s in round %d", state, round)
             .isEqualTo(renderJson(reply, versions));
       }
+    }
+  }
+
+  /** A cached chart is extended from its columns. */
+  @Test
+  void aChartsColumnsGiveBackItsItems() {
+    var random = new Random(2);
+    for (int round = 0; round < 50; round++) {
+      List<Fact> facts =
+          Stream.generate(() -> createFact(random)).limit(random.nextInt(1, 25)).toList();
+      ChartSummary summary =
+          SampleReplies.createReply(facts)
+              .packages()
+              .getFirst()
+              .chart()
+              .summary()
+              .encodeItems(ChartColumns.ENCODER);
+
+      assertThat(ChartColumns.decodeItems(ChartColumns.encodeChart(summary)))
+          .hasSameSizeAs(facts)
+          .isEqualTo(
+              summary.sections().get(ChartSection.RESULTS).items().stream()
+                  .map(ChartSummary.Item::content)
+                  .toList());
     }
   }
 

@@ -1,0 +1,249 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.storage.WireWriter;
+import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.protocol.Wire.Chart.Flag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Converts between a chart's items and the columns of a {@link Wire.Chart}. */
+final class ChartColumns {
+  static final ChartSummary.ItemEncoder ENCODER = ChartColumns::encodeItem;
+
+  private static final int VALUE_FLAGS =
+      Flag.HAS_VALID_FROM_TIME_VALUE | Flag.HAS_VALUE_NUMBER_VALUE;
+
+  /** A fact, split like the columns. The last two components are zero unless they are flagged. */
+  private record Item(
+      ByteSpan origin,
+      ByteSpan subject,
+      ByteSpan recordId,
+      int flags,
+      long systemTime,
+      long validFromTime,
+      long valueBits) {
+    static Item decode(ByteSpan content) {
+      var input = new WireReader(content);
+      return new Item(
+          input.readBytes(),
+          input.readBytes(),
+          input.readBytes(),
+          (int) input.readVarint(),
+          input.readVarint(),
+          input.readSignedVarint(),
+          input.readFixed64());
+    }
+
+    void writeTo(WireWriter output) {
+      output.appendDelimited(origin);
+      output.appendDelimited(subject);
+      output.appendDelimited(recordId);
+      output.appendVarint(flags);
+      output.appendVarint(systemTime);
+      output.appendSignedVarint(validFromTime);
+      output.appendFixed64(valueBits);
+    }
+
+    boolean hasFlag(int flag) {
+      return (flags & flag) != 0;
+    }
+  }
+
+  private ChartColumns() {}
+
+  /** Generated code takes several times as long, and this runs for each change of a chart. */
+  static ByteSpan encodeChart(ChartSummary summary) {
+    Map<ChartSection, ChartSummary.Section> sections = summary.encodeItems(ENCODER).sections();
+    var output = new WireWriter(summary.countBytes() + 64);
+    var items = new ArrayList<Item>(64);
+    var flags = new WireWriter(128);
+    for (ChartSection name : ChartSection.values()) {
+      ChartSummary.Section section = Objects.requireNonNull(sections.get(name));
+      writeHeader(section, output);
+      int group = 0;
+      for (ChartSummary.Item item : section.items()) {
+        int groupFlag = item.group() == group ? 0 : Flag.NEXT_GROUP_VALUE;
+        group += groupFlag == 0 ? 0 : 1;
+        checkArgument(item.group() == group, "group %s is not consecutive", item.group());
+        items.add(Item.decode(item.content()));
+        flags.appendVarint(
+            items.getLast().flags() | groupFlag | (item.isDisputed() ? Flag.DISPUTED_VALUE : 0));
+      }
+    }
+    var origins = new Dictionary<ByteSpan>();
+    var subjects = new Dictionary<ByteSpan>();
+    var systemTimes = new Dictionary<Long>();
+    for (Item item : items) {
+      origins.addValue(item.origin());
+      subjects.addValue(item.subject());
+      systemTimes.addValue(item.systemTime());
+    }
+    origins.values.forEach(origin -> output.putBytes(Wire.Chart.ORIGINS_FIELD_NUMBER, origin));
+    subjects.values.forEach(subject -> output.putBytes(Wire.Chart.SUBJECTS_FIELD_NUMBER, subject));
+    writeDeltas(Wire.Chart.SYSTEM_TIME_DELTAS_FIELD_NUMBER, systemTimes.values, 1, output);
+    output.putBytes(Wire.Chart.FLAGS_FIELD_NUMBER, flags.toSpan());
+    output.putBytes(Wire.Chart.ORIGIN_INDEXES_FIELD_NUMBER, origins.indexes.toSpan());
+    output.putBytes(Wire.Chart.SUBJECT_INDEXES_FIELD_NUMBER, subjects.indexes.toSpan());
+    output.putBytes(Wire.Chart.SYSTEM_TIME_INDEXES_FIELD_NUMBER, systemTimes.indexes.toSpan());
+    writeUnsharedColumns(items, output);
+    return output.toSpan();
+  }
+
+  /** Returns the contents of the items that {@link #encodeChart} encoded, in their order. */
+  static List<ByteSpan> decodeItems(ByteSpan encoded) {
+    var columns = new Columns(encoded);
+    var output = new WireWriter(3 * encoded.getLength());
+    var contents = new ArrayList<ByteSpan>(columns.recordIds.size());
+    long time = 0;
+    for (ByteSpan recordId : columns.recordIds) {
+      int flags = columns.readNext(Wire.Chart.FLAGS_FIELD_NUMBER) & VALUE_FLAGS;
+      boolean hasTime = (flags & Flag.HAS_VALID_FROM_TIME_VALUE) != 0;
+      if (hasTime) {
+        time +=
+            columns.readers[Wire.Chart.VALID_FROM_DELTAS_FIELD_NUMBER].readSignedVarint()
+                * columns.unitMicros;
+      }
+      int start = output.getLength();
+      new Item(
+              columns.origins.get(columns.readNext(Wire.Chart.ORIGIN_INDEXES_FIELD_NUMBER)),
+              columns.subjects.get(columns.readNext(Wire.Chart.SUBJECT_INDEXES_FIELD_NUMBER)),
+              recordId,
+              flags,
+              columns.systemTimes.get(
+                  columns.readNext(Wire.Chart.SYSTEM_TIME_INDEXES_FIELD_NUMBER)),
+              hasTime ? time : 0,
+              (flags & Flag.HAS_VALUE_NUMBER_VALUE) == 0
+                  ? 0
+                  : columns.readers[Wire.Chart.VALUE_NUMBERS_FIELD_NUMBER].readFixed64())
+          .writeTo(output);
+      contents.add(new ByteSpan(output.toSpan().data(), start, output.getLength()));
+    }
+    return contents;
+  }
+
+  private static byte[] encodeItem(Fact fact) {
+    Wire.Fact.Builder subject = WireMessages.encodeFact(fact);
+    Wire.Fact.Builder origin =
+        Wire.Fact.newBuilder()
+            .setSourceId(subject.getSourceId())
+            .setPatientId(subject.getPatientId())
+            .setRevision(subject.getRevision());
+    WireMessages.setIfPositive(subject.getTypeValue(), origin::setTypeValue);
+    WireMessages.setIfNotEmpty(subject.getSystem(), origin::setSystem);
+    int flags =
+        (subject.hasValidFromTime() ? Flag.HAS_VALID_FROM_TIME_VALUE : 0)
+            | (subject.hasValueNumber() ? Flag.HAS_VALUE_NUMBER_VALUE : 0);
+    long validFromTime = subject.getValidFromTime();
+    double value = subject.getValueNumber();
+    subject.clearSourceId().clearPatientId().clearRevision().clearType().clearSystem();
+    subject.clearRecordId().clearSystemTime().clearValidFromTime().clearValueNumber();
+    var output = new WireWriter(128);
+    new Item(
+            ByteSpan.of(origin.build().toByteArray()),
+            ByteSpan.of(subject.build().toByteArray()),
+            ByteSpan.ofText(fact.getRecordId()),
+            flags,
+            fact.getSystemTime(),
+            validFromTime,
+            Double.doubleToRawLongBits(value))
+        .writeTo(output);
+    return output.toByteArray();
+  }
+
+  private static void writeHeader(ChartSummary.Section section, WireWriter output) {
+    int start = output.beginField(Wire.Chart.SECTIONS_FIELD_NUMBER);
+    output.putVarint(Wire.Chart.Section.ITEM_COUNT_FIELD_NUMBER, section.items().size());
+    output.putVarint(Wire.Chart.Section.OMITTED_COUNT_FIELD_NUMBER, section.omittedCount());
+    output.putVarint(Wire.Chart.Section.INCOMPLETE_FIELD_NUMBER, section.isIncomplete() ? 1 : 0);
+    output.endField(start);
+  }
+
+  private static void writeUnsharedColumns(List<Item> items, WireWriter output) {
+    var times = new ArrayList<Long>(items.size());
+    var values = new WireWriter(Long.BYTES * items.size());
+    int unitMicros = 1_000_000;
+    for (Item item : items) {
+      output.putBytes(Wire.Chart.RECORD_IDS_FIELD_NUMBER, item.recordId());
+      if (item.hasFlag(Flag.HAS_VALID_FROM_TIME_VALUE)) {
+        times.add(item.validFromTime());
+        while (item.validFromTime() % unitMicros != 0) {
+          unitMicros /= 1000;
+        }
+      }
+      if (item.hasFlag(Flag.HAS_VALUE_NUMBER_VALUE)) {
+        values.appendFixed64(item.valueBits());
+      }
+    }
+    writeDeltas(Wire.Chart.VALID_FROM_DELTAS_FIELD_NUMBER, times, unitMicros, output);
+    output.putVarint(Wire.Chart.UNIT_MICROS_FIELD_NUMBER, unitMicros);
+    output.putBytes(Wire.Chart.VALUE_NUMBERS_FIELD_NUMBER, values.toSpan());
+  }
+
+  private static void writeDeltas(
+      int fieldNumber, List<Long> times, int unitMicros, WireWriter output) {
+    int start = output.beginField(fieldNumber);
+    long previous = 0;
+    for (long time : times) {
+      output.appendSignedVarint((time - previous) / unitMicros);
+      previous = time;
+    }
+    output.endField(start);
+  }
+
+  /** The distinct values of a column, and each item's index into them. */
+  private static final class Dictionary<T> {
+    final List<T> values = new ArrayList<>(32);
+    final WireWriter indexes = new WireWriter(128);
+
+    /** A chart has at most 500 items, and equal values are mostly adjacent. */
+    void addValue(T value) {
+      int index = values.lastIndexOf(value);
+      indexes.appendVarint(index < 0 ? values.size() : index);
+      if (index < 0) {
+        values.add(value);
+      }
+    }
+  }
+
+  /** The fields of an encoded chart, which has each packed one exactly once. */
+  private static final class Columns {
+    final List<ByteSpan> origins = new ArrayList<>();
+    final List<ByteSpan> subjects = new ArrayList<>(32);
+    final List<ByteSpan> recordIds = new ArrayList<>(64);
+    final List<Long> systemTimes = new ArrayList<>();
+
+    /** By field number. */
+    final WireReader[] readers = new WireReader[Wire.Chart.VALUE_NUMBERS_FIELD_NUMBER + 1];
+
+    long unitMicros;
+
+    Columns(ByteSpan encoded) {
+      for (var fields = new WireReader(encoded); fields.nextField(); ) {
+        switch (fields.getFieldNumber()) {
+          case Wire.Chart.ORIGINS_FIELD_NUMBER -> origins.add(fields.getBytes());
+          case Wire.Chart.SUBJECTS_FIELD_NUMBER -> subjects.add(fields.getBytes());
+          case Wire.Chart.RECORD_IDS_FIELD_NUMBER -> recordIds.add(fields.getBytes());
+          case Wire.Chart.UNIT_MICROS_FIELD_NUMBER -> unitMicros = fields.getVarint();
+          default -> readers[fields.getFieldNumber()] = new WireReader(fields.getBytes());
+        }
+      }
+      WireReader deltas = readers[Wire.Chart.SYSTEM_TIME_DELTAS_FIELD_NUMBER];
+      for (long time = 0; !deltas.isAtEnd(); systemTimes.add(time)) {
+        time += deltas.readSignedVarint();
+      }
+    }
+
+    int readNext(int fieldNumber) {
+      return (int) readers[fieldNumber].readVarint();
+    }
+  }
+}
