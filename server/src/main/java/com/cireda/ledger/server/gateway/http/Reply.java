@@ -25,6 +25,9 @@ public record Reply(int status, Map<String, String> headers, Body body) {
    */
   public interface IncrementalBody extends Body {}
 
+  /** An incremental body that a worker thread renders, so it can be compressed more slowly. */
+  public interface LargeDownloadBody extends IncrementalBody {}
+
   /** Stands for the reply of a long poll. */
   record DeferredBody(CompletableFuture<Reply> reply) implements Body {
     @Override

@@ -49,7 +49,7 @@ final class ReplyEncoder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
-      if (workspace.plain.size() > MAX_POOLED_BYTES || !idleWorkspaces.offer(workspace)) {
+      if (!workspace.isReusable || !idleWorkspaces.offer(workspace)) {
         workspace.zstd.close();
       }
     }
@@ -61,10 +61,14 @@ final class ReplyEncoder {
     final ByteBuffer plainBlock = ByteBuffer.allocateDirect(INCREMENTAL_BLOCK_BYTES);
     final ByteBuffer compressedBlock = ByteBuffer.allocateDirect(INCREMENTAL_BLOCK_BYTES);
     byte[] compressed = new byte[0];
+    boolean isReusable;
 
     Encoded encodeReply(Reply reply, ContentCoding accepted) throws IOException {
+      isReusable = false;
       plain.reset();
       reply.body().writeTo(plain);
+      boolean isLargeDownload =
+          plain.size() > (reply.body() instanceof Reply.LargeDownloadBody ? INCREMENTAL_BLOCK_BYTES : MAX_POOLED_BYTES);
       boolean isIncremental = reply.body() instanceof Reply.IncrementalBody;
       ContentCoding coding =
           plain.size() < (isIncremental ? MIN_INCREMENTAL_COMPRESSED_BYTES : MIN_COMPRESSED_BYTES)
@@ -74,11 +78,12 @@ final class ReplyEncoder {
           switch (coding) {
             case ZSTD ->
                 isIncremental && plain.size() > FIRST_BLOCK_BYTES
-                    ? compressZstdBlocks()
+                    ? compressZstdBlocks(isLargeDownload)
                     : compressZstd();
             case GZIP -> compressGzip();
             case IDENTITY -> plain.toByteArray();
           };
+      isReusable = !isLargeDownload;
       return new Encoded(reply, coding, body);
     }
 
@@ -92,8 +97,8 @@ final class ReplyEncoder {
       return Arrays.copyOf(compressed, length);
     }
 
-    private byte[] compressZstdBlocks() {
-      if (plain.size() > MAX_POOLED_BYTES) {
+    private byte[] compressZstdBlocks(boolean isLargeDownload) {
+      if (isLargeDownload) {
         // This workspace is not used again.
         zstd.setLevel(LARGE_DOWNLOAD_LEVEL).setMinMatch(0);
       }

@@ -103,11 +103,14 @@ public final class IncrementalSync {
               ? CompletableFuture.completedFuture(reply)
               : CompletableFuture.supplyAsync(() -> finishSync(reply), workers);
         })
-        .thenApply(reply ->
-            Reply.ofBody(
-                    CompactFormat.MEDIA_TYPE,
-                    (Reply.IncrementalBody) output -> writeReply(reply, output))
-                .withStatus(reply.complete() ? 200 : 202));
+        .thenApply(reply -> Reply.ofBody(CompactFormat.MEDIA_TYPE, createBody(reply)).withStatus(reply.complete() ? 200 : 202));
+  }
+
+  /** The renewed packages count, so that a resumed download is compressed like its first part. */
+  private Reply.IncrementalBody createBody(SyncReply reply) {
+    return reply.packages().size() > SyncCodec.MAX_EVENT_LOOP_PACKAGE_COUNT
+        ? (Reply.LargeDownloadBody) output -> writeReply(reply, output)
+        : output -> writeReply(reply, output);
   }
 
   private SyncReply finishSync(SyncReply first) {
