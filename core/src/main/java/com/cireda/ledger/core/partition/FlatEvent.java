@@ -74,6 +74,17 @@ public record FlatEvent(
     return isFlat(row) ? of(row).toMessage() : Messages.parse(MemberEvent.parser(), row);
   }
 
+  /** As {@link #parseMessage}, but may omit the state and the package. */
+  public static MemberEvent parseActions(byte[] row) {
+    if (!isFlat(row)) {
+      return parseMessage(row);
+    }
+    FlatEvent event = of(row);
+    return new FlatEvent(
+            event.systemTime, event.deviceId, NO_PACKAGE, ByteSpan.EMPTY, null, event.tail)
+        .toMessage();
+  }
+
   public static @Nullable MemberEvent parseFirst(List<Row> rows) {
     return rows.isEmpty() ? null : parseMessage(rows.getFirst().value());
   }

@@ -22,8 +22,10 @@ public record FeedEvent(
     ACTION_UNDERMINED,
     REVIEW_RESOLVED;
 
+    private final String apiName = name().toLowerCase(Locale.ROOT).replace('_', '.');
+
     public String formatName() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '.');
+      return apiName;
     }
   }
 
@@ -40,8 +42,8 @@ public record FeedEvent(
   /** The end of a recommendation. */
   public record Withdrawn(VersionId id, Withdrawal withdrawal) implements Content {}
 
-  /** {@code appliedVersion} is the version that has an applied decision, and otherwise zero. */
-  public record Decided(ActionView action, int appliedVersion) implements Content {}
+  /** {@code version} is the one that has an applied decision, and otherwise the cited one. */
+  public record Decided(ActionView action, VersionId version) implements Content {}
 
   /** An action whose review was opened, updated or resolved. */
   public record Reviewed(ReviewView review) implements Content {}

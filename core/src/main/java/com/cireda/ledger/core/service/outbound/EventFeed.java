@@ -159,11 +159,23 @@ public final class EventFeed {
             : null);
   }
 
+  private static int countBytes(Action action) {
+    boolean hasText =
+        !action.getNote().isEmpty()
+            || !action.getOverrideReason().isEmpty()
+            || !action.getInvalidCause().isEmpty()
+            || action.getExtraFieldsCount() > 0
+            || action.hasObservation();
+    return hasText
+        ? action.getSerializedSize()
+        : action.getPackageId().length() + action.getRecommendationId().length();
+  }
+
   /** Counts the parts that can be large. */
   private static int countBytes(FeedEvent event) {
     return switch (event.content()) {
       case FeedEvent.Changed(IdentityChange change) -> change.getSerializedSize();
-      case FeedEvent.Decided decided -> decided.action().action().getSerializedSize();
+      case FeedEvent.Decided decided -> countBytes(decided.action().action());
       case FeedEvent.Reviewed(ReviewView review) ->
           review.action().action().getSerializedSize()
               + (review.resolution() == null ? 0 : review.resolution().getSerializedSize());

@@ -3,9 +3,6 @@ package com.cireda.ledger.core.service.outbound;
 import com.cireda.ledger.core.model.Decision;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.IdentityChange;
-import com.cireda.ledger.core.model.MemberEvent;
-import com.cireda.ledger.core.model.MemberState;
-import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
@@ -13,8 +10,11 @@ import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.FlatRecommendation;
+import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.ReviewRows;
+import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.ActionAuthors;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.StoredReview;
@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the events of the feed's rows from the history that they name. */
 record FeedRows(Snapshot snapshot) {
@@ -137,7 +138,7 @@ record FeedRows(Snapshot snapshot) {
                   : new FeedEvent.Withdrawn(
                       key.toVersionId(), Messages.parse(Withdrawal.parser(), stored.get())));
       case SYNC ->
-          readActions(Messages.parse(DeviceSync.parser(), stored.get()))
+          readActions(key.id(), Messages.parse(DeviceSync.parser(), stored.get()))
               .forEach(decided ->
                   visitor.visitEvent(
                       getType(decided.action().verdict()),
@@ -173,37 +174,42 @@ record FeedRows(Snapshot snapshot) {
         type, action.getMemberId(), new FeedEvent.Reviewed(review.withAction(action)));
   }
 
-  private List<FeedEvent.Decided> readActions(DeviceSync sync) {
+  private List<FeedEvent.Decided> readActions(String deviceId, DeviceSync sync) {
     Iterator<List<Row>> answers =
         snapshot.streamRows(
             sync.getActionMemberIdsList().stream()
                 .map(memberId -> snapshot.planEventRead(memberId, sync.getSystemTime()))
                 .toList());
     var actions = new ArrayList<FeedEvent.Decided>();
+    var authors = new ActionAuthors(snapshot, snapshot.getAssignments(deviceId));
     for (String memberId : sync.getActionMemberIdsList()) {
-      MemberEvent event = FlatEvent.parseMessage(answers.next().getFirst().value());
-      snapshot
-          .listActions(memberId, event)
-          .forEach(action ->
-              actions.add(
-                  new FeedEvent.Decided(action, findAppliedVersion(action, event.getState()))));
+      byte[] row = answers.next().getFirst().value();
+      FlatState state = FlatEvent.of(row).state();
+      for (ActionView action : ActionView.listAll(memberId, FlatEvent.parseActions(row))) {
+        actions.add(
+            new FeedEvent.Decided(authors.addClinician(action), findVersion(action, state)));
+      }
     }
     actions.sort(Comparator.comparingLong(decided -> decided.action().action().getSequence()));
     return actions;
   }
 
   /** A decision can apply to a later version than it cites, if the device's findings made that. */
-  private static int findAppliedVersion(ActionView action, MemberState state) {
-    if (getType(action.verdict()) != FeedEvent.Type.ACTION_APPLIED
-        || action.action().hasObservation()) {
-      return 0;
+  private static VersionId findVersion(ActionView action, @Nullable FlatState state) {
+    VersionId cited = action.getCitedVersionId();
+    if (state != null
+        && action.verdict().getReasonValue() == Verdict.Reason.APPLIED_VALUE
+        && !action.action().hasObservation()) {
+      for (FlatRecommendation after : state.recommendations()) {
+        if (after.version() > cited.version()
+            && after.decision() != null
+            && after.decision().systemTime() == action.systemTime()
+            && after.ruleId().equals(cited.ruleId())) {
+          return new VersionId(cited.memberId(), cited.ruleId(), after.version());
+        }
+      }
     }
-    RecommendationState after =
-        state.getRecommendations(
-            Recommendations.findIndex(state, action.getCitedVersionId().ruleId()));
-    return after.getDecision().getSystemTime() == action.systemTime()
-        ? after.getVersion()
-        : action.action().getRecommendationVersion();
+    return cited;
   }
 
   private static FeedEvent.Type getType(Verdict verdict) {

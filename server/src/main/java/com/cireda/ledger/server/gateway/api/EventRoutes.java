@@ -67,7 +67,12 @@ public final class EventRoutes {
     return Reply.ofJson(json -> {
       json.putSystemTime("asOf", page.asOf());
       json.putObjects(
-          "events", page.items(), (_, item) -> EventJson.writeEvent(json, item, query.sourceId()));
+          "events",
+          page.items(),
+          (_, item) -> {
+            EventJson.writeEvent(json, item, query.sourceId());
+            json.offerOutput();
+          });
       json.put("cursor", page.cursor().format());
       if (page.hasMore()) {
         json.put(

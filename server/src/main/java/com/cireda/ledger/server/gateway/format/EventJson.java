@@ -57,8 +57,8 @@ public final class EventJson {
         writeVersionId(json, id);
         json.putEnums("withdrawalCauses", withdrawal.getCausesList());
       }
-      case FeedEvent.Decided(ActionView action, int appliedVersion) ->
-          writeAction(json, action, appliedVersion);
+      case FeedEvent.Decided(ActionView action, VersionId version) ->
+          writeAction(json, action, version);
       case FeedEvent.Reviewed(ReviewView review) -> writeReview(json, review);
     }
     RecommendationVersion accepted = item.accepted();
@@ -73,7 +73,7 @@ public final class EventJson {
   }
 
   private static void writeReview(JsonWriter json, ReviewView review) throws IOException {
-    writeAction(json, review.action(), 0);
+    writeAction(json, review.action(), review.action().getCitedVersionId());
     json.put("reviewId", review.reviewId());
     json.put("cause", review.cause());
     if (review.omittedCount() > 0) {
@@ -84,14 +84,10 @@ public final class EventJson {
     }
   }
 
-  private static void writeAction(JsonWriter json, ActionView action, int appliedVersion)
+  private static void writeAction(JsonWriter json, ActionView action, VersionId version)
       throws IOException {
-    VersionId cited = action.getCitedVersionId();
-    if (!cited.ruleId().isEmpty()) {
-      writeVersionId(
-          json,
-          new VersionId(
-              cited.memberId(), cited.ruleId(), Math.max(cited.version(), appliedVersion)));
+    if (!version.ruleId().isEmpty()) {
+      writeVersionId(json, version);
     }
     json.put("actionId", formatActionId(action));
     json.put("deviceId", action.deviceId());

@@ -26,6 +26,9 @@ final class ReplyEncoder {
   /** About one TLS record, once it is compressed. */
   private static final int INCREMENTAL_BLOCK_BYTES = 32 << 10;
 
+  /** A body that offers its bytes is compressed in parts that fit the CPU's cache. */
+  private static final int MIN_DRAINED_BYTES = 64 << 10;
+
   private static final int MAX_POOLED_BYTES = 1 << 20;
 
   /**
@@ -62,13 +65,25 @@ final class ReplyEncoder {
     final ByteBuffer compressedBlock = ByteBuffer.allocateDirect(INCREMENTAL_BLOCK_BYTES);
     byte[] compressed = new byte[0];
     boolean isReusable;
+    boolean hasDrained;
 
     Encoded encodeReply(Reply reply, ContentCoding accepted) throws IOException {
       isReusable = false;
       plain.reset();
+      var drained = new OutputBuffer(0);
+      plain.setDrain(accepted == ContentCoding.ZSTD ? () -> drainPlain(drained) : null);
       reply.body().writeTo(plain);
+      if (hasDrained) {
+        compressBlock(0, plain.size(), EndDirective.END, drained);
+        hasDrained = false;
+        isReusable = plain.getArray().length <= 2 * MAX_POOLED_BYTES;
+        return new Encoded(reply, accepted, drained.toByteArray());
+      }
       boolean isLargeDownload =
-          plain.size() > (reply.body() instanceof Reply.LargeDownloadBody ? INCREMENTAL_BLOCK_BYTES : MAX_POOLED_BYTES);
+          plain.size()
+              > (reply.body() instanceof Reply.LargeDownloadBody
+                  ? INCREMENTAL_BLOCK_BYTES
+                  : MAX_POOLED_BYTES);
       boolean isIncremental = reply.body() instanceof Reply.IncrementalBody;
       ContentCoding coding =
           plain.size() < (isIncremental ? MIN_INCREMENTAL_COMPRESSED_BYTES : MIN_COMPRESSED_BYTES)
@@ -107,18 +122,42 @@ final class ReplyEncoder {
         length =
             Math.min(
                 offset == 0 ? FIRST_BLOCK_BYTES : INCREMENTAL_BLOCK_BYTES, plain.size() - offset);
-        plainBlock.clear().put(plain.getArray(), offset, length).flip();
-        EndDirective directive =
-            offset + length == plain.size() ? EndDirective.END : EndDirective.FLUSH;
-        for (boolean isFlushed = false; !isFlushed; ) {
-          isFlushed =
-              zstd.compressDirectByteBufferStream(compressedBlock.clear(), plainBlock, directive);
+        compressBlock(
+            offset,
+            length,
+            offset + length == plain.size() ? EndDirective.END : EndDirective.FLUSH,
+            output);
+      }
+      return output.toByteArray();
+    }
+
+    private void drainPlain(OutputBuffer output) {
+      if (plain.size() >= MIN_DRAINED_BYTES) {
+        compressBlock(0, plain.size(), EndDirective.CONTINUE, output);
+        plain.reset();
+        hasDrained = true;
+      }
+    }
+
+    /** Adds a range of {@link #plain} to the current frame. */
+    private void compressBlock(
+        int offset, int length, EndDirective directive, OutputBuffer output) {
+      int start = offset;
+      do {
+        int end = Math.min(start + plainBlock.capacity(), offset + length);
+        plainBlock.clear().put(plain.getArray(), start, end - start).flip();
+        EndDirective partDirective = end == offset + length ? directive : EndDirective.CONTINUE;
+        for (boolean isDone = false; !isDone; ) {
+          boolean isFlushed =
+              zstd.compressDirectByteBufferStream(
+                  compressedBlock.clear(), plainBlock, partDirective);
+          isDone = partDirective == EndDirective.CONTINUE ? !plainBlock.hasRemaining() : isFlushed;
           byte[] block = new byte[compressedBlock.flip().remaining()];
           compressedBlock.get(block);
           output.writeBytes(block);
         }
-      }
-      return output.toByteArray();
+        start = end;
+      } while (start < offset + length);
     }
 
     private byte[] compressGzip() throws IOException {

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.json;
 import com.ethlo.time.ITU;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonWriter {
   private static final double MAX_EXACT_INTEGER = 1L << 53;
+
+  private static final int MAX_CACHED_NAME_LENGTH = 32;
+
+  /**
+   * By hash, the first field name with it. Threads may race, because the elements are immutable.
+   */
+  private static final @Nullable EncodedName[] ENCODED_NAMES = new EncodedName[4096];
+
+  /** {@code bytes} include the quotes and the colon. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record EncodedName(String name, byte[] bytes) {}
 
   /** Writes some fields of the current object. */
   public interface Fields {
@@ -59,6 +71,13 @@ public final class JsonWriter {
     if (escapedOutput != null) {
       escapedOutput.writeEscaped(output.getArray(), escapedThrough, output.size() - escapedThrough);
     }
+  }
+
+  /**
+   * Lets the reply's encoder compress the text so far, so that a large one needs no large array.
+   */
+  public void offerOutput() {
+    output.offerBytes();
   }
 
   /** Appends rendered fields to the current object, which must already have a field. */
@@ -238,8 +257,19 @@ public final class JsonWriter {
 
   private void writeName(String name) throws IOException {
     writeComma();
+    int slot = name.hashCode() & (ENCODED_NAMES.length - 1);
+    EncodedName cached = ENCODED_NAMES[slot];
+    if (cached != null && cached.name().equals(name)) {
+      output.appendBytes(cached.bytes(), 0, cached.bytes().length);
+      return;
+    }
+    int start = output.size();
     writeString(name);
     output.appendAscii(':');
+    if (cached == null && name.length() <= MAX_CACHED_NAME_LENGTH) {
+      ENCODED_NAMES[slot] =
+          new EncodedName(name, Arrays.copyOfRange(output.getArray(), start, output.size()));
+    }
   }
 
   private void writeString(String value) throws IOException {

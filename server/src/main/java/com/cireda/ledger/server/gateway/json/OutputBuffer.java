@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A growable buffer whose content can be signed or compressed without a copy. */
 public final class OutputBuffer extends ByteArrayOutputStream {
@@ -20,8 +21,27 @@ public final class OutputBuffer extends ByteArrayOutputStream {
           .map(b -> b == '"' || b == '\\' ? (2 << 16) | (b << 8) | '\\' : (1 << 16) | b)
           .toArray();
 
+  /** By byte: 0 for printable ASCII that needs no escape, otherwise 1. */
+  private static final int[] NEEDS_ESCAPE =
+      IntStream.range(0, 256)
+          .map(b -> b < ' ' || b > '~' || b == '"' || b == '\\' ? 1 : 0)
+          .toArray();
+
+  private @Nullable Runnable drain;
+
   public OutputBuffer(int initialCapacity) {
     super(initialCapacity);
+  }
+
+  /** Sets what may consume and reset this buffer whenever its writer offers the bytes so far. */
+  public void setDrain(@Nullable Runnable drain) {
+    this.drain = drain;
+  }
+
+  void offerBytes() {
+    if (drain != null) {
+      drain.run();
+    }
   }
 
   /** Returns the backing array, whose first {@link #size()} bytes are valid. */
@@ -78,12 +98,14 @@ public final class OutputBuffer extends ByteArrayOutputStream {
     reserveBytes(length + 2);
     byte[] target = buf;
     int start = count + 1;
+    int unsafeBits = 0;
     for (int index = 0; index < length; index++) {
       char next = text.charAt(index);
-      if (next < ' ' || next > '~' || next == '"' || next == '\\') {
-        return false;
-      }
+      unsafeBits |= NEEDS_ESCAPE[next & 0xff] | next >>> 8;
       target[start + index] = (byte) next;
+    }
+    if (unsafeBits != 0) {
+      return false;
     }
     target[start - 1] = '"';
     target[start + length] = '"';

@@ -103,7 +103,9 @@ public final class IncrementalSync {
               ? CompletableFuture.completedFuture(reply)
               : CompletableFuture.supplyAsync(() -> finishSync(reply), workers);
         })
-        .thenApply(reply -> Reply.ofBody(CompactFormat.MEDIA_TYPE, createBody(reply)).withStatus(reply.complete() ? 200 : 202));
+        .thenApply(reply ->
+            Reply.ofBody(CompactFormat.MEDIA_TYPE, createBody(reply))
+                .withStatus(reply.complete() ? 200 : 202));
   }
 
   /** The renewed packages count, so that a resumed download is compressed like its first part. */
