@@ -57,7 +57,10 @@ The review proposed to expire or move all of these. Only the visits matter, and 
 The filter is now built again daily, because it only ever gained members. Other callers do not wait; they seek.
 
 The first visit write after a restart took 2.3 s of process CPU time after one day, 2.0 s after 30 days, and 1.9 s for eight at once; one run, at a load average of 46 to 92.
-On 0.3.0, in other runs, it took 0.5 s after one day and 2.2 to 3.0 s after 30. The growth is gone; the higher cost on day one is not explained.
+On 0.3.0, in other runs, it took 0.5 s after one day and 2.2 to 3.0 s after 30. A second run gave 1.7 s and 3.7 s, and failed the script's limit.
+
+The cost was the 16,000 seeks, all in the first caller. A lookup now reads eight clinicians and answers "maybe" until the filter is complete, so the total work is about the same.
+The first write then took 0.7 s of process CPU time after one day, 0.5 s after 30 days, and 0.9 s for eight at once; one run, at a load average above 100.
 
 ## A large split
 

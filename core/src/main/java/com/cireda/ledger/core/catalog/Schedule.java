@@ -215,7 +215,7 @@ public final class Schedule {
     return rowCount;
   }
 
-  /** Reads the store only once a day, and has false positives. */
+  /** Reads the store only while its filter is built, and has false positives. */
   public boolean mayHaveVisit(String memberId, long asOf) {
     return visitedMembers.mayHaveVisit(memberId, asOf);
   }

@@ -15,16 +15,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Bloom filter of the members that have a current or future visit, which saves most lookups a
- * seek. Once a day, one caller builds it again, and skips each clinician's past visits.
- * Thread-safe.
+ * seek. After a start and once a day, lookups build it again, each for a few clinicians, whose past
+ * visits they skip. Thread-safe.
  */
 final class VisitedMemberFilter {
   private static final int BIT_COUNT = 1 << 24;
   private static final long LIFETIME_MICROS = TimeUnit.DAYS.toMicros(1);
+  private static final int CLINICIANS_PER_LOOKUP = 8;
+
+  /** An unfinished filter, which has the clinicians before {@code nextKey}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Load(long asOf, BitSet bits, byte[] nextKey) {}
 
   private final VersionedTable<Visit> visitsByClinician;
 
   private final AtomicBoolean isLoading = new AtomicBoolean();
+
+  /** Guarded by {@code isLoading}. */
+  private @Nullable Load load;
+
   private BitSet bits = new BitSet();
 
   /** Those added since the last load started, of which the latest may be unpublished. */
@@ -42,10 +51,11 @@ final class VisitedMemberFilter {
   }
 
   boolean mayHaveVisit(String memberId, long asOf) {
-    if ((loadedAsOf == Long.MAX_VALUE || asOf - loadedAsOf > LIFETIME_MICROS)
-        && isLoading.compareAndSet(false, true)) {
+    if (isOutdated(asOf) && isLoading.compareAndSet(false, true)) {
       try {
-        loadMembers(asOf);
+        if (isOutdated(asOf)) {
+          advanceLoad(asOf);
+        }
       } finally {
         isLoading.set(false);
       }
@@ -55,19 +65,36 @@ final class VisitedMemberFilter {
     }
   }
 
-  private void loadMembers(long asOf) {
-    BitSet loaded;
-    synchronized (this) {
-      loaded = addedBits;
-      addedBits = new BitSet();
-    }
+  private boolean isOutdated(long asOf) {
+    return loadedAsOf == Long.MAX_VALUE || asOf - loadedAsOf > LIFETIME_MICROS;
+  }
 
-    for (byte[] prefix = findClinicianKey(Keys.FIRST);
-        prefix != null;
-        prefix = findClinicianKey(Keys.getPrefixEnd(prefix))) {
+  private void advanceLoad(long asOf) {
+    Load current = load;
+    if (current == null) {
+      synchronized (this) {
+        current = new Load(asOf, addedBits, Keys.FIRST);
+        addedBits = new BitSet();
+      }
+      load = current;
+    }
+    BitSet loaded = current.bits();
+    byte[] from = current.nextKey();
+    for (int count = 0; count < CLINICIANS_PER_LOOKUP; count++) {
+      byte[] prefix = findClinicianKey(from);
+      if (prefix == null) {
+        synchronized (this) {
+          loaded.or(addedBits);
+          bits = loaded;
+          loadedAsOf = current.asOf();
+        }
+        load = null;
+        return;
+      }
+      from = Keys.getPrefixEnd(prefix);
       for (Row row :
           visitsByClinician.scanRows(
-              Keys.append(prefix, asOf - Schedule.LOOK_BACK_MICROS), Keys.getPrefixEnd(prefix))) {
+              Keys.append(prefix, current.asOf() - Schedule.LOOK_BACK_MICROS), from)) {
         visitsByClinician
             .streamVersions(row.key(), row.value(), Long.MAX_VALUE)
             .map(version -> version.value())
@@ -75,11 +102,7 @@ final class VisitedMemberFilter {
             .forEach(visit -> loaded.set(findBit(visit.getMemberId())));
       }
     }
-    synchronized (this) {
-      loaded.or(addedBits);
-      bits = loaded;
-      loadedAsOf = asOf;
-    }
+    load = new Load(current.asOf(), loaded, from);
   }
 
   /** Returns the encoded id of the first clinician with a row at or after {@code from}. */

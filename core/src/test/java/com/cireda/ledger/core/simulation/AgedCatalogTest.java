@@ -43,6 +43,30 @@ class AgedCatalogTest {
   }
 
   @Test
+  void noLookupBuildsTheWholeFilterOrMissesAVisitThatArrivesMeanwhile() {
+    applyVisits(
+        openCatalog(NOW - 1),
+        NOW,
+        IntStream.range(0, 1000)
+            .mapToObj(index -> createVisit(index).toBuilder().setClinicianId("c" + index).build())
+            .toList());
+    Catalog restarted = openCatalog(NOW);
+    Schedule schedule = restarted.getSchedule();
+
+    for (int index = 0; index < 1000; index++) {
+      if (index == 50) {
+        applyVisits(
+            restarted, NOW + 1, List.of(createVisit(2000).toBuilder().setClinicianId("a").build()));
+      }
+      readRowCount = 0;
+      assertThat(schedule.mayHaveVisit("m" + (999 - index), NOW + 1)).isTrue();
+      assertThat(readRowCount).isLessThan(50);
+    }
+    assertThat(schedule.mayHaveVisit("m2000", NOW + 1)).isTrue();
+    assertThat(schedule.mayHaveVisit("m2001", NOW + 1)).isFalse();
+  }
+
+  @Test
   void theFilterDropsPastVisitsButEarlierReadsFindThem() {
     Catalog catalog = openCatalog(NOW - 1);
     Schedule schedule = catalog.getSchedule();
