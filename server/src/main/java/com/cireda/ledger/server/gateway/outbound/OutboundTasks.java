@@ -40,6 +40,9 @@ public final class OutboundTasks implements AutoCloseable {
   /** Limits a maintenance task to 1% of a thread while the node is busy. */
   private static final int BUSY_REST_FACTOR = 100;
 
+  /** A new leader has the backlog of an election or a restart, and its first steps cost most. */
+  private static final Duration BUSY_LEADER_DELAY = Duration.ofSeconds(30);
+
   private record RunningSender(Future<?> task, Gauge lag) {}
 
   private final NodeRuntime runtime;
@@ -50,8 +53,9 @@ public final class OutboundTasks implements AutoCloseable {
       Executors.newScheduledThreadPool(4, PreemptibleThreads.createLongSliceFactory("outbound-"));
   private final ExecutorService senderThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, RunningSender> sendersById = new HashMap<>();
-  private final ProcessLoad followerLoad = new ProcessLoad();
+  private final ProcessLoad measurementLoad = new ProcessLoad();
   private volatile boolean isLeader;
+  private volatile long leadershipStartNanos;
   private volatile double undeliveredSeconds = Double.NaN;
   private long stepCount;
   private boolean wasLeader;
@@ -110,13 +114,23 @@ public final class OutboundTasks implements AutoCloseable {
       stepCount = 0;
       undeliveredSeconds = Double.NaN;
     }
+    if (wasLeader && stepCount == 0 && isNewLeader() && !measurementLoad.wasQuiet()) {
+      return;
+    }
     if (stepCount++ % SLOW_INTERVAL.toSeconds() == 0
-        && (wasLeader || (followerLoad.wasQuiet() && runtime.isReady()))) {
+        && (wasLeader || (measurementLoad.wasQuiet() && runtime.isReady()))) {
       undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
     }
   }
 
+  private boolean isNewLeader() {
+    return System.nanoTime() - leadershipStartNanos < BUSY_LEADER_DELAY.toNanos();
+  }
+
   private void reconcileSenders() {
+    if (!isLeader) {
+      leadershipStartNanos = System.nanoTime();
+    }
     isLeader = isReadyLeader(runtime);
     List<String> ids =
         isLeader
@@ -171,7 +185,7 @@ public final class OutboundTasks implements AutoCloseable {
       long startNanos = System.nanoTime();
       if (!isLeader
           || startNanos - idleUntilNanos < 0
-          || (!isQuiet && startNanos - restUntilNanos < 0)) {
+          || (!isQuiet && (isNewLeader() || startNanos - restUntilNanos < 0))) {
         return;
       }
       boolean hasWork = step.getAsBoolean();
