@@ -149,6 +149,11 @@ public final class Gateway implements AutoCloseable {
     }
 
     @Override
+    public boolean hasRecentSync() {
+      return runtime.getBackgroundBudget().hasRecentSync();
+    }
+
+    @Override
     public @Nullable Duration findPeerSyncWait() {
       return runtime.findPeerSyncWait();
     }

@@ -26,6 +26,11 @@ record HeldHandshake(Channel channel, Admission admission, Runnable keyExchange)
     }
   }
 
+  @Override
+  public void close() {
+    var _ = channel.close();
+  }
+
   private void runKeyExchange() {
     var _ =
         channel
