@@ -1,6 +1,7 @@
 package com.cireda.ledger.simulator.events;
 
 import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.feeds.Watermarks;
@@ -8,14 +9,17 @@ import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.scenario.Event;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the event feed from changing nodes, and reads some pages twice, as after a crash. With
@@ -27,14 +31,34 @@ final class FeedConsumer implements EventRunner {
   private static final Map<String, String> DISPOSITIONS =
       Map.of("accept", "accepted", "dismiss", "dismissed", "defer", "deferred");
 
-  /** {@code decision} is missing while there is none. */
-  private record Standing(int version, JsonNode decision) {
+  private record Decision(@Nullable String kind, @Nullable String deferUntil) {}
+
+  /** The fields that are checked. A tree of all fields takes longer to build than the page. */
+  private record FeedEvent(
+      String eventId,
+      String type,
+      String systemTime,
+      @Nullable String recommendationId,
+      int version,
+      @Nullable String deviceId,
+      long sequence,
+      @Nullable String reviewId,
+      @Nullable Decision decision,
+      @Nullable Decision action) {}
+
+  private record Page(List<FeedEvent> events, String cursor, @Nullable String next) {}
+
+  private record Standing(int version, @Nullable Decision decision) {
     String format(Instant asOf) {
-      String disposition = DISPOSITIONS.getOrDefault(decision.path("kind").asText(), "open");
+      String disposition =
+          decision == null
+              ? "open"
+              : DISPOSITIONS.getOrDefault(String.valueOf(decision.kind()), "open");
       boolean hasEnded =
           disposition.equals("deferred")
-              && decision.has("deferUntil")
-              && !Instant.parse(decision.get("deferUntil").asText()).isAfter(asOf);
+              && decision != null
+              && decision.deferUntil() != null
+              && !Instant.parse(decision.deferUntil()).isAfter(asOf);
       return version + " " + (hasEnded ? "open" : disposition);
     }
   }
@@ -83,60 +107,62 @@ final class FeedConsumer implements EventRunner {
   /** Returns whether more events are waiting. */
   private boolean consumePage(Transport transport, String query, Meter meter) {
     Request request = Request.get("/v1/events?limit=5000" + position + query, token);
-    Supplier<JsonNode> reader =
+    Supplier<byte[]> reader =
         () ->
             transport
                 .execute(request.withAffinityKey(Long.toString(random.nextLong())))
-                .parseBody(JsonNode.class);
-    JsonNode lost =
-        random.nextDouble() < REREAD_SHARE ? reader.get().get("events") : MissingNode.getInstance();
+                .decodeBody();
+    byte[] lost = random.nextDouble() < REREAD_SHARE ? reader.get() : null;
     long startNanos = System.nanoTime();
-    JsonNode page = reader.get();
+    byte[] body = reader.get();
+    Page page = Json.decode(body, Page.class);
     meter.addSample("events." + name + ".pages", startNanos, System.nanoTime());
-    JsonNode events = page.get("events");
-    if (!events.valueStream().limit(lost.size()).toList().equals(lost.valueStream().toList())) {
+    List<FeedEvent> events = page.events();
+    if (lost != null && !getEventText(body).startsWith(getEventText(lost))) {
       meter.addFailure("Two reads of " + request + " gave different events");
     }
     if (!settings.replays() && !events.isEmpty()) {
       // From the commit of the page's oldest event, which needs the cluster's clock to be this one.
       Duration delay =
-          Duration.between(Instant.parse(events.get(0).get("systemTime").asText()), Instant.now());
+          Duration.between(Instant.parse(events.getFirst().systemTime()), Instant.now());
       long endNanos = System.nanoTime();
       meter.addSample("events." + name + ".delays", endNanos - delay.toNanos(), endNanos);
     }
     events.forEach(event -> applyEvent(event, meter));
     meter.addCount("events." + name + ".eventCount", events.size());
-    position = "&after=" + page.get("cursor").asText();
-    return page.has("next");
+    position = "&after=" + page.cursor();
+    return page.next() != null;
   }
 
-  private void applyEvent(JsonNode event, Meter meter) {
-    String type = event.get("type").asText();
-    String systemTime = event.get("systemTime").asText();
+  /** Returns the elements of a page's {@code events}, which is its only array at the top level. */
+  private static String getEventText(byte[] page) {
+    var text = new String(page, StandardCharsets.ISO_8859_1);
+    return text.substring(text.indexOf('['), text.lastIndexOf(']'));
+  }
+
+  private void applyEvent(FeedEvent event, Meter meter) {
+    String systemTime = event.systemTime();
     boolean isOrdered = systemTime.compareTo(lastSystemTime) >= 0;
     lastSystemTime = systemTime;
-    if (event.has("action") && !event.has("reviewId")) {
-      long sequence = event.get("sequence").asLong();
-      Long previous = lastSequences.put(event.get("deviceId").asText(), sequence);
+    if (event.action() != null && event.reviewId() == null) {
+      long sequence = event.sequence();
+      Long previous = lastSequences.put(Objects.requireNonNull(event.deviceId()), sequence);
       isOrdered &=
           previous == null ? sequence == 1 || !settings.replays() : sequence == previous + 1;
     }
     if (!isOrdered) {
       meter.addFailure("The feed has a gap, a repeat or a wrong order before " + event);
     }
-    String id = event.path("recommendationId").asText();
-    int version = event.path("version").asInt();
-    switch (settings.replays() ? type : "") {
-      case "recommendation.issued" ->
-          standingById.put(id, new Standing(version, event.path("decision")));
+    String id = Objects.requireNonNullElse(event.recommendationId(), "");
+    int version = event.version();
+    switch (settings.replays() ? event.type() : "") {
+      case "recommendation.issued" -> standingById.put(id, new Standing(version, event.decision()));
       case "recommendation.withdrawn" -> standingById.remove(id);
       case "action.applied" ->
           standingById.computeIfPresent(
               id,
               (_, standing) ->
-                  standing.version() == version
-                      ? new Standing(version, event.get("action"))
-                      : standing);
+                  standing.version() == version ? new Standing(version, event.action()) : standing);
       default -> {}
     }
   }
