@@ -95,11 +95,19 @@ record DeviceSyncs(
       if (sync.getValue().contains(packageId)) {
         isRecalled = true;
       } else if (isRecalled
-          || receiptsByTime.getOrDefault(sync.getKey(), "").compareTo(toOrder(packageId)) >= 0) {
+          || findReceipt(sync.getKey(), after).compareTo(toOrder(packageId)) >= 0) {
         return sync.getKey();
       }
     }
     return Micros.NEVER;
+  }
+
+  /** A repeated sync's first commit saves its actions, and may precede {@code after}. */
+  private String findReceipt(long time, long after) {
+    String receipt = receiptsByTime.getOrDefault(time, "");
+    return receipt.equals(LAST_ORDER) && floorsByRepeatedTime.getOrDefault(time, time) <= after
+        ? ""
+        : receipt;
   }
 
   /** Returns the part of the id that one sync's packages share, and that sorts by time. */

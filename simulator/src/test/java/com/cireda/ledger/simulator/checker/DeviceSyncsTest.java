@@ -3,6 +3,7 @@ package com.cireda.ledger.simulator.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,5 +31,30 @@ class DeviceSyncsTest {
             new DeviceSyncs(false, floors, new TreeMap<>(), Map.of())
                 .isPossibleTime(actual, 50, 10))
         .isEqualTo(isPossibleWithLostReply);
+  }
+
+  /** The syncs at 50 and 70 have new actions and lack the package. The first began after 40. */
+  @ParameterizedTest
+  @CsvSource({
+    "45, 50, true",
+    "45, 70, true",
+    "45, 60, false",
+    "45, 80, false",
+    "30, 50, true",
+    "30, 70, false"
+  })
+  void aConfirmationIsLateOnlyIfTheChangeFallsWithinARepeatedSync(
+      long changeTime, long actual, boolean isPossible) {
+    var syncs =
+        new DeviceSyncs(
+            true,
+            new TreeMap<>(Map.of(50L, 40L)),
+            new TreeMap<>(Map.of(50L, Set.of(), 70L, Set.of())),
+            Map.of(50L, "~", 70L, "~"));
+
+    assertThat(
+            syncs.isPossibleTime(
+                actual, syncs.findConfirmationTime(changeTime, 100, "0029-1"), changeTime))
+        .isEqualTo(isPossible);
   }
 }
