@@ -8,18 +8,20 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the review rows with an open item. As of an earlier time, they are the current ones
  * and those that were closed since, so a read does not cost the reviews that were resolved before.
  */
 public final class OpenReviewRows {
-  private static final int BATCH_KEY_COUNT = 1024;
+  private static final int MAX_BATCH_KEY_COUNT = 1024;
 
   private final KeyValueReader reader;
 
@@ -30,24 +32,31 @@ public final class OpenReviewRows {
   /**
    * Iterates over at least the rows of {@code [fromTime, toTime)} that were open at {@code asOf}.
    */
-  public Iterator<byte[]> iterateKeys(long fromTime, long toTime, long asOf) {
+  public Iterator<byte[]> iterateKeys(long fromTime, long toTime, long asOf, int firstKeyCount) {
     byte[] to = Keys.encode(toTime);
-    return Stream.iterate(
-            fromTime < toTime ? listKeys(Keys.encode(fromTime), to, asOf) : List.<byte[]>of(),
-            keys -> !keys.isEmpty(),
-            keys ->
-                keys.size() < BATCH_KEY_COUNT
-                    ? List.of()
-                    : listKeys(Keys.getSuccessor(keys.getLast()), to, asOf))
-        .flatMap(List::stream)
-        .iterator();
+    return Iterators.concat(
+        new AbstractIterator<Iterator<byte[]>>() {
+          private byte @Nullable [] from = fromTime < toTime ? Keys.encode(fromTime) : null;
+          private int keyCount = firstKeyCount;
+
+          @Override
+          protected @Nullable Iterator<byte[]> computeNext() {
+            if (from == null) {
+              return endOfData();
+            }
+            List<byte[]> keys = listKeys(from, to, asOf, keyCount);
+            from = keys.size() < keyCount ? null : Keys.getSuccessor(keys.getLast());
+            keyCount = Math.min(4 * keyCount, MAX_BATCH_KEY_COUNT);
+            return keys.iterator();
+          }
+        });
   }
 
-  private List<byte[]> listKeys(byte[] from, byte[] to, long asOf) {
+  private List<byte[]> listKeys(byte[] from, byte[] to, long asOf, int keyCount) {
     var keys = new TreeSet<byte[]>(Arrays::compareUnsigned);
     // In this order, a row that is closed concurrently is in at least one of the two scans.
     reader
-        .scan(Table.OPEN_REVIEW_ROWS, from, to, BATCH_KEY_COUNT, false)
+        .scan(Table.OPEN_REVIEW_ROWS, from, to, keyCount, false)
         .forEach(row -> keys.add(row.key()));
     for (Row row :
         RowScanner.scanRows(
@@ -55,7 +64,7 @@ public final class OpenReviewRows {
       if (Arrays.compareUnsigned(row.value(), from) >= 0
           && Arrays.compareUnsigned(row.value(), to) < 0
           && keys.add(row.value())
-          && keys.size() > BATCH_KEY_COUNT) {
+          && keys.size() > keyCount) {
         keys.removeLast();
       }
     }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A table that keeps each key's few versions in one value, so an as-of read is one lookup. */
 record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString, V> decoder) {
-  private static final int FIRST_SCAN_ROW_COUNT = 256;
+  private static final int MIN_FIRST_SCAN_ROW_COUNT = 32;
+  private static final int MAX_FIRST_SCAN_ROW_COUNT = 256;
   private static final int MAX_SCAN_ROW_COUNT = 16_384;
 
   /** The decoded versions of one key, oldest first. */
@@ -121,7 +122,8 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
     long valueBytes = 0;
     byte[] next = from;
     // Each scan also reads all recent writes in the remaining range, so a long list takes few.
-    for (int rowCount = FIRST_SCAN_ROW_COUNT;
+    for (int rowCount =
+            Math.clamp(limit.rowCount(), MIN_FIRST_SCAN_ROW_COUNT, MAX_FIRST_SCAN_ROW_COUNT);
         ;
         rowCount = Math.min(4 * rowCount, MAX_SCAN_ROW_COUNT)) {
       var scanLimit = new ScanLimit(rowCount, ScanLimit.BATCH.byteCount());

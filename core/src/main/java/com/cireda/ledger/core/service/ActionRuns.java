@@ -22,13 +22,11 @@ import org.jspecify.annotations.Nullable;
  * first event of each run of consecutive ones.
  */
 record ActionRuns(Snapshot snapshot, String memberId) {
-  private static final int RUNS_PER_BATCH = 64;
-
   /** Covers the uploads of a connected visit. A longer run takes a further round trip. */
   private static final ScanLimit FIRST_SCAN_LIMIT = new ScanLimit(8, 16 << 10);
 
   /** Iterates oldest first over the stored rows in {@code range}. */
-  Iterator<Row> iterateEvents(TimeRange range) {
+  Iterator<Row> iterateEvents(TimeRange range, ReadAhead readAhead) {
     long untilTime = Math.min(range.until(), snapshot.asOf());
     if (range.since() > untilTime) {
       return Collections.emptyIterator();
@@ -50,8 +48,7 @@ record ActionRuns(Snapshot snapshot, String memberId) {
             startTime ->
                 new TimeRange(
                     startTime, startTimes.hasNext() ? startTimes.peek() - 1 : untilTime, false));
-    return Iterators.concat(
-        Iterators.transform(Iterators.partition(runs, RUNS_PER_BATCH), this::readRuns));
+    return Iterators.concat(Iterators.transform(readAhead.partitionItems(runs), this::readRuns));
   }
 
   private Iterator<Row> readRuns(List<TimeRange> runs) {

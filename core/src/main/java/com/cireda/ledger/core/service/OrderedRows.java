@@ -24,14 +24,19 @@ import java.util.function.LongFunction;
  * except in the audit trail, its member id. A page ends only when it is full. An index only skips
  * rows, so a page is the same before and after its index is built.
  */
-public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> reader) {
-  private static final ScanLimit BATCH = new ScanLimit(64, 1 << 20);
+public record OrderedRows(
+    Snapshot snapshot, BiFunction<TimeRange, ReadAhead, Iterator<Row>> reader) {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private interface KeyReader<K> {
+    Iterator<Row> readRows(K key, TimeRange range, ReadAhead readAhead);
+  }
 
   public static OrderedRows ofEvents(Snapshot snapshot, List<String> memberIds) {
     return mergeReaders(
         snapshot,
         memberIds,
-        (id, range) ->
+        (id, range, _) ->
             Iterators.transform(
                 Pager.ofEvents(snapshot, id).iterateRows(range), row -> toEventRow(id, row)));
   }
@@ -44,9 +49,10 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
     return mergeReaders(
         snapshot,
         memberIds,
-        (id, range) ->
+        (id, range, readAhead) ->
             Iterators.transform(
-                new ActionRuns(snapshot, id).iterateEvents(range), row -> toEventRow(id, row)));
+                new ActionRuns(snapshot, id).iterateEvents(range, readAhead),
+                row -> toEventRow(id, row)));
   }
 
   /** Returns at least the audit records that {@code index} has for {@code ids}. */
@@ -61,10 +67,11 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
         ids.stream()
             .flatMap(id -> table.partitions().stream().map(number -> new Part(id, number)))
             .toList(),
-        (part, range) ->
+        (part, range, readAhead) ->
             readIndexed(
                 openIndex(snapshot, index, part.id).withPartitions(List.of(part.partition)),
                 range,
+                readAhead,
                 time -> new Read.Get(part.partition, Table.AUDIT, Keys.encode(time))));
   }
 
@@ -78,10 +85,11 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
     return mergeReaders(
         snapshot,
         memberIds,
-        (id, range) ->
+        (id, range, readAhead) ->
             readIndexed(
                 openIndex(snapshot, ListIndex.REVIEWS_BY_MEMBER, id).restrictTo(id),
                 range,
+                readAhead,
                 time -> StoredReview.planRowRead(snapshot, id, time)));
   }
 
@@ -96,14 +104,19 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
     long unindexedTime = Keys.decodeNumber(unindexedKey);
     return new OrderedRows(
         snapshot,
-        range ->
+        (range, readAhead) ->
             Iterators.concat(
                 readAll(
                     snapshot,
+                    readAhead,
                     Iterators.transform(
                         index
                             .getOpenRows()
-                            .iterateKeys(range.since(), unindexedTime, snapshot.asOf()),
+                            .iterateKeys(
+                                range.since(),
+                                unindexedTime,
+                                snapshot.asOf(),
+                                readAhead.firstCount()),
                         key ->
                             StoredReview.planRowRead(
                                 snapshot, decodeMemberId(key), Keys.decodeNumber(key)))),
@@ -112,7 +125,7 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
   }
 
   private static OrderedRows ofTable(Pager table) {
-    return new OrderedRows(table.snapshot(), table::iterateRows);
+    return new OrderedRows(table.snapshot(), (range, _) -> table.iterateRows(range));
   }
 
   public static String decodeMemberId(byte[] key) {
@@ -123,11 +136,17 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
   public <T> Page<T> readPage(
       PageRequest request, TimeRange range, Function<List<Row>, List<List<T>>> expand) {
     var page = new PageBuilder<T>(snapshot, request);
+    var readAhead = ReadAhead.ofPage(request);
     Iterator<Row> rows =
-        request.cursor().isEmpty() ? reader.apply(range) : resumeAt(page.getStartKey(), range);
-    while (!page.isFull() && rows.hasNext()) {
+        request.cursor().isEmpty()
+            ? reader.apply(range, readAhead)
+            : resumeAt(page.getStartKey(), range, readAhead);
+    for (int rowCount = readAhead.firstCount();
+        !page.isFull() && rows.hasNext();
+        rowCount = ReadAhead.MAX_COUNT) {
+      var limit = new ScanLimit(rowCount, MAX_BATCH_BYTES);
       var batch = new ArrayList<Row>();
-      while (!BATCH.isReachedBy(batch) && rows.hasNext()) {
+      while (!limit.isReachedBy(batch) && rows.hasNext()) {
         batch.add(rows.next());
       }
       page.addRows(batch, expand.apply(batch));
@@ -135,7 +154,7 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
     return page.build();
   }
 
-  private Iterator<Row> resumeAt(byte[] key, TimeRange range) {
+  private Iterator<Row> resumeAt(byte[] key, TimeRange range, ReadAhead readAhead) {
     long time = key.length < Long.BYTES ? -1 : Keys.decodeNumber(key);
     if (time < range.since() || time > range.until()) {
       throw PageRequest.createCursorError();
@@ -144,7 +163,8 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
         reader.apply(
             range.isNewestFirst()
                 ? new TimeRange(range.since(), time, true)
-                : new TimeRange(time, range.until(), false)),
+                : new TimeRange(time, range.until(), false),
+            readAhead),
         row -> getKeyOrder(range).compare(row.key(), key) >= 0);
   }
 
@@ -154,12 +174,12 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
   }
 
   private static <K> OrderedRows mergeReaders(
-      Snapshot snapshot, List<K> keys, BiFunction<K, TimeRange, Iterator<Row>> reader) {
+      Snapshot snapshot, List<K> keys, KeyReader<K> reader) {
     return new OrderedRows(
         snapshot,
-        range ->
+        (range, readAhead) ->
             Iterators.mergeSorted(
-                keys.stream().map(key -> reader.apply(key, range)).toList(),
+                keys.stream().map(key -> reader.readRows(key, range, readAhead)).toList(),
                 Comparator.comparing(Row::key, getKeyOrder(range))));
   }
 
@@ -177,18 +197,19 @@ public record OrderedRows(Snapshot snapshot, Function<TimeRange, Iterator<Row>> 
   }
 
   private static Iterator<Row> readIndexed(
-      Pager index, TimeRange range, LongFunction<Read> planRead) {
+      Pager index, TimeRange range, ReadAhead readAhead, LongFunction<Read> planRead) {
     return readAll(
         index.snapshot(),
+        readAhead,
         Iterators.transform(
             index.iterateRows(range), row -> planRead.apply(ReviewIndex.decodeTime(row.key()))));
   }
 
-  private static Iterator<Row> readAll(Snapshot snapshot, Iterator<? extends Read> reads) {
+  private static Iterator<Row> readAll(
+      Snapshot snapshot, ReadAhead readAhead, Iterator<? extends Read> reads) {
     return Iterators.transform(
         Iterators.concat(
-            Iterators.transform(
-                Iterators.partition(reads, BATCH.rowCount()), snapshot::streamRows)),
+            Iterators.transform(readAhead.partitionItems(reads), snapshot::streamRows)),
         List::getFirst);
   }
 }

@@ -14,6 +14,8 @@ public final class ChartRecords {
   /** Items with which an iteration from {@code startIndex} begins. The first part's is zero. */
   public record Part<T>(int startIndex, Iterable<T> items) {}
 
+  private static final int MAX_FIRST_RECORD_COUNT = 512;
+
   private final StoredChart chart;
   private final int engineVersion;
   private final int maxWindowHeapBytes;
@@ -39,6 +41,23 @@ public final class ChartRecords {
   public <T> Iterable<Part<T>> iterateParts(
       long asOf, int startIndex, Function<RecordHistory, Iterable<T>> expand) {
     return iterateWindows(asOf, asOf, startIndex).transform(window -> expandWindow(window, expand));
+  }
+
+  /**
+   * As {@link #iterateParts}, for a caller that probably stops within {@code recordCount} records.
+   * The others are parsed only if it continues.
+   */
+  public <T> Iterable<Part<T>> iterateFirstParts(
+      long asOf, int startIndex, int recordCount, Function<RecordHistory, Iterable<T>> expand) {
+    if (chart.isStreamed() || startIndex > 0 || recordCount > MAX_FIRST_RECORD_COUNT) {
+      return iterateParts(asOf, startIndex, expand);
+    }
+    List<RecordHistory> first =
+        RecordWindows.readFirstRecords(chart, engineVersion, asOf, recordCount, maxWindowHeapBytes);
+    Iterable<RecordHistory> others =
+        () -> Iterables.skip(getRecords(asOf).values(), first.size()).iterator();
+    return List.of(
+        new Part<>(0, FluentIterable.concat(first, others).transformAndConcat(expand::apply)));
   }
 
   /**

@@ -73,6 +73,14 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
     maxKeyCount = getLargestKeyCount();
   }
 
+  /** Returns some of the chart's first records, at most {@code keyCount}, and parses no others. */
+  static List<RecordHistory> readFirstRecords(
+      StoredChart chart, int engineVersion, long asOf, int keyCount, int maxHeapBytes) {
+    var windows = new RecordWindows(chart, engineVersion, asOf, asOf, 0, maxHeapBytes);
+    windows.maxKeyCount = Math.min(keyCount, windows.maxKeyCount);
+    return windows.hasNext() ? windows.next().records() : List.of();
+  }
+
   @Override
   protected @Nullable Window computeNext() {
     while (true) {

@@ -64,6 +64,8 @@ class IndexedListTest {
         readAllPages(200, page -> ledger.getReviews().listReviews(ROOT, "", false, page));
     new ReviewIndexer(gateway).indexNewItems();
     assertThat(readAllPages(200, this::listOpenReviews)).isEqualTo(reviews);
+    assertThat(readIndexedPage(() -> listOpenReviews(SMALL_PAGE)).items())
+        .isEqualTo(reviews.subList(0, SMALL_PAGE.limit()));
     reviews.subList(0, SKIPPED_ROW_COUNT - 1).forEach(this::resolveReview);
 
     Page<QueueItem> page = readIndexedPage(() -> listOpenReviews(SMALL_PAGE));

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.Fact;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Random;
@@ -84,6 +85,24 @@ class ChartChangesTest {
         assertThat(joinParts(streamed.iterateParts(asOf, startIndex, RecordHistory::getRevisions)))
             .isEqualTo(joinParts(parts.subList(1, parts.size())));
       }
+    }
+  }
+
+  @Test
+  void theFirstRecordsOfAChartAreFollowedByAllOthers() {
+    var random = new Random(4);
+    for (int round = 0; round < 5000; round++) {
+      StoredChart chart = generateChart(random);
+      int asOf = random.nextInt(BLOCK_COUNT + 1);
+      Iterable<ChartRecords.Part<List<Fact>>> parts =
+          new ChartRecords(chart, Environment.ENGINE_VERSION)
+              .iterateFirstParts(asOf, 0, 1 + random.nextInt(8), ChartChangesTest::describeRecord);
+
+      assertThat(Iterables.getOnlyElement(parts).items())
+          .containsExactlyElementsOf(
+              Timeline.of(chart, asOf, Environment.ENGINE_VERSION).getRecords().values().stream()
+                  .flatMap(record -> describeRecord(record).stream())
+                  .toList());
     }
   }
 

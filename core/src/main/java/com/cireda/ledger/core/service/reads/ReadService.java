@@ -37,6 +37,7 @@ import com.cireda.ledger.core.view.FactView;
 import com.cireda.ledger.core.view.MemberView;
 import com.cireda.ledger.core.view.Page;
 import com.google.common.collect.FluentIterable;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -242,11 +243,13 @@ public final class ReadService {
         holder,
         chart -> {
           int skipCount = Integer.parseInt('0' + cursor.group(2));
+          // Twice the page allows for withdrawn records.
+          int recordCount = Ints.saturatedCast(2 * (1L + skipCount + page.limit()));
           var facts = new ArrayList<FactView>();
           long byteCount = 0;
           for (var part :
               new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
-                  .iterateParts(snapshot.asOf(), startIndex, listViews)) {
+                  .iterateFirstParts(snapshot.asOf(), startIndex, recordCount, listViews)) {
             int index = 0;
             for (FactView view : part.items()) {
               if (skipCount > 0) {
