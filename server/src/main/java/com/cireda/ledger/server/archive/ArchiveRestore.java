@@ -59,10 +59,7 @@ public final class ArchiveRestore {
               keepsTokens ? listAccessChanges(archive, plan, engine, directory) : List.of());
       topology =
           BackupReplay.replayOffline(
-              tail,
-              new ArchiveTail(archive, plan, List.of()),
-              new StoreDirectory(directory, engine),
-              partitionCount);
+              tail, plan.latestTopology(), new StoreDirectory(directory, engine), partitionCount);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

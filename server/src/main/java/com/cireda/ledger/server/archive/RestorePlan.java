@@ -7,6 +7,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointAfterGap if a gap follows {@code systemTime}, the latest checkpoint, which has
  *     the access changes of the gaps before it
  * @param gapEndTime the end of a later gap that no checkpoint follows, or zero
- * @param replacedFingerprints those of the cluster secrets that were replaced, also after that time
+ * @param latestTopology the last one in the archived entries, also after that time, or {@link
+ *     Topology#NONE}
  */
 public record RestorePlan(
     String historyId,
@@ -33,7 +35,7 @@ public record RestorePlan(
     SortedMap<Long, CatalogChange> laterAccessChanges,
     @Nullable ArchiveCheckpoint checkpointAfterGap,
     long gapEndTime,
-    List<Long> replacedFingerprints) {
+    Topology latestTopology) {
   /**
    * Reads and so verifies the segments between the checkpoints around {@code until}, which defaults
    * to the latest restorable time.
@@ -85,7 +87,9 @@ public record RestorePlan(
             head.getGapEndTime() > Math.max(systemTime, latest.getSystemTime())
                 ? head.getGapEndTime()
                 : 0,
-            head.getReplacedFingerprintsList());
+            head.getTopology().isEmpty()
+                ? Topology.NONE
+                : Topology.decode(head.getTopology().toByteArray()));
       }
       name = segment.getPreviousName();
     }
@@ -112,7 +116,9 @@ public record RestorePlan(
 
   /** Refuses to keep the tokens of a {@code clusterSecret} that the cluster has replaced. */
   public void requireCurrentSecret(String clusterSecret) throws IOException {
-    if (replacedFingerprints.contains(new ClusterSecret(clusterSecret).computeFingerprint())) {
+    if (latestTopology
+        .replacedFingerprints()
+        .contains(new ClusterSecret(clusterSecret).computeFingerprint())) {
       throw new IOException(
           "the definition's clusterSecret was replaced, and would make ended tokens valid again; use the current definition, or omit --keep-tokens");
     }

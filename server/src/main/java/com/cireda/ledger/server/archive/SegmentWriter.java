@@ -44,9 +44,11 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
     for (ArchiveEntry entry : entries) {
       ByteString topology = EntryControl.parseFrom(entry.getControl()).getTopology();
       if (!topology.isEmpty()) {
-        next.clearReplacedFingerprints()
-            .addAllReplacedFingerprints(
-                Topology.decode(topology.toByteArray()).replacedFingerprints());
+        next.setTopology(
+            ByteString.copyFrom(
+                Topology.decode(topology.toByteArray())
+                    .withEntryTime(entry.getSystemTime())
+                    .encode()));
       }
     }
     if (checkpoint.getSystemTime() > head.getCheckpointSystemTime()

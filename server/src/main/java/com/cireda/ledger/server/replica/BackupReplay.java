@@ -4,12 +4,10 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.Topology;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,10 +51,10 @@ public final class BackupReplay {
    * Applies all of {@code tail}, and returns the final topology. Merges and splits read the stores
    * in {@code directory}.
    *
-   * @param preview a second tail of the same entries, from which the suspensions are read first
+   * @param latest the last known topology, which may follow the end of {@code tail}
    */
   public static Topology replayOffline(
-      LogTail tail, LogTail preview, StoreDirectory directory, int partitionCount)
+      LogTail tail, Topology latest, StoreDirectory directory, int partitionCount)
       throws IOException, InterruptedException {
     var partitions = new ArrayList<PartitionReplica>();
     try (var workers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
@@ -69,29 +67,16 @@ public final class BackupReplay {
           context,
           partitions,
           (catalog, router) -> {
-            readSuspensionsAhead(preview, catalog);
+            // A suspension is logged after the entry from which it applies.
+            if (latest.version() > catalog.getTopology().version()) {
+              catalog.setFinalSuspensions(latest);
+            }
             try (var follower = new LogFollower(_ -> tail, catalog, router, "")) {
               var _ = follower.routeThrough(Long.MAX_VALUE, Duration.ZERO);
             }
           });
     } catch (LogTruncatedException e) {
       throw new IOException(e);
-    }
-  }
-
-  /** A suspension is logged after the entry from which it applies. */
-  private static void readSuspensionsAhead(LogTail preview, CatalogReplica catalog)
-      throws IOException, InterruptedException, LogTruncatedException {
-    for (List<CommittedEntry> entries = preview.poll(Duration.ZERO);
-        !entries.isEmpty();
-        entries = preview.poll(Duration.ZERO)) {
-      for (CommittedEntry entry : entries) {
-        ByteString topology = EntryControls.decode(entry).getTopology();
-        if (!topology.isEmpty() && entry.index() > catalog.getProgress().index()) {
-          catalog.setFinalSuspensions(
-              Topology.decode(topology.toByteArray()).withEntryTime(entry.systemTimeMicros()));
-        }
-      }
     }
   }
 

@@ -8,23 +8,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.rules.RuleInput;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.archive.Archive;
+import com.cireda.ledger.server.archive.ArchiveKeys;
+import com.cireda.ledger.server.archive.ArchiveRestore;
+import com.cireda.ledger.server.archive.RestorePlan;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.Store;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableList;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The rules throw for every chart that has a record with the id {@code defect}, and for any weight.
@@ -155,6 +173,78 @@ class SuspensionTest {
           .as("the revisions of the order, and of the eGFR corrected during the suspension")
           .containsExactlyInAnyOrder("1", "2");
     }
+  }
+
+  /** The replay has no defect, so it would evaluate a member whose suspension it did not know. */
+  @Test
+  @Tag("slow")
+  void anArchiveRestoresTheRowsOfASuspension(@TempDir Path directory) throws Exception {
+    String url = Files.createDirectory(directory.resolve("archive")).toString();
+    Path keyFile = Files.writeString(directory.resolve("key"), ArchiveKeys.generateKey());
+    try (var archive = new Archive(url, keyFile);
+        var node =
+            new TestNode(config ->
+                config
+                    .withSetting("partitionCount", 1)
+                    .withSetting("archiveKeyFile", keyFile.toString())
+                    .withSetting("archiveUrl", url))) {
+      POLLING.waitUntil(
+          "the archive has a checkpoint", () -> canRestore(archive, OptionalLong.empty()));
+      plantDefect(node);
+      activateRules(node, "defective");
+      var patient = new TestPatient(node, "failing");
+      var tablet = new TestTablet(node, patient);
+      JsonNode payload = tablet.downloadPayload();
+      patient.reportEgfr("defect", 1, 25, node.getSystemTime());
+      waitUntilSuspended(node, "failing");
+      assertThat(tablet.sendAcceptance(1, payload).getText("/results/0/reason"))
+          .isEqualTo("withdrawn");
+      var replicas =
+          (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
+      long suspendedTime = replicas.getCatalog().getProgress().systemTime();
+      isDefective = false;
+      activateRules(node, "repaired");
+      POLLING.waitUntil(
+          "the member is evaluated again",
+          () -> !tablet.downloadPayload().required("recommendations").isEmpty());
+      long repairedTime = replicas.getCatalog().getProgress().systemTime();
+      POLLING.waitUntil(
+          "the archive has the repair", () -> canRestore(archive, OptionalLong.of(repairedTime)));
+
+      // The entry that records the suspension follows its start.
+      long failureTime = replicas.getTopology().suspensions().getFirst().startTime();
+      for (long time : List.of(failureTime, suspendedTime, repairedTime)) {
+        Path backup = Files.createDirectory(directory.resolve("backup-" + time));
+        ArchiveRestore.writeBackup(
+            archive, RestorePlan.read(archive, OptionalLong.of(time)), false, backup);
+        try (var engine = new StorageEngine(64 << 20, 1, () -> {}, directory.resolve("lib"));
+            Store restored = new StoreDirectory(backup, engine).openStore(0)) {
+          assertThat(readEvents(restored, time))
+              .isNotEmpty()
+              .isEqualTo(readEvents(replicas.findPartition(0).getStore(), time));
+        }
+      }
+    }
+  }
+
+  private static boolean canRestore(Archive archive, OptionalLong until) {
+    try {
+      var _ = RestorePlan.read(archive, until);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static List<MemberEvent> readEvents(Store store, long asOf) {
+    return ImmutableList.copyOf(
+        FlatEvent.parseRows(
+            store.scan(
+                Table.EVENTS,
+                Keys.encode("failing"),
+                Keys.encode("failing", asOf + 1),
+                1000,
+                false)));
   }
 
   /** Commits {@code block} to the chart of the member {@code failing}, in partition 0. */
