@@ -70,3 +70,10 @@ Zones 15, 55 and 70 ms apart, four partitions, and three tablets of 20 members t
 
 The independent check stopped all replicas of half the partitions. For 40 s every long poll answered `false`, also after critical alerts of the other members:
 the detector read all partitions in one batch, which failed. It now keeps a position per partition, skips the halted ones, and reads them when they return.
+
+## A halt that spreads
+
+With that fixed, the same check still saw no news for 38 s, and 504s for syncs whose members' partitions all had replicas. A merge reads no partition before it commits, so one from a halted
+partition committed, and the receiving partition then waited for the chart. Every such merge would have stopped another partition for the rest of the halt, with full timeouts instead of partial replies.
+Planning now refuses an import from a halted partition. One that commits before the halt is known still stalls its target, so a partition whose replicas all wait for an import counts as halted
+while any partition has no server. A large import that is merely slow during a halt is counted too, until it ends.

@@ -99,7 +99,8 @@ public final class ReadRouter {
   }
 
   private boolean isHalted(int partition) {
-    return reports.isHalted(partition) && !isServedLocally(partition);
+    return (reports.isHalted(partition) && !isServedLocally(partition))
+        || reports.isStalledBesideHalt(partition);
   }
 
   private List<List<Row>> routeReads(long index, List<? extends Read> reads, boolean isLarge) {

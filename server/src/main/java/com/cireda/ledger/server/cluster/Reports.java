@@ -37,6 +37,7 @@ public final class Reports implements Liveness {
   private final AtomicLong lostServerCount = new AtomicLong();
   private final Set<ReplicaId> servers = new HashSet<>();
   private final Map<Integer, Long> unservedSinceNanos = new ConcurrentHashMap<>();
+  private volatile Set<Integer> stalledPartitions = Set.of();
   private final Duration deadNodeTimeout;
   private final LongSupplier nanoClock;
   private volatile boolean isRepairUrgent;
@@ -72,13 +73,19 @@ public final class Reports implements Liveness {
     if (servers.removeIf(server -> !isOpen(server.nodeId(), server.partition()))) {
       lostServerCount.incrementAndGet();
     }
+    var stalled = new HashSet<Integer>();
     for (int partition = 0; partition < topology.placements().size(); partition++) {
       boolean isServed = false;
+      boolean isAdvancing = false;
       for (String nodeId : topology.getPlacement(partition).listHolders()) {
         if (isServing(nodeId, partition)) {
           servers.add(new ReplicaId(nodeId, partition));
           isServed = true;
+          isAdvancing |= !getStore(nodeId, partition).getStalled();
         }
+      }
+      if (isServed && !isAdvancing) {
+        stalled.add(partition);
       }
       if (isServed) {
         unservedSinceNanos.remove(partition);
@@ -86,6 +93,13 @@ public final class Reports implements Liveness {
         unservedSinceNanos.putIfAbsent(partition, nanoClock.getAsLong());
       }
     }
+    stalledPartitions = stalled;
+  }
+
+  /** Whether every serving replica waits for another partition's facts, while one has halted. */
+  boolean isStalledBesideHalt(int partition) {
+    return stalledPartitions.contains(partition)
+        && unservedSinceNanos.keySet().stream().anyMatch(this::isHalted);
   }
 
   /** Whether no replica has served the partition for so long that a request should not wait. */

@@ -10,7 +10,9 @@ import com.cireda.ledger.server.transport.wire.EvaluationFailure;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +77,26 @@ class HaltedPartitionTest {
     reports.trackServers(topology);
 
     assertThat(reports.isHalted(0)).isFalse();
+  }
+
+  @Test
+  void stalledPartitionIsHaltedOnlyBesideOneWithoutAServer() {
+    Topology twoPartitions =
+        PlacementPlanner.planInitial(TestNodes.createAddresses(3, 1), Set.of(), 2);
+    var serving = StoreReport.newBuilder().setServing(true).build();
+    var stalled = serving.toBuilder().setStalled(true).build();
+    var haltedStates = new ArrayList<Boolean>();
+    reports.trackServers(twoPartitions);
+    nowNanos += Duration.ofSeconds(4).toNanos();
+
+    for (Map<Integer, StoreReport> stores :
+        List.of(Map.of(1, stalled), Map.of(1, serving), Map.of(0, serving, 1, stalled))) {
+      reports.recordReport(NodeReport.newBuilder().setNodeId("n1").putAllStores(stores).build());
+      reports.trackServers(twoPartitions);
+      haltedStates.add(reports.isStalledBesideHalt(1));
+    }
+
+    assertThat(haltedStates).containsExactly(true, false, false);
   }
 
   private List<Suspension> planSuspensions(long rulesActivatedAt, Suspension... current) {

@@ -119,6 +119,22 @@ class HaltedSyncTest {
     assertThat(delayedNews.get()).isTrue();
   }
 
+  @Test
+  void mergeThatWouldStallAnotherPartitionIsRefusedUntilTheHaltedOneReturns() throws Exception {
+    String body =
+        "{'changeId': 'merge', 'fromMemberId': '%s', 'intoMemberId': '%s', 'reason': 'duplicate'}"
+            .formatted(halted.memberId, served.memberId);
+    haltPartition();
+
+    assertThat(node.tryPost("/v1/identity/merges", ADMIN, body).status()).isEqualTo(503);
+    assertPartial(sendActions(), 0);
+
+    resumePartition();
+    POLLING.waitUntil(
+        "the merge applies",
+        () -> node.tryPost("/v1/identity/merges", ADMIN, body).status() == 200);
+  }
+
   private boolean pollNews(TestTablet device, String afterTime) {
     return node.post(
             "/v1/devices/" + device.deviceId + "/news",

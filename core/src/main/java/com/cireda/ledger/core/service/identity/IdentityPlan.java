@@ -83,6 +83,14 @@ public record IdentityPlan(
     if (!linked.isEmpty() || update.getImportsCount() > 0) {
       checkLinkCount(snapshot, update.getMember());
     }
+    for (MemberUpdate.Import source : update.getImportsList()) {
+      int partition = snapshot.catalog().getPartition(source.getHolder());
+      // The member's partition would wait for the import, and so halt too.
+      if (snapshot.cluster().isHalted(partition)) {
+        throw new LedgerException(
+            Code.UNAVAILABLE, "no replica of partition " + partition + " is serving");
+      }
+    }
     proposal.editSlice(snapshot.catalog().getPartition(memberId)).addMemberUpdates(update);
     CatalogChange.Builder catalog = proposal.editCatalog().addMembers(update.getMember());
     for (Identifier identifier : linked) {
