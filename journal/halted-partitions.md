@@ -55,6 +55,9 @@ That reply first had the device's cursor, which acknowledged a reused number wit
 A digest of each action in the device's record would allow the comparison, at a cost in every sync; it was not built.
 The checker accepts a 202 below the first sequence only for a resend, and compares every action that a 202 acknowledges with the saved one.
 
+`HaltedReplicasTest` gets these replies from each of four nodes, one of which has no replica of the halted partition, and runs the tablet app in Chromium against one halted node.
+Both passed without a change to the product. The second also showed that a feed batch for a served member gets 503 if it needs the halted partition, as its record directory does.
+
 ## Saving actions first
 
 After a full outage a gateway accepts syncs with actions as soon as its catalog serves, if no node is ready. On five nodes sharing 4 CPUs with a build, an action was acknowledged with 202
