@@ -59,6 +59,9 @@ public final class StorageEngine implements AutoCloseable {
   private static final int MIN_RING_BYTES = 16 << 10;
   private static final int MAX_RING_BYTES = 4 << 20;
 
+  /** A batch of 1,000 members that does not fit the ring is inserted by the apply loop itself. */
+  private static final int CATALOG_HEAP_SHARES = 8;
+
   /** With a heap of 6 GiB, a filter then holds 24 million keys. */
   private static final int CATALOG_FILTER_BYTES_PER_RING_BYTE = 8;
 
@@ -66,6 +69,7 @@ public final class StorageEngine implements AutoCloseable {
   private static final int ARRAY_HEADER_BYTES = 64;
 
   private final int ringBytes;
+  private final int catalogRingBytes;
   private final ExecutorService drainThreads;
   private final long memoryBudgetBytes;
   private final Cache blockCache;
@@ -106,9 +110,8 @@ public final class StorageEngine implements AutoCloseable {
             .setEnabled(true);
     int processorCount = Runtime.getRuntime().availableProcessors();
     long heapShare = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RING_BYTE / maxStoreCount;
-    ringBytes =
-        Integer.highestOneBit(Math.clamp(heapShare, MIN_RING_BYTES, MAX_RING_BYTES))
-            - ARRAY_HEADER_BYTES;
+    ringBytes = computeRingBytes(heapShare);
+    catalogRingBytes = computeRingBytes(CATALOG_HEAP_SHARES * heapShare);
     int threadCount = Math.clamp(processorCount / 2, 1, 8);
     ThreadFactory factory = Thread.ofPlatform().name("store-drain-", 0).daemon().factory();
     drainThreads =
@@ -125,6 +128,11 @@ public final class StorageEngine implements AutoCloseable {
             drainThreads)
         .join();
     compactionThreads = new CompactionThreads(threadCount, priorityLowerer);
+  }
+
+  private static int computeRingBytes(long heapShare) {
+    return Integer.highestOneBit(Math.clamp(heapShare, MIN_RING_BYTES, MAX_RING_BYTES))
+        - ARRAY_HEADER_BYTES;
   }
 
   /** Creates an empty store in {@code directory}, which must not contain one. */
@@ -182,7 +190,7 @@ public final class StorageEngine implements AutoCloseable {
               opened,
               compactor,
               compactionThreads.getAppendRate(),
-              ringBytes,
+              isCatalog ? catalogRingBytes : ringBytes,
               isCatalog ? CATALOG_FILTER_BYTES_PER_RING_BYTE * ringBytes : ringBytes,
               drainThreads);
       compactionThreads.addStore(store, compactor);
