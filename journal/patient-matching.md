@@ -52,6 +52,10 @@ If only one twin is a member, the roster shows no rival. Each kind of evidence w
 The first version compared the patient with the member only. Trying every order of arrival showed that two patients who wait for one enrolment are linked in one entry,
 so that neither sees the other's multiple birth. The other holders of the number are now read too.
 
+With 200,000 patients of seed 1, whose records state no multiple birth, 99.24% of the intact were linked and none falsely. When the generator marked every twin, 1.5% of its people,
+that fell to 98.68%, below the goal: 509 more patients went to a steward. Exempting a member whose twin is a member too would recover most of them. It was not built, because a triplet,
+or a stranger of the same family name and birth date, would then switch the protection off.
+
 Without such evidence the record equals a true record of the member, and PM5 remains. The generator's twins always have their distinguishing name.
 
 ## Measurements

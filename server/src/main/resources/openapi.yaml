@@ -1866,9 +1866,8 @@ components:
         next: {type: string, description: "Path and query of the next page; absent on the last."}
     SourceRequest:
       type: object
-      required: [kind]
       properties:
-        kind: {$ref: "#/components/schemas/SourceKind"}
+        kind: {$ref: "#/components/schemas/SourceKind", description: Required for a new source.}
         maxLag: {type: string, format: duration, description: "48 hours for clinics, 46 days for claims, otherwise 24 hours."}
         scope: {enum: [all, linked]}
         timeZone: {type: string, description: "For dates, and for a file's times without an offset. Without it, dates are in UTC and such times are quarantined."}

@@ -135,7 +135,7 @@ class ListenerSpoolTest {
       socket.getOutputStream().write(backlog.getBytes(UTF_8));
       socket.shutdownOutput();
       process.toHandle().destroy();
-      process.waitFor();
+      assertThat(process.waitFor()).isZero();
     }
 
     try (var _ = startListener()) {

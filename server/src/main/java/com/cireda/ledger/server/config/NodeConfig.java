@@ -165,13 +165,20 @@ public record NodeConfig(
 
   /** Reads {@code file}, resolving relative paths against the file's directory. */
   public static NodeConfig read(Path file) throws IOException {
+    // In a container, this is the cgroup's limit.
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return read(file, totalBytes >> 20);
+  }
+
+  static NodeConfig read(Path file, long totalMemoryMiB) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     try {
       ObjectNode fields =
           readDefaults().setAll(MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class));
       readSecretFile(fields, "clusterSecret", directory);
       readSecretFile(fields, "adminToken", directory);
-      limitDefaultBudget(fields);
+      limitDefaultBudget(fields, totalMemoryMiB);
       NodeConfig parsed = MAPPER.treeToValue(fields, NodeConfig.class);
       if (parsed.logDir != null) {
         parsed = parsed.withSetting("logDir", directory.resolve(parsed.logDir));
@@ -244,13 +251,10 @@ public record NodeConfig(
     }
   }
 
-  /** Keeps the default within a quarter of the memory of the machine, or of a cgroup's limit. */
-  private static void limitDefaultBudget(ObjectNode fields) throws IOException {
+  /** Keeps the default within a quarter of {@code totalMiB}. */
+  private static void limitDefaultBudget(ObjectNode fields, long totalMiB) throws IOException {
     JsonNode budget = fields.get("memoryBudgetMiB");
     if (budget.equals(readDefaults().get("memoryBudgetMiB"))) {
-      long totalMiB =
-          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-              >> 20;
       fields.put(
           "memoryBudgetMiB", Math.clamp(totalMiB / 4, MIN_MEMORY_BUDGET_MIB, budget.asInt()));
     }

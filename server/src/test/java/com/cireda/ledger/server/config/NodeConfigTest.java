@@ -49,6 +49,15 @@ class NodeConfigTest {
         .withMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2048, 1024, 256", "2048, 128, 64", "2048, 65536, 2048", "512, 1024, 512"})
+  void onlyTheDefaultBudgetIsLimitedByTheAvailableMemory(
+      int configuredMiB, int totalMiB, int expectedMiB) throws IOException {
+    Path file = writeConfig("\"memoryBudgetMiB\": " + configuredMiB);
+
+    assertThat(NodeConfig.read(file, totalMiB).memoryBudgetMiB()).isEqualTo(expectedMiB);
+  }
+
   /** {@code lastField} overrides an earlier field of the same name. */
   private Path writeConfig(String lastField) throws IOException {
     return Files.writeString(

@@ -88,6 +88,16 @@ class CdsHooksTest {
   }
 
   @Test
+  void aCardThatTakesFeedbackOffersOverrideReasons() {
+    new TestPatient(node, "offered");
+    Response reply =
+        node.post(SERVICE, node.putDevice("cds-offered", "offered"), formatCall("offered"));
+
+    assertThat(reply.listTexts("/cards/0/overrideReasons", "display"))
+        .contains("The prescriber is aware", "Another reason");
+  }
+
+  @Test
   void repeatedFeedbackIsSavedOnce() {
     new TestPatient(node, "overridden");
     String token = node.putDevice("cds-overridden", "overridden");

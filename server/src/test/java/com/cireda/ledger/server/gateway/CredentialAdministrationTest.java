@@ -20,6 +20,19 @@ class CredentialAdministrationTest {
   }
 
   @Test
+  void onlyANewSourceNeedsItsKind() {
+    String path = "/v1/sources/kind-omitted";
+    node.send("PUT", path, ADMIN, "{\"maxLag\": \"PT1H\"}").assertProblem(400, "invalidRequest");
+    node.putSource("kind-omitted", "home");
+
+    node.send("PUT", path, ADMIN, "{\"maxLag\": \"PT1H\"}");
+
+    Response source = node.get(path, ADMIN);
+    assertThat(List.of(source.getText("/kind"), source.getText("/maxLag")))
+        .containsExactly("home", "PT1H");
+  }
+
+  @Test
   void anExpiredTokenStaysInvalidButItsUploadGrantLastsUntilARevocation() {
     String expiry =
         "'expiresAt': '%s'}".formatted(Instant.parse(node.getSystemTime()).plusSeconds(120));
