@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.operations;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.core.model.AbridgedEvent;
+import com.cireda.ledger.core.model.ActionSummary;
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -49,6 +50,7 @@ import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.model.Subscription;
+import com.cireda.ledger.core.model.SummarizedTimes;
 import com.cireda.ledger.core.model.UnclassifiedCodes;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.Withdrawal;
@@ -191,7 +193,7 @@ final class FixtureCoverage {
             expected.add(table.name());
             for (Row row : store.scan(table, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
               found.add(table.name());
-              parseRow(table, ByteString.copyFrom(row.value())).forEach(this::scanMessage);
+              parseRow(table, row).forEach(this::scanMessage);
             }
           }
         }
@@ -246,7 +248,8 @@ final class FixtureCoverage {
     }
   }
 
-  private static List<Message> parseRow(Table table, ByteString value) {
+  private static List<Message> parseRow(Table table, Row row) {
+    ByteString value = ByteString.copyFrom(row.value());
     return switch (table) {
       case LEGACY_CHARTS, CHART_SEGMENTS -> parseMessage(Chart.parser(), value);
       case CHARTS ->
@@ -265,7 +268,12 @@ final class FixtureCoverage {
       case RECORDS -> List.of(RecordEntryCodec.decodeEntry(value.toByteArray()));
       case EVENTS -> List.of(FlatEvent.parseMessage(value.toByteArray()));
       case ABRIDGED_EVENTS -> parseMessage(AbridgedEvent.parser(), value);
-      case ACTION_SUMMARIES -> List.of();
+      case ACTION_SUMMARIES ->
+          switch (row.key()[0]) {
+            case 's' -> parseMessage(ActionSummary.parser(), value);
+            case 't' -> parseMessage(SummarizedTimes.parser(), value);
+            default -> List.of();
+          };
       case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
       case WITHDRAWALS -> parseMessage(Withdrawal.parser(), value);
       case PROFILES -> parseMessage(Member.parser(), value);

@@ -107,7 +107,13 @@ record FixtureMatchWorkload(FixtureClient client, FixtureFacts facts) {
             "patients",
             IntStream.range(0, SHARED_NUMBER_COUNT)
                 .mapToObj(index ->
-                    Map.of("patientId", "shared-" + index, "socialSecurityNumber", "403-44-9513"))
+                    Map.of(
+                        "patientId",
+                        "shared-" + index,
+                        "socialSecurityNumber",
+                        "403-44-9513",
+                        "multipleBirth",
+                        true))
                 .toList()));
   }
 
