@@ -6,7 +6,7 @@ import java.util.List;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {
-  /** Raise it with any change to how an entry is decided (docs/upgrades.md). */
+  /** Raise it with any change to how an entry is decided (docs/development.md). */
   int LATEST_ENGINE_VERSION = 4;
 
   List<Rule> getRules();

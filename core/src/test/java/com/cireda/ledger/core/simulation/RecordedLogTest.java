@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Replays logs that released engine versions recorded, and expects the rows that those wrote. A
- * failure means that this build would decide old entries differently: see docs/upgrades.md.
+ * failure means that this build would decide old entries differently: see docs/development.md.
  */
 class RecordedLogTest {
   private static final int MIN_LOG_COUNT = 6;
