@@ -85,6 +85,34 @@ It pauses while the devices prepare, so it probably ran only in the timed parts.
 
 **The 185 ms was not reproduced on one machine.** Six nodes with the 1.8M visited members and 80,000 devices of `national` needed 8 minutes on 32 CPUs to load and recompute, and the run was ended before its timed part.
 
+## The first run of `enterprise`
+
+Its p99 was 62 ms against a goal of 50. Only 43% of the versions were cached, so nearly every sync read a store, for 9.8 ms on average. A 250th of that population, with the same 200 sources, hit 93% and read nothing, which pointed to capacity.
+
+A version pins the watermark of each source that its rule needs: 65 to 150 of them, whose ids take 0.7 to 1.6 KB. The cache interns that list, but admitted no text over 1 KiB, which 40 sources never reach.
+So about half of the versions repeated it. By estimate, a gateway's own versions then took 950 MB, against a generation of 600 MB, and now take 420 MB. Long texts now share 4 MiB. The run was not repeated.
+
+If the hits stay low, the next suspect is the sweep, which on three nodes also loads the other gateways' devices.
+
+## A slow responder
+
+A gateway measures how long after a commit each node's rows arrive, as a maximum that halves in 3 s. While that exceeds twice the others' median by 10 ms, entries name a second responder beside the slow one.
+
+| Option | Result |
+|---|---|
+| Always two responders (1b241e95) | Doubles the pushes, and sends them between zones. Not timed. |
+| Replace the slow node | Its recovery is then visible only by asking it again, which delays more than 1% of the syncs. Not built. |
+| Judge by the mean | A node that stalls for a tenth of the time has a good one. Not built. |
+| A second responder while one is slow | Chosen |
+
+Four nodes in three zones on four shared CPUs, at 20 syncs/s. The second node of one zone was stopped for 70 ms in every 350. The table has the stage `rows` of that zone's other gateway, for about 103 syncs in each of three alternating runs.
+The histories of the runs after the change had no violation.
+
+| | Before (9480b5c2) | After (abec770a) |
+|---|---|---|
+| Mean, ms | 11.8; 23.1; 14.6 | 1.9; 6.5; 2.5 |
+| Syncs over 25 ms | 15; 32; 16 | 0; 5; 0 |
+
 ## The question for 24 machines
 
 Is the p99 of `national` at most 100 ms now that a node caches only its own devices' members, and do 24 machines hold six times the rate of three? One machine has CPUs for six nodes, each of which holds half of the partitions.
@@ -106,6 +134,6 @@ The history had no violation in 22.4M verdicts.
 | Backfill of 30M rows, saved and reflected | 111 and 119 s | |
 
 Before the fault, the p99 was the same at 336 and 1,724 syncs/s, and the cache of replies hit 99.8%. The hosts took 24 to 49% of three machines' CPU time. The stage `rows` averaged 22 to 37 ms in the zone with two of them, and 7 to 8 ms in the zone with none.
-`ReadRouter` prefers the gateway's zone and ignores a responder's speed. This correlation favours a choice by response time, or a second responder in another zone, over placement by care team.
+`ReadRouter` then preferred the gateway's zone and ignored a responder's speed. This correlation favours a choice by response time, or a second responder in another zone, over placement by care team.
 
 From second 30, the hit share of recent rows fell from 98% to between 9 and 20%. The devices that had no warm-up sync begin at about that second, so the run does not separate them from the fault.

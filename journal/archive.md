@@ -14,7 +14,7 @@ None of the options was timed.
 | Finding the newest object | A `head` object and a linked list of segments. It needs no listing, and shows a missing last segment. Two writers at once each write a whole list, so no lock is needed. | Names by index: a directory would be listed at each change of writer, with 6M objects a year |
 | Registers at T | The checkpoint's, with the cursors and the topology's version taken from the replayed entries. The other registers are only compared with an upper bound, so old values are safe. | Exporting all registers with each segment: over 100,000 every 5 s, and T only at a segment's end |
 | Identity of a table file | A hash of its name, size and last 16 KiB, which hold RocksDB's session id | A hash of the content reads every store at each checkpoint. Node and name repeat after a rebuild. |
-| Encryption | Tink's AEAD on objects of about 8 MiB | Streaming AEAD and multipart uploads: more code, and a checkpoint closes after 30 s without a read |
+| Encryption | Tink, on objects of about 8 MiB | Whole files and multipart uploads: more code, and a checkpoint closes after 30 s without a read |
 | Pruning | Weekly generations that share no file, deleted by prefix. That also removes the parts of failed uploads and the segments of a second writer. It costs a full copy a week. | Mark and sweep: a second writer can reuse a part between the mark and its deletion, and S3 cannot refresh an object's age. Reference counts need the lock that the design avoids. |
 | Expiry | By age and by the count of generations with a checkpoint | By age alone: a wrong clock would delete the times before it, which are the ones that an operator then needs |
 | Reaching an early T | The head lists the checkpoints, and segments that change access link to each other | Walking back from the head: 17,000 objects for each day since T |
@@ -35,5 +35,16 @@ SeaweedFS 4.18 refused some uploads with "The Content-Md5 you specified is not v
 
 The writer never read `head` again (AH1, found by a model tester). After a volume was unmounted it went on extending a list whose earlier objects were gone, with a lag of 3 s and no warning.
 It now compares the head before each replacement, and checks a checkpoint's parts before it is published.
+
+The first run of `enterprise` had no checkpoint after 610 s: it uploaded 12 MiB/s of 8.6 GiB. The same rate was in the table above, and went unnoticed. The JVM uses the AES instructions only from compiled code,
+and a few calls with 8 MiB each never get compiled. One thread also read, encrypted and synced in turn, and a restart's background work slowed it to a tenth.
+
+| Encrypting and decrypting 8 MiB; four rounds of six, on shared CPUs | CPU, ms |
+|---|---|
+| Tink's AEAD on the JDK's provider | 352 to 394 |
+| The same with Corretto's provider installed, which would change TLS in the whole process | 11 to 21 |
+| Tink's streaming AEAD in segments of 4 KiB: chosen | 84 in the first round, then 23 to 33 |
+
+Four stores are now uploaded at once, and load slows a checkpoint that the archive cannot do without to a third, not a tenth. The gains of those two are not measured separately.
 
 **Test.** `ArchiveTest`, `RetentionTest`.

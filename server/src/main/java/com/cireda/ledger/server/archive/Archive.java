@@ -4,8 +4,12 @@ import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.github.luben.zstd.Zstd;
 import com.google.common.base.Strings;
-import com.google.crypto.tink.Aead;
+import com.google.crypto.tink.StreamingAead;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -28,7 +32,7 @@ public final class Archive implements AutoCloseable {
 
   private static final int COMPRESSION_LEVEL = 1;
 
-  private final Aead key;
+  private final StreamingAead key;
   private final ObjectStore objects;
 
   /** Sends no request. */
@@ -101,11 +105,15 @@ public final class Archive implements AutoCloseable {
   }
 
   void writeObject(String name, byte[] content) throws IOException {
-    try {
-      objects.putObject(name, key.encrypt(content, name.getBytes(StandardCharsets.UTF_8)));
+    // The tags take 0.4%.
+    var encrypted = new ByteArrayOutputStream(content.length + content.length / 128 + 128);
+    try (OutputStream output =
+        key.newEncryptingStream(encrypted, name.getBytes(StandardCharsets.UTF_8))) {
+      output.write(content);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot encrypt the archive's object " + name, e);
     }
+    objects.putObject(name, encrypted.toByteArray());
   }
 
   byte[] readObject(String name) throws IOException {
@@ -122,9 +130,11 @@ public final class Archive implements AutoCloseable {
   }
 
   private byte[] decryptObject(String name, byte[] encrypted) throws IOException {
-    try {
-      return key.decrypt(encrypted, name.getBytes(StandardCharsets.UTF_8));
-    } catch (GeneralSecurityException e) {
+    try (InputStream input =
+        key.newDecryptingStream(
+            new ByteArrayInputStream(encrypted), name.getBytes(StandardCharsets.UTF_8))) {
+      return input.readAllBytes();
+    } catch (GeneralSecurityException | IOException e) {
       throw new IOException(
           "the archive's object " + name + " is altered, or was written with another name or key",
           e);

@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.archive;
 
-import com.google.crypto.tink.Aead;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.KeysetHandle;
 import com.google.crypto.tink.RegistryConfiguration;
+import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.TinkJsonProtoKeysetFormat;
-import com.google.crypto.tink.aead.AeadConfig;
-import com.google.crypto.tink.aead.PredefinedAeadParameters;
+import com.google.crypto.tink.streamingaead.PredefinedStreamingAeadParameters;
+import com.google.crypto.tink.streamingaead.StreamingAeadConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,23 +17,28 @@ import java.security.GeneralSecurityException;
 public final class ArchiveKeys {
   private ArchiveKeys() {}
 
-  /** Returns the content of a key file with a new AES-256-GCM key. */
+  /**
+   * Returns the content of a key file with a new AES-256-GCM key. It encrypts in small segments,
+   * because the JVM uses the AES instructions only in code that it calls often
+   * (journal/archive.md).
+   */
   public static String generateKey() throws GeneralSecurityException {
-    AeadConfig.register();
+    StreamingAeadConfig.register();
     return TinkJsonProtoKeysetFormat.serializeKeyset(
-        KeysetHandle.generateNew(PredefinedAeadParameters.AES256_GCM, RegistryConfiguration.get()),
+        KeysetHandle.generateNew(
+            PredefinedStreamingAeadParameters.AES256_GCM_HKDF_4KB, RegistryConfiguration.get()),
         RegistryConfiguration.get(),
         InsecureSecretKeyAccess.get());
   }
 
-  static Aead readKey(Path keyFile) throws IOException {
+  static StreamingAead readKey(Path keyFile) throws IOException {
     try {
-      AeadConfig.register();
+      StreamingAeadConfig.register();
       return TinkJsonProtoKeysetFormat.parseKeyset(
               new String(Files.readAllBytes(keyFile), StandardCharsets.UTF_8),
               RegistryConfiguration.get(),
               InsecureSecretKeyAccess.get())
-          .getPrimitive(RegistryConfiguration.get(), Aead.class);
+          .getPrimitive(RegistryConfiguration.get(), StreamingAead.class);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(
           keyFile

@@ -22,10 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.Callable;
 
 /** Turns a part of an archive into a backup, without a running cluster. */
 public final class ArchiveRestore {
@@ -108,20 +105,12 @@ public final class ArchiveRestore {
   private static void downloadFiles(
       Archive archive, List<ArchiveCheckpoint.StoreFile> files, Path directory)
       throws IOException, InterruptedException {
-    try (ExecutorService threads = Executors.newFixedThreadPool(DOWNLOAD_THREAD_COUNT)) {
-      try {
-        for (Future<Path> download :
+    var _ =
+        ParallelTransfers.runTransfers(
+            DOWNLOAD_THREAD_COUNT,
             files.stream()
-                .map(file -> threads.submit(() -> downloadFile(archive, file, directory)))
-                .toList()) {
-          download.get();
-        }
-      } catch (ExecutionException e) {
-        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-      } finally {
-        threads.shutdownNow();
-      }
-    }
+                .<Callable<Path>>map(file -> () -> downloadFile(archive, file, directory))
+                .toList());
   }
 
   private static Path downloadFile(

@@ -143,8 +143,14 @@ public final class ArchiveService implements AutoCloseable {
       return;
     }
     try {
+      long startNanos = System.nanoTime();
       ArchiveCheckpoint uploaded =
-          uploader.uploadCheckpoint(Generations.computeNumber(head.getLastSystemTime()));
+          uploader.uploadCheckpoint(
+              Generations.computeNumber(head.getLastSystemTime()),
+              head.getCheckpointSystemTime() == 0);
+      LOG.info(
+          "Uploaded a checkpoint to the archive in {} s",
+          TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
       // The archive may have been replaced during the upload. A later replacement closes the
       // writer.
       LogArchiver latest = archiver;

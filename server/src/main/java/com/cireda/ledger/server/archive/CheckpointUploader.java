@@ -13,10 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 
 /** Copies the files of every store that a generation lacks, from the nodes that serve them. */
 final class CheckpointUploader {
   private static final int PART_BYTES = 8 << 20;
+  private static final int UPLOAD_THREAD_COUNT = 4;
 
   /**
    * The end of a table file has its properties, which include the id of the RocksDB session that
@@ -37,7 +40,8 @@ final class CheckpointUploader {
     this.checkpoints = checkpoints;
   }
 
-  ArchiveCheckpoint uploadCheckpoint(int generation)
+  /** {@code isUrgent} if the archive cannot restore the present without it. */
+  ArchiveCheckpoint uploadCheckpoint(int generation, boolean isUrgent)
       throws IOException, InterruptedException, LogTruncatedException {
     var checkpoint =
         ArchiveCheckpoint.newBuilder()
@@ -45,18 +49,16 @@ final class CheckpointUploader {
             .setPartitionCount(config.partitionCount())
             .setGeneration(generation)
             .setMinIndex(Long.MAX_VALUE);
-    for (int storeId = Replica.CATALOG_ID; storeId < config.partitionCount(); storeId++) {
-      try (RemoteCheckpoints.Checkpoint store = checkpoints.openCheckpoint(storeId)) {
-        checkpoint.setMinIndex(
-            Math.min(checkpoint.getMinIndex(), store.getListing().getMinIndex()));
-        for (Map.Entry<String, Long> file : store.getListing().getFileSizesMap().entrySet()) {
-          checkpoint
-              .addFilesBuilder()
-              .setStoreId(storeId)
-              .setName(file.getKey())
-              .addAllPartNames(uploadFile(generation, store, file.getKey(), file.getValue()));
-        }
-      }
+    for (ArchiveCheckpoint store :
+        ParallelTransfers.runTransfers(
+            UPLOAD_THREAD_COUNT,
+            IntStream.range(Replica.CATALOG_ID, config.partitionCount())
+                .<Callable<ArchiveCheckpoint>>mapToObj(
+                    storeId -> () -> uploadStore(generation, storeId, isUrgent))
+                .toList())) {
+      checkpoint
+          .setMinIndex(Math.min(checkpoint.getMinIndex(), store.getMinIndex()))
+          .addAllFiles(store.getFilesList());
     }
     LogState state = log.exportState(log.submitBarrier().join().index());
     return checkpoint
@@ -74,6 +76,22 @@ final class CheckpointUploader {
           throw new IOException("its object " + partName + " was removed during the upload");
         }
       }
+    }
+  }
+
+  /** Returns the files and the index of one store. */
+  private ArchiveCheckpoint uploadStore(int generation, int storeId, boolean isUrgent)
+      throws IOException, InterruptedException {
+    try (RemoteCheckpoints.Checkpoint store = checkpoints.openCheckpoint(storeId, isUrgent)) {
+      var uploaded = ArchiveCheckpoint.newBuilder().setMinIndex(store.getListing().getMinIndex());
+      for (Map.Entry<String, Long> file : store.getListing().getFileSizesMap().entrySet()) {
+        uploaded
+            .addFilesBuilder()
+            .setStoreId(storeId)
+            .setName(file.getKey())
+            .addAllPartNames(uploadFile(generation, store, file.getKey(), file.getValue()));
+      }
+      return uploaded.build();
     }
   }
 

@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Reads parts of the checkpoints of any node's stores, within the background budget. */
 public final class RemoteCheckpoints {
+  /** Load slows any other copy ten times. */
+  private static final int MAX_URGENT_SLOWDOWN = 3;
+
   private final LocalReplicas replicas;
   private final PeerTransport transport;
   private final Reports reports;
@@ -34,7 +37,8 @@ public final class RemoteCheckpoints {
   }
 
   /** Chooses the same replica each time, as long as it serves, because each has other files. */
-  public Checkpoint openCheckpoint(int storeId) throws IOException, InterruptedException {
+  public Checkpoint openCheckpoint(int storeId, boolean isUrgent)
+      throws IOException, InterruptedException {
     NodeAddress source =
         replicas.getTopology().members().reversed().stream()
             .filter(member -> reports.isServing(member.id(), storeId))
@@ -46,15 +50,18 @@ public final class RemoteCheckpoints {
         transport.callBulk(
             source,
             PeerRequest.newBuilder().setOpenCheckpointStoreId(storeId),
-            CheckpointListing::parseFrom));
+            CheckpointListing::parseFrom),
+        isUrgent);
   }
 
   /** A checkpoint that its node keeps while it is read. */
   public final class Checkpoint implements AutoCloseable {
     private final NodeAddress source;
     private final CheckpointListing listing;
+    private final boolean isUrgent;
 
-    private Checkpoint(NodeAddress source, CheckpointListing listing) {
+    private Checkpoint(NodeAddress source, CheckpointListing listing, boolean isUrgent) {
+      this.isUrgent = isUrgent;
       this.source = source;
       this.listing = listing;
     }
@@ -86,7 +93,10 @@ public final class RemoteCheckpoints {
                 source.id(),
                 chunk.length,
                 startNanos,
-                nanos -> budget.scaleDuration(nanos, reports.getLast(source.id())));
+                nanos ->
+                    Math.min(
+                        budget.scaleDuration(nanos, reports.getLast(source.id())),
+                        isUrgent ? MAX_URGENT_SLOWDOWN * nanos : Long.MAX_VALUE));
         TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
       }
       return range.array();

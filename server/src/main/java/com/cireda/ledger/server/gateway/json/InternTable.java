@@ -13,11 +13,16 @@ public final class InternTable<T> {
   public static final short NONE = 0;
 
   private static final int MAX_COUNT = 8192;
-  private static final int MAX_TEXT_BYTES = 1024;
+
+  /** Longer texts, such as a list of 100 sources, share {@link #MAX_LONG_TEXT_BYTES}. */
+  private static final int MAX_SHORT_TEXT_BYTES = 1024;
+
+  private static final int MAX_LONG_TEXT_BYTES = 4 << 20;
 
   private final Function<byte[], T> decoder;
   private final Map<String, Short> indexes = new ConcurrentHashMap<>();
   private final AtomicReferenceArray<T> values = new AtomicReferenceArray<>(MAX_COUNT);
+  private int longTextBytes;
 
   public InternTable(Function<byte[], T> decoder) {
     this.decoder = decoder;
@@ -37,9 +42,13 @@ public final class InternTable<T> {
 
   private synchronized short addText(String text) {
     int index = indexes.size();
-    if (index < MAX_COUNT && text.length() <= MAX_TEXT_BYTES) {
+    int longBytes = text.length() > MAX_SHORT_TEXT_BYTES ? text.length() : 0;
+    if (index < MAX_COUNT
+        && longBytes <= MAX_LONG_TEXT_BYTES - longTextBytes
+        && !indexes.containsKey(text)) {
+      longTextBytes += longBytes;
       values.set(index, decoder.apply(text.getBytes(ISO_8859_1)));
-      indexes.putIfAbsent(text, (short) index);
+      indexes.put(text, (short) index);
     }
     return indexes.getOrDefault(text, NONE);
   }

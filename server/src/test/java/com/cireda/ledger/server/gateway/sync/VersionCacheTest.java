@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
@@ -33,6 +34,22 @@ class VersionCacheTest {
     assertThat(VersionCache.computeSharedBytes(256L << 20)).isEqualTo(32L << 20);
     assertThat(VersionCache.computeSharedBytes(1L << 30)).isLessThan(300L << 20);
     assertThat(VersionCache.computeSharedBytes(6L << 30)).isEqualTo(6L << 30);
+  }
+
+  @Test
+  void aCachedVersionDoesNotRepeatALongListOfSources() {
+    RecommendationVersion.Builder version = VERSION.toBuilder();
+    for (int number = 0; number < 200; number++) {
+      version.addWatermarksBuilder().setSourceId("pharmacy-" + number).setTime(1_000_000L * number);
+    }
+    var versions = new CompactVersions(new ByteCache(1 << 20, 1), false);
+
+    byte[] entry = versions.addEntry(version.build());
+
+    assertThat(entry.length).isLessThan(300);
+    assertThat(versions.measureVersion(entry))
+        .isEqualTo(WireMessages.encodeVersion(version.build()).getSerializedSize())
+        .isGreaterThan(2500);
   }
 
   @Test
