@@ -34,4 +34,6 @@ The slice needs Linux 6.12. This is weaker than the experiment with `SCHED_IDLE`
 
 ## Measurements
 
-The effect of `1006d5c8` (merges) and `a5304c04` (priorities) on a sync's wait has not been measured separately.
+See [each design alone](sync-cpu.md#designs-2-3-4-and-8-alone).
+
+A quarter of a thread was too little. In six minutes at 2,100 syncs/s, each node's merges took 0.25 cores, so they ran only when late. Waiting saves little, because each flushed byte is merged once in any case. `7c53d70b` allows half.

@@ -18,3 +18,31 @@ searches the Bloom filter of every sorted run, so its cost grows with the catalo
 | **The record directory's in-memory filter, for any table** | Chosen. No stored format changes, and the gateway's planning and the matcher gain too. |
 
 A filter costs a scan of its table. It is built once the table's misses have cost about as much, so a restarted node scans nothing large until a bulk load begins.
+
+## Own gains
+
+One node with a 1 GiB heap on 4 virtual CPUs of a busy machine. CPU time in µs per member, for 600,000 members of the standard population, in three alternating runs:
+
+| | Apply loop | Drain | Gateway |
+|---|---|---|---|
+| 0.3.0 | 6, 6, 6 | 2, 2, 2 | 30, 30, 35 |
+| Before | 25, 26, 30 | 9, 10, 10 | 51, 52, 62 |
+| **Filters (`ca0709d3`) and a larger ring (`18e9dc6f`)** | 12, 13, 11 | 7, 7, 7 | 23, 22, 19 |
+
+The apply loop now reads nothing for a new member. It still takes twice as long as in 0.3.0, because it derives and writes the member's 4 to 6 index keys. That allows about 80,000 members/s; the rate on a cluster was not measured.
+
+The ring matters only where a batch did not fit, as with a roster's strong identifiers on this heap. There the apply loop had spent 13 of 25 µs inserting rows, which the drain's thread now does.
+
+`time-matching` with 240,000 members and 100,000 patients, one run each, gave equal links and candidates:
+
+| µs | Apply loop, per member | Apply loop, per patient | Planning, per patient | Matcher, per patient |
+|---|---|---|---|---|
+| Before | 38 | 100 | 162 | 116 |
+| After | 18 | 47 | 120 | 101 |
+
+`9d204add` spreads the matcher's comparisons over all cores while no tablet syncs. It saves no CPU time, and this machine had no free core to show its gain: the matcher ended 11 s after the feed instead of 13.
+
+## What remains
+
+- A roster that precedes its sources costs 40 µs a member and replica in the rules, against 16 otherwise. No rule can be skipped while a source is behind.
+- Three quarters of the matcher's time go to grading, mostly to the block reads of the member index and of the members.

@@ -80,6 +80,51 @@ The apply loops had taken 585 to 750. The total is below the earlier 5.5 ms, and
 | Heads of fixed layout (`bc292cca`), on one node | Apply loop 182 against 185 and 186; event loops 510 against 519 and 521. No gain. That commit needs `FlatState.findLastDecisionTime` back to compile. |
 | A record per sync (`50ec9286`), on all nodes | Total 5,234 against 5,083; apply loops 596 against 553; drain, flush and merge 1,036 against 1,044. No gain. On one node alone, the scrubber replaced its replicas. |
 
+## Designs 2, 3, 4 and 8 alone
+
+A private build switches off one design at a time. Two single nodes, one with and one without it, ran together on 4 busy CPUs at a tenth of the population; each pair ran once.
+Their phases did not coincide and their p50 differed by up to 12 times, so **these runs say nothing about waits**.
+
+| Design | Measure | Off | On |
+|---|---|---|---|
+| 2. Staggered, paced merges | Cores that merges took in the busiest 5 s of four minutes, at 8,000 rows/s | 0.60 | 0.27 |
+| | Their mean | 0.067 | 0.055 |
+| 3. Background priorities | Only [one node's waits](storm-tail.md#priorities) with different priorities, and [a cluster's](storm-tail.md#result) without idle threads | p50 14.8 ms | 9.7 to 10.6 |
+| 4. Recent rows | Replies that read a store, beside 16,000 claims rows/s | 80% | 0.3% |
+| | Virtual threads and event loops, µs per sync | 4,313 | 3,990 |
+| 8. The filter of merged ids | The backfill's threads at normal priority, µs per row | 14.1 | 9.1 |
+
+Design 8's other steps are in [claims-row.md](claims-row.md#changes). The cluster's figure for design 3 includes other changes.
+
+## The 12% against 0.3.0
+
+In a 30 s hold that followed a storm, `a5388061` took 4,530 µs per sync and 0.3.0 took 4,061. We expected new work per row, and compared profiles of one node at 300 syncs/s and 15,000 rows/s, one run each:
+
+| Threads, µs per sync | 0.3.0 | `9480b5c2` | Cause |
+|---|---|---|---|
+| Event loops and virtual threads | 2,690 | 2,190 | Assembly moved to the event loops; claims no longer read their members |
+| Apply loop, bulk apply and workers | 539 | 488 | |
+| Recomputation | 546 | 608 | Parsing and rules are within 5%; three quarters of the rise is in reads of the store |
+| Merges | 403 | 537 | Which merges fell into 25 s |
+| Drain and flush | 303 | 307 | |
+| The event feed's maintenance | 0 | 57 | New |
+| **Total** | **5,487** | **5,171** | |
+
+**That guess was wrong at this scale**, and the standard population was not profiled. The cluster's differences have these likely causes:
+
+- 0.3.0 merged during the storm. Later builds defer those merges, so the hold pays for them, and reads search more runs until then. A hold of six minutes without a storm took 4,145 µs at 2,100/s.
+- A storm's CPU time covers only its 20 s of syncs. Reflection now ends after 25 s instead of 34, so more of the same recomputation and apply falls into them.
+- Drains ran on threads named `store-idle` before.
+
+The profiles did show two faults in merging:
+
+| Change | Fault | Own gain |
+|---|---|---|
+| A store's first merge includes its oldest run (`9a32a11e`) | Without a last level, RocksDB gave level 0 the last level's options. LZ4 then ran in its slow mode and loaded a dictionary for each block. | That took 115 of 537 µs, and 231 of 403 in 0.3.0, and is gone from the profile. Stores that have a last level gain nothing. |
+| Due merges may take half of a thread (`7c53d70b`) | [A quarter was too little](background-scheduling.md#measurements) | 941 table files instead of 1,464 after 150 s. Recomputation fell by 3%, which is within the noise. |
+
+TLS was examined again without a gain. The method excludes resumption, the signature is already ECDSA, and [the other providers](gateway.md#a-second-pass-the-goal-of-07-ms-is-missed) are slower or have no build for a Java server.
+
 ## Tried without a change of code
 
 | Option, on one node beside the default | Event loops | Apply loop | Decision |
