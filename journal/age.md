@@ -122,7 +122,7 @@ and so whether to use two responders or to place members by care team.
 ### One reduced run
 
 `a5388061` enrolled 14,000 members/s on 24 machines of 4 cores, against 57,000 for 0.2.0 on other machines, so 24M were not loaded. The one `apply-loop` thread is the limit: 10 of 18 thread dumps were in `LatentItems.listItems`,
-which reads the store once per link. `Links.put` and `MatchIndexes.applyChange` come next. Nothing has been tried against it.
+which reads the store once per link. `Links.put` and `MatchIndexes.applyChange` come next. [Those reads have since been removed](enrolment.md).
 
 The run had `--set population.memberCount=2000000 --set population.factCount=181081000`, with the visited members, devices and traffic of `national`. It is not comparable with the 185 ms. The leader's machine was destroyed at second 30.
 The history had no violation in 22.4M verdicts.
