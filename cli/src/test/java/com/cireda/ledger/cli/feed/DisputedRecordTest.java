@@ -123,6 +123,22 @@ class DisputedRecordTest {
   }
 
   @Test
+  void aRedeliveredSupersededClaimDoesNotReopenItsDispute() throws IOException {
+    feed.createSource("claims");
+    String header = "status," + HEADER;
+    String equalClaim = "active,@b,1,2,claim,CPT,T2042,2026-03-01\n";
+    feed.importText("a.csv", header + "active,@a,1,1,claim,CPT,T2042,2026-03-01\n" + equalClaim);
+    assertThat(feed.readQuarantine()).hasSize(1);
+    feed.importText("b.csv", header + "retracted,@b,1,3,claim,CPT,T2042,2026-03-01\n");
+    feed.importText("c.csv", header + "active,@b,1,4,claim,CPT,99213,2026-03-05\n");
+    assertThat(feed.readQuarantine()).isEmpty();
+
+    feed.importText("d.csv", header + equalClaim);
+
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
   void aClaimThatReturnsAfterItsRetractionIsDisputedAgain() throws IOException {
     feed.createSource("claims");
     for (String row :

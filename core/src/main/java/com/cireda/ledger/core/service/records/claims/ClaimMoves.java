@@ -133,7 +133,7 @@ public final class ClaimMoves {
             ? row
             : row.toBuilder().setRecordId(row.getGroupPrefix()).setPrefix(true).build();
     if (known.getHoldersCount() == 0 && known.getInstancesCount() > 0) {
-      return trackSeparateClaim(known, row, instance);
+      return isSupersededRepeat(known, instance) ? known : trackSeparateClaim(known, row, instance);
     }
     List<RecordHolders.Holder> others =
         known.getHoldersList().stream()
@@ -263,6 +263,15 @@ public final class ClaimMoves {
 
   public static boolean mayBeCorrection(Fact row) {
     return getRole(row) != Role.ORIGINAL && !hasTemporaryId(row);
+  }
+
+  /** Such a row would reopen a dispute that its source has decided. */
+  private static boolean isSupersededRepeat(RecordHolders known, RecordInstance instance) {
+    return known.getInstancesList().contains(instance)
+        && known.getInstancesList().stream()
+            .anyMatch(other ->
+                other.getPatientId().equals(instance.getPatientId())
+                    && other.getSentAt() > instance.getSentAt());
   }
 
   /** Disputes the claims of two patients that may be revisions of one. */
