@@ -59,7 +59,7 @@ In a profile, compressing the larger reply was over half of what charts add to t
 |---|---|
 | Extension and checkpoints | 16, 12, 15, 18, 12, 11, 12, 10, 12, 10 |
 
-### At full scale, the goal is not met
+### At full scale, it missed the goal
 
 The standard population at 1,800 syncs/s beside 20,000 rows/s, every chart sent in full; one unchecked run each of `ba59c231` on a noisy host. The first design's column is from another run, without a consumer.
 
@@ -72,10 +72,53 @@ The standard population at 1,800 syncs/s beside 20,000 rows/s, every chart sent 
 | Replies from the event loop | 99.9% | 1% | 64% |
 | Collections in 30 s; mean pause, ms | 32; 12 | | 112; 22 |
 
-The small run had the same number of changes per sync and 93%. The likely cause of the difference is overload itself: a refused tablet goes to a gateway that has none of its charts, and derives all 20.
-That was not confirmed, and the consumer's share was not separated. The watches were kept in order of access, which rewrites references between old objects in every sync; they no longer are, and that gain is not measured.
+**Wrong guess.** I blamed the 64% on overload and on a full heap, since the small run had the same number of changes per sync and 93%. But the generator corrects a row of the same batch, or of one that is
+a multiple of 64 batches earlier. At 5 batches a second, most corrections arrived together with their originals. With the full run's 100 batches a second, the small run fell to 84%:
+15% of the rows revise an earlier one, and each of those derived its chart again. Overload may explain the rest, because a refused tablet goes to a gateway that has none of its charts.
 
-Next: measure with held charts, as tablets send them; let a cold gateway fetch a chart's state from the device's usual one; reuse the state's bytes in the reply, which now copies them three times.
+## Corrections without a read
+
+| Option | Outcome |
+|---|---|
+| Keep the state before the recent blocks, and apply them all again | Not built: it stores the items twice. |
+| Remember every record's revision | Not built: 29 bytes per record, and a retraction needs the facts that the record hid. |
+| Mark a series that has hidden facts, and derive if one may reappear | Not built: the commonest correction moves a time backwards, so it would derive often. |
+| **Remember the 16 latest records, and keep the candidates that only they hide** | Chosen (`RecentRecords`). A record with variants, a derivation, a dispute or a prefix retraction still derives. |
+
+`ChartHistoryTest` compared 7,200 further random steps with the whole history, and fails without the kept candidates.
+
+## The chart in columns
+
+A reply encoded each item again, and then compressed 4 KB per chart. Twenty charts of the standard population, compressed alone at the reply's level:
+
+| Form | Plain, KB | Compressed, KB | Compression, µs |
+|---|---|---|---|
+| One `Fact` per item | 80.5 | 22.7 | 249 |
+| One shared part per item, and columns | 59.4 | 21.7 | 194 |
+| Two shared parts | 40.6 | 20.4 | 169 |
+| **Two shared parts, and times in seconds** | 38.4 | 17.9 | 159 |
+| The same with decimal values | 36.1 | 17.4 | 168 |
+
+The cache holds that form and the state without its items, so an unchanged chart is copied once. The first converter used the generated classes, and cost 2.6 times as much as the extension itself; it now costs 1.6 times.
+Caching each chart compressed was not built: only the sync that is not incremental could use it, and no tablet does. No other setting of zstd saved over 13% of its time, and that one cost 10% more bytes.
+
+One node at a fiftieth of the population, 150 syncs/s and 1,650 rows/s in batches of 15, every chart in full. Three alternating runs on a machine with a load average of 100 to 200:
+
+| | 7c53d70b | Corrections | And columns | No charts, one run |
+|---|---|---|---|---|
+| Replies from the event loop, % | 83.9, 83.2, 83.3 | 98.5, 98.0, 98.4 | 98.5, 99.0, 99.0 | 99.9 |
+| Event loops, µs per sync | 2,380, 2,796, 3,293 | 2,703, 2,404, 2,590 | 2,537, 2,603, 2,554 | 1,737 |
+| Virtual threads, µs per sync | 636, 791, 933 | 612, 548, 605 | 593, 637, 640 | 480 |
+| Reply, KB | 31.4, 31.5, 31.5 | 31.4, 31.4, 31.5 | 29.5, 29.2, 29.4 | 10.6 |
+
+**The columns gain bytes, but no CPU time that these runs can show.** What a reply saves, the conversion for each change takes back. A whole reply shrinks by less than its charts alone,
+probably because they no longer match the versions' evidence. The on-call download shrinks more ([figures](incremental-sync.md#the-on-call-download)). I did not measure the cache's entries; by their
+layout, the kept candidates take most of what the columns save.
+
+Tablets use the incremental sync and hold their charts (`syncs.client=incremental`, `syncs.heldVersionShare=1`). One run each, before and after both changes: replies of 5.9 and 5.6 KB, 2,021 and 1,804 µs on
+the event loops, and 72% and 87% of the replies from them. The remainder are derivations. A held chart is found by its digest, which does not delay the eviction of its state; that cause is not confirmed.
+
+Next: confirm it, and let a cold gateway fetch a chart's state from the device's usual one.
 
 ## What the checks found
 

@@ -43,3 +43,27 @@ One seed of 130 reaches a split that restores a record between ids that their so
 
 One unchecked run of `ba59c231` at 300 full syncs/s with charts. The worklist's first page, with a TLS handshake, took 100, 79 and 75 ms for the default filter, 88, 62 and 89 ms for open critical alerts, and 52, 42 and 39 ms unfiltered.
 One consumer of all types read about 50,000 events/s while 60,000 were written, so its delay grew to a median of 2.8 s and misses the goal of 1 s. At 1,800 syncs/s, `outbound` took 90 µs per sync beside an overloaded cluster, and was not among the busiest threads without charts.
+
+## The cost of a page
+
+The aim was a page that is several times cheaper. **It became about 12% cheaper.** A warm node's profile for pages of 5,000 events, which are 3 MB of JSON:
+
+| Part | Share |
+|---|---|
+| JSON | 36% |
+| Reading 25 rows per sync, and its record | 19% |
+| Unpacking actions and building events | 22% |
+| zstd | 11% |
+| Seeks in 64 partitions | 10% |
+
+Reads, seeks and zstd are two fifths, so no renderer gains more than 2.5 times in this format.
+
+| Option | Outcome |
+|---|---|
+| **Compress while rendering; cache field names; compute a cited version once; skip the member's state** | CPU ms per page, three alternating runs: 25.3, 28.2, 30.2 before; 22.0, 26.0, 25.3 after. A page also no longer allocates about 12 MB of large arrays, by their sizes. |
+| Copy the text that a citation's actions share | Not built: it gains only where one recommendation has several actions, as in the simulator. |
+| A second renderer, from the packed actions | Not built: by the profile under twice as fast, and the event's shape would be written twice. |
+| Remove the fields that an event repeats in its `action`, or offer a compact page | Not built. Only that can gain several times. |
+
+**A change of method.** A page took 90 ms in the run above, of which the server needs under 30. The simulator's consumer built a tree of all fields; since e8f827a6 it binds those that it checks to records.
+That favours its delay, and delays before and after do not compare. I did not run the new server with the old consumer.

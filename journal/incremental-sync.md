@@ -122,13 +122,29 @@ has already advertised room for; neither was traced. Even with only one round tr
 
 On the varied population, level 7 shrank a download from 613 to 496 KB for 35 ms instead of 13. Level 9 gave 481 KB for 40 ms, and level 3 554 KB for 13 ms. A normal reply stays at level 1: level 7 saved 8% for 1.1 ms.
 
+A later look found that the remainder after a drop was mostly under 1 MiB, and so got level 1. Every download of over 64 packages now gets level 7, and [charts are in columns](charts.md#the-chart-in-columns).
+The two were measured only together. 60 tablets, one run each, no violation:
+
+| Build | Body, KB | Packets, no drop | Packets with drops | Against the body | Bodies with drops | Median without; with drops, s |
+|---|---|---|---|---|---|---|
+| 9480b5c2 | 283 | 326 | 423 | 1.49 | 312 | 43; 55 |
+| Both changes | 246 | 284 | 364 | 1.48 | 264 | 38; 48 |
+
+The download sends 14% less, but the ratio stays. It is 1.07 for the bodies and 1.28 against an undropped download. Packets within 1.3 times the body leave 36 KB for a drop, and the second handshake and request (about 14 KB),
+one round trip in flight (12 KB) and the repeated content (18 KB) already exceed that.
+
 ## What failed
 
 The app converted the 64-bit content tag as a time, which threw for about half of the tags. Each retry got the same tag, so those tablets never synced.
 The browser tests found it. They now block the long poll unless they test it, because most act on an outdated package.
+
+One run of `visits` reported that a trace confirmed a recall one sync late. The package was 0.9 s older than that sync's reply, which fits a merge between the two commits of a repeated sync: the first saves the actions,
+so they show no order for the second. The checker took them as that proof, and no longer does. The cause is inferred from the times, because the run's history was not kept.
 
 ## The CPU time of a sync without news
 
 Three nodes on four shared CPUs, 200 syncs/s with charts on open connections, one run each, without the JIT compiler's time: 3.1 ms without news and 5.4 ms for a full sync. That is 58%, against a goal of 20%.
 The gateway's part falls from 1.65 to 0.55 ms and the apply loops' from 0.63 to 0.35. Replicating the entry costs 1.5 ms in both, because at this rate few entries share a round. A renewal must be recorded before it is
 released, so only batching can lower that part, at the cost of a delay. I have not built it.
+
+At 400 syncs/s without news, one run took 3.3 ms each. The event loops and apply loops alone took 1.0 ms, which is already a fifth of a full sync, so batching would not reach the goal either.
