@@ -2,7 +2,7 @@
 
 ## Problem
 
-On 24 machines, `a5388061` [enrolled 14,000 members/s](age.md#one-reduced-run), against 57,000 for 0.2.0. On one node, a feed of a million patients was saved in 128 s and matched after 335; the goal is 300.
+On 24 machines, `a5388061` [enrolled 14,000 members/s](age.md#one-reduced-run), against 57,000 for 0.2.0. On three nodes, a feed of a million patients was saved in 128 s and matched after 335; the goal is 300.
 
 ## Cause
 
@@ -41,6 +41,15 @@ The ring matters only where a batch did not fit, as with a roster's strong ident
 | After | 18 | 47 | 120 | 101 |
 
 `9d204add` spreads the matcher's comparisons over all cores while no tablet syncs. It saves no CPU time, and this machine had no free core to show its gain: the matcher ended 11 s after the feed instead of 13.
+
+## Result
+
+Three nodes of 4 cores on a quiet 32-core machine, 2.4M members and a million patients, one run each. The later run did not check the links' accuracy.
+
+| Seconds | Roster | Feed saved | Matched |
+|---|---|---|---|
+| Before | 110 | 128 | 335 |
+| `d9ea172a` | 80 | 103 | **164** |
 
 ## What remains
 
