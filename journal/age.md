@@ -35,6 +35,33 @@ The goal of 1.2 times is met for a sync and a trace, and for a restart's CPU tim
 - The heap's largest parts are byte arrays and 130,000 decoded facts of the chart cache. Each cache is bounded, but the heap had not levelled off by year ten.
 - A first page of `facts` parses the member's chart: 2 ms in year one and 21 in year ten of the first run; 3 to 14 ms in the second.
 
+### Two more runs
+
+The same settings, on busier CPUs, with no violation. Rows include about 123 of reading the metric.
+
+| Year 1; year 10 | 9480b5c2 | 4b67ad53, which sizes a list's first reads by its page |
+|---|---|---|
+| Open reviews, rows | 464; 834 | 408; 354 |
+| Identity changes, rows | 189; 379 | 155; 155 |
+| Members, rows | 379; 379 | 159; 155 |
+| A member's reviews, rows | 184; 514 | 181; 534 |
+| Packages, rows | 205; 268 | 461; 526 |
+| Quarantine, rows | 379; 379 | 500; 283, and 795 in two years |
+| Audit, rows | 1,447; 2,171 | 1,433; 2,171 |
+| Unlinked patients, rows | 240; 497 | 252; 525 |
+| Restart, rows | 70,223; 87,649 | 60,258; 91,010 |
+| Live heap, MiB | 281; 352 | 290; 407 |
+
+What still misses 1.2 times:
+
+- **Heap.** A dump in year nine had 69 MiB of write rings, which are fixed, 76 MiB of the chart cache's 128, 24 of heads, 15 of recent rows and 12 of rendered charts. The large parts are bounded caches that this scale does not fill. A flat heap with full caches was not seen.
+- **Restart.** In year ten, 43,086 rows filled the index of links, and nearly all others were the scan of the members' evaluations, which is still running when the count is read. Both follow the population. No caller read history in proportion to its age.
+- **Audit** reads 16 rows from each of 64 partitions, twice, and is level from year two. **Unlinked patients** still fill their page.
+- **A member's reviews** did not improve, and **packages** got worse. By reading the code: the merge of several members' rows looks one row past the first batch, which starts a second one of 64; and 26 plus 64 events need the third scan, of 256.
+  A first read of two more rows than the page, and batches that double, should fix both. Not tried. The probe also merges a duplicate into that member each year, which adds 7 to 20 rows.
+
+A page of facts now parses only its own records in full, but still reads the whole chart and each fact's record id. Its time, 7 to 21 ms, was too noisy to show a gain.
+
 ## The catalog's history
 
 | Table, in year ten | KiB | At the target |
@@ -90,7 +117,7 @@ It pauses while the devices prepare, so it probably ran only in the timed parts.
 Its p99 was 62 ms against a goal of 50. Only 43% of the versions were cached, so nearly every sync read a store, for 9.8 ms on average. A 250th of that population, with the same 200 sources, hit 93% and read nothing, which pointed to capacity.
 
 A version pins the watermark of each source that its rule needs: 65 to 150 of them, whose ids take 0.7 to 1.6 KB. The cache interns that list, but admitted no text over 1 KiB, which 40 sources never reach.
-So about half of the versions repeated it. By estimate, a gateway's own versions then took 950 MB, against a generation of 600 MB, and now take 420 MB. Long texts now share 4 MiB. The run was not repeated.
+So about half of the versions repeated it. By estimate, a gateway's own versions then took 950 MB, against a generation of 600 MB, and now take 420 MB. Long texts now share 4 MiB (in 0ad0d714, beside a change of the archive). The run was not repeated.
 
 If the hits stay low, the next suspect is the sweep, which on three nodes also loads the other gateways' devices.
 

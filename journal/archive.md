@@ -46,5 +46,6 @@ and a few calls with 8 MiB each never get compiled. One thread also read, encryp
 | Tink's streaming AEAD in segments of 4 KiB: chosen | 84 in the first round, then 23 to 33 |
 
 Four stores are now uploaded at once, and load slows a checkpoint that the archive cannot do without to a third, not a tenth. The gains of those two are not measured separately.
+After all three changes, one node on four shared CPUs uploaded 900 MiB that do not compress in the 16 s after its start, and `verify` read them in 4.4 s; one run.
 
 **Test.** `ArchiveTest`, `RetentionTest`.
