@@ -60,7 +60,8 @@ class RecordedLogTest {
   private final List<CatalogChange> storedChanges = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"engine-1.log.gz", "engine-2.log.gz", "engine-3.log.gz"})
+  @ValueSource(
+      strings = {"engine-1.log.gz", "engine-2.log.gz", "engine-3.log.gz", "engine-4.log.gz"})
   void replayWritesTheRecordedRows(String fileName) throws Exception {
     try (InputStream resource = getClass().getResourceAsStream(fileName);
         var input = new DataInputStream(new GZIPInputStream(resource))) {
