@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.Attempt;
+import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
@@ -174,8 +175,14 @@ class TransportTest {
           createOptions(gateways.toArray(URI[]::new))
               .withFailover(Duration.ofSeconds(90), Duration.ZERO)
               .withTimeouts(Duration.ofHours(1), Duration.ofSeconds(50));
-      try (var transport = new Transport(options)) {
-        var replies = Stream.generate(() -> transport.send(WRITE)).limit(300).toList();
+      try (var transport = new Transport(options);
+          var directTransport = new Transport(createOptions(gateways.getFirst()))) {
+        var replies = new ArrayList<CompletableFuture<Reply>>();
+        while (replies.size() < 300) {
+          // Handshakes must not queue at the stub, because each delay includes two usual ones.
+          assertThat(directTransport.execute(WRITE).status()).isEqualTo(200);
+          replies.add(transport.send(WRITE));
+        }
 
         assertThat(replies).allMatch(reply -> reply.join().status() == 200);
       }
