@@ -108,3 +108,11 @@ A sync in flight at the loss was hedged after 0.9 s, one time in four to another
 
 The delays now double only beyond a third of the gateways, and a hedge gets the reply's delay only once it has connected. The first handshake has 60 ms instead of 90, and
 those after a silent gateway 20 ms, each plus two usual handshakes and four round trips. A sync through the farther zone takes 150 ms, which leaves 100 ms of the goal for this.
+
+## A leader at 10 Mbit/s
+
+In one run of `degraded` on three nodes that shared 4 CPUs, at 120 syncs/s, a follower stood for election only 8.3 s after the leader's link was limited. The worst wait was 11.2 s.
+Both followers had fallen 2 s behind after 4 s, so the log was slow long before the detector said so.
+
+The probable cause is that a poll's round trip shows a full link only through its queue, and a busy machine raises the limit. The poll times were not recorded.
+The age of the leader's unacknowledged appends would show it directly. That was not built: where every link is too slow, it would depose each leader in turn.

@@ -147,3 +147,37 @@ quarter of it. After a loss of all nodes, the backlog drains only at the cold no
 
 The first took 29 ms of CPU per sync, where the goal allows 6; the compilers took 10 of them. With C1 alone, a third of the CPU loaded
 versions, heads and caseloads. Saving those caches at a clean stop is the next step, but cannot reach 3 s without compiled code.
+
+## A cold node's return
+
+With the plain client, `failover` was slow for 9 s after the node had returned, with waits of 2.7 s. One successful `/ready` sends the cold node a third of the syncs for a second.
+It held their connections until the clients' 2 s timeout, and a third of the retries came back to it.
+
+The trials ran on a busy machine: 120 plain syncs/s, two warm nodes on two CPUs, and the returning one on a single CPU without a class archive. That is much harsher than `failover`, and the runs vary widely.
+
+| A returning node, while the others have spare capacity | Worst wait after its return, s | Afterwards |
+|---|---|---|
+| Holds its connections, as before | 3.4, 4.3; 10.9 at 150 syncs/s beside the generator | A p99 above 1 s for 3 and 11 s; for the remaining 16 s |
+| Closes those beyond a window of 8 syncs | 4.5, 8.7, 5.7 | No better. Eight cold syncs stalled the event loops for 2 s, and those loops also close the connections |
+| Closes those beyond a window that starts at 1, and shrinks while a sync is older than 150 ms | 1.6 | Above 1 s for 4 s, and 0.3 to 1 s for 9 s |
+| **The same, once over 20 connections a second have arrived** (`44620a5e`) | 2.7 | Above 1 s for 4 s, and 0.3 to 1 s for the remaining 24 s |
+
+The last two rows are one run each. The last one's first wait came from the connections before the limit. The limit keeps a browser's or an operator's few connections from being closed.
+A closed connection costs a plain client about 150 ms, and a third of its retries return, so **a return still adds waits**. A 503 was rejected, because its `Retry-After` is at least 1 s.
+A warm-up with synthetic syncs would remove the cause, and was not built: it needs a reply without a log entry, and so a second path through the sync.
+
+## A start without replay
+
+One node with 120,000 members and a class archive, on 4 CPUs of a busy machine, listens after 2 to 4 s and is ready after 4.5 to 9 s. That takes 12 to 17 CPU-s, of which the compilers have over half.
+No method took over 0.2 s of theirs. The stores already open in parallel.
+
+| Change | Ready, s | CPU-s until then | Verdict |
+|---|---|---|---|
+| An ahead-of-time cache with profiles of a start, instead of the archive | 5.9, 6.7, 7.1 against 8.9, 6.8, 7.0 | 14.2, 14.8, 14.8 against 16.7, 15.2, 16.1 | Not adopted. `jcmd AOT.end_recording` took 5.6 s on a serving node, so it needs a training process, for about 1 CPU-s |
+| Lower compilation thresholds only for the ledger's and Netty's classes | 5.0, 4.7 against 4.8, 4.5 | 12.9, 12.0 against 14.8, 13.0 | Not adopted: no earlier readiness, and its effect on a storm is unmeasured |
+| C1 alone, as a bound | 4.1, 4.4 against the same | 8.5, 8.9 | Compiler settings can save at most 0.7 s here |
+| Reading the TLS key without Bouncy Castle's provider, which Netty loads from its signed jar | About 0.8 less, by the times of class loads | | Not built. The JDK reads only PKCS #8, and other keys work today |
+
+A new leader also began its longest maintenance steps at once: the worklist's gauge and the decision report's totals. They took 7 to 12% of the CPU time of a burst after a start, in six runs.
+A busy leader now defers them for 30 s (`fc6255a0`). In the first 4 s after a restart under load, they took 1.24 CPU-s before and 0.02 after, in one run each. No effect on the worst wait was shown:
+two runs of each on three nodes had 15.5 and 15.6 s before, and 13.2 and 15.7 after, but nodes that share 4 CPUs count as quiet.
