@@ -116,3 +116,5 @@ Both followers had fallen 2 s behind after 4 s, so the log was slow long before 
 
 The probable cause is that a poll's round trip shows a full link only through its queue, and a busy machine raises the limit. The poll times were not recorded.
 The age of the leader's unacknowledged appends would show it directly. That was not built: where every link is too slow, it would depose each leader in turn.
+
+On a quiet machine at 1,080 syncs/s (`d9ea172a`, one run), the worst waits were 1.9 s with delay, 4.8 s with loss and 3.7 s at 10 Mbit/s. The goal of 3 s is missed.

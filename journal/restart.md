@@ -160,11 +160,23 @@ The trials ran on a busy machine: 120 plain syncs/s, two warm nodes on two CPUs,
 | Holds its connections, as before | 3.4, 4.3; 10.9 at 150 syncs/s beside the generator | A p99 above 1 s for 3 and 11 s; for the remaining 16 s |
 | Closes those beyond a window of 8 syncs | 4.5, 8.7, 5.7 | No better. Eight cold syncs stalled the event loops for 2 s, and those loops also close the connections |
 | Closes those beyond a window that starts at 1, and shrinks while a sync is older than 150 ms | 1.6 | Above 1 s for 4 s, and 0.3 to 1 s for 9 s |
-| **The same, once over 20 connections a second have arrived** (`44620a5e`) | 2.7 | Above 1 s for 4 s, and 0.3 to 1 s for the remaining 24 s |
+| The same, once over 20 connections a second have arrived (`44620a5e`, reverted) | 2.7 | Above 1 s for 4 s, and 0.3 to 1 s for the remaining 24 s |
 
 The last two rows are one run each. The last one's first wait came from the connections before the limit. The limit keeps a browser's or an operator's few connections from being closed.
-A closed connection costs a plain client about 150 ms, and a third of its retries return, so **a return still adds waits**. A 503 was rejected, because its `Retry-After` is at least 1 s.
+A closed connection costs a plain client about 150 ms, and a third of its retries return, so a return still added waits. A 503 was rejected, because its `Retry-After` is at least 1 s.
 A warm-up with synthetic syncs would remove the cause, and was not built: it needs a reply without a log entry, and so a second path through the sync.
+
+**That change was reverted**, so a returning node holds its connections again. On a quiet machine, at 1,080 syncs/s, one run of each:
+
+| Scenario | Before | With it (`d9ea172a`) |
+|---|---|---|
+| `failover`, plain client: slow period after the return; its worst wait | 9 s; 2.7 s | 9 s; 1.9 s |
+| The same: worst wait of the run | 7.4 s | 5.5 s |
+| `restart` of all nodes: ready; worst wait | 17.0 s; 20.1 s | 12.6 s; **42.0 s** |
+
+Other changes lie between these builds. In that `restart`, some syncs of every second ended only with the load. The probable cause, which was not reproduced: gateways save actions before they are ready, so all three took
+themselves for returning nodes. A closed connection counts in no node's wait, so each saw spare capacity in the others and went on closing, while the Java client doubled its delays.
+The mistake was to try only the return of one node at a rate that closes connections. A second attempt must count closed connections as load.
 
 ## A start without replay
 

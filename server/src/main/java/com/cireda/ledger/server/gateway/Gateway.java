@@ -149,11 +149,6 @@ public final class Gateway implements AutoCloseable {
     }
 
     @Override
-    public boolean hasRecentSync() {
-      return runtime.getBackgroundBudget().hasRecentSync();
-    }
-
-    @Override
     public @Nullable Duration findPeerSyncWait() {
       return runtime.findPeerSyncWait();
     }

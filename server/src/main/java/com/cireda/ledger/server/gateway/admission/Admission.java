@@ -60,11 +60,6 @@ public final class Admission {
       return true;
     }
 
-    /** Whether any node has served a sync in the last second. */
-    default boolean hasRecentSync() {
-      return false;
-    }
-
     /** Returns the typical {@link #getSyncWait} of the other ready nodes, or null without any. */
     default @Nullable Duration findPeerSyncWait() {
       return null;
@@ -232,13 +227,7 @@ public final class Admission {
       }
     }
     List.copyOf(transfers).forEach(transfer -> checkTransfer(transfer, now));
-    slowStart.recordPeerService(backpressure.hasRecentSync());
     slowStart.updatePhase(backpressure.isNodeReady(), now);
-    Duration peerWait = slowStart.isActive() ? backpressure.findPeerSyncWait() : null;
-    slowStart.shedHandshakes(
-        peerWait != null && hasSpareCapacity(peerWait),
-        unansweredSyncs.isEmpty() ? 0 : now - unansweredSyncs.getFirst().arrivalNanos,
-        now);
     dispatchTickets(now);
     // The median, because a single sync may be slow for its size or its members.
     long medianNanos =
@@ -267,11 +256,7 @@ public final class Admission {
     }
     // In an overload some node always looks impaired, and the others have no room for its clients.
     Duration peerWait = backpressure.findPeerSyncWait();
-    return peerWait == null || hasSpareCapacity(peerWait);
-  }
-
-  private static boolean hasSpareCapacity(Duration peerWait) {
-    return peerWait.multipliedBy(4).compareTo(MAX_QUEUE_DELAY) < 0;
+    return peerWait == null || peerWait.multipliedBy(4).compareTo(MAX_QUEUE_DELAY) < 0;
   }
 
   /** Whether syncs wait much longer here than on other nodes, as just after a restart. */

@@ -7,7 +7,4 @@ public interface Handshake {
 
   /** Schedules the handshake, and then a call of {@link Admission#finishHandshake}. */
   void start();
-
-  /** Closes the connection instead, so that its client tries another gateway. */
-  void close();
 }

@@ -20,14 +20,6 @@ final class SlowStart {
   static final int INITIAL_WINDOW = 8;
   private static final int HANDSHAKES_PER_WINDOW_STEP = 8;
 
-  /**
-   * A stock client repeats a failed connection after about 100 ms, so a longer wait gains little.
-   */
-  static final Duration MAX_RETURNING_DELAY = Duration.ofMillis(20);
-
-  /** Above a warm sync through a distant zone. */
-  static final Duration MAX_RETURNING_SYNC_WAIT = Duration.ofMillis(150);
-
   private record Held(Handshake handshake, long arrivalNanos) {}
 
   private final Deque<Held> held = new ArrayDeque<>();
@@ -35,9 +27,6 @@ final class SlowStart {
   private long endNanos;
   private long nextBypassNanos;
   private boolean hasBeenReady;
-  private boolean isReturning;
-  private boolean hasExceededBypass;
-  private boolean isShedding;
   private int releasedCount;
   private int unfinishedCount;
   private volatile boolean isActive = true;
@@ -56,13 +45,12 @@ final class SlowStart {
   /** Returns false if {@code handshake} is not held. */
   boolean tryHold(Handshake handshake, long nowNanos) {
     long intervalNanos = BYPASS_INTERVAL.toNanos();
-    if (!isShedding && nowNanos - nextBypassNanos >= 0) {
+    if (nowNanos - nextBypassNanos >= 0) {
       long creditNanos =
           Math.min(nowNanos - nextBypassNanos, (MAX_BYPASS_BURST - 1) * intervalNanos);
       nextBypassNanos = nowNanos - creditNanos + intervalNanos;
       return false;
     }
-    hasExceededBypass = true;
     return held.add(new Held(handshake, nowNanos));
   }
 
@@ -76,33 +64,6 @@ final class SlowStart {
       endNanos = nowNanos + DURATION.toNanos();
     }
     isActive = nowNanos - endNanos < 0;
-  }
-
-  /**
-   * Records whether other nodes serve syncs. If they do until this one is ready, its clients can
-   * reach them.
-   */
-  void recordPeerService(boolean peersServeSyncs) {
-    if (!hasBeenReady) {
-      isReturning = peersServeSyncs;
-    }
-  }
-
-  /**
-   * If {@code peersHaveCapacity}, a returning node closes the connections for which it has no
-   * space, and shrinks its window while its oldest sync has waited too long. Called at each tick.
-   */
-  void shedHandshakes(boolean peersHaveCapacity, long oldestSyncNanos, long nowNanos) {
-    isShedding = peersHaveCapacity && isActive && hasBeenReady && isReturning && hasExceededBypass;
-    if (!isShedding) {
-      return;
-    }
-    if (oldestSyncNanos > MAX_RETURNING_SYNC_WAIT.toNanos()) {
-      releasedCount = Math.min(releasedCount, maxWindow * HANDSHAKES_PER_WINDOW_STEP) * 3 / 4;
-    }
-    while (getDelayNanos(nowNanos) > MAX_RETURNING_DELAY.toNanos()) {
-      held.removeFirst().handshake().close();
-    }
   }
 
   /**
@@ -133,9 +94,7 @@ final class SlowStart {
     if (!isActive) {
       return unfinishedCount < maxWindow;
     }
-    // Cold syncs stall their event loops, which must also close the other connections in time.
-    int initialWindow = isShedding ? 1 : INITIAL_WINDOW;
-    int window = Math.min(maxWindow, initialWindow + releasedCount / HANDSHAKES_PER_WINDOW_STEP);
+    int window = Math.min(maxWindow, INITIAL_WINDOW + releasedCount / HANDSHAKES_PER_WINDOW_STEP);
     return hasBeenReady && syncCount + unfinishedCount < window;
   }
 }

@@ -26,11 +26,6 @@ record HeldHandshake(Channel channel, Admission admission, Runnable keyExchange)
     }
   }
 
-  @Override
-  public void close() {
-    var _ = channel.close();
-  }
-
   private void runKeyExchange() {
     var _ =
         channel
