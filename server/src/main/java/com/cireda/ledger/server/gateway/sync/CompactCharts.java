@@ -37,11 +37,16 @@ final class CompactCharts {
   /** The validity and the digest, with which the values of both caches start. */
   private static final int HEAD_BYTES = Validity.BYTES + CompactFormat.DIGEST_BYTES;
 
-  private static final int CONTENT_OFFSET = HEAD_BYTES + 2 * Integer.BYTES;
+  private static final int CONTENT_OFFSET = HEAD_BYTES + 3 * Integer.BYTES;
 
   /**
-   * By member: the head, {@link ChartSummary#countBytes}, the content's length, the content, and
-   * the state without its items' contents.
+   * A grown entry is overwritten only if it fits, and otherwise brings the next eviction closer.
+   */
+  private static final int ENTRY_UNIT_BYTES = 1024;
+
+  /**
+   * By member: the head, {@link ChartSummary#countBytes}, the lengths of the state and the content,
+   * the content, the state without its items' contents, and padding.
    */
   private final ByteCache entries;
 
@@ -94,6 +99,8 @@ final class CompactCharts {
       if (head != null
           && isCurrent.test(Validity.read(ByteBuffer.wrap(head)))
           && tryRetainHeld(memberId, head)) {
+        // The chart's next change needs the entry.
+        entries.retain(key);
         return OptionalInt.of(0);
       }
       byte[] entry = entries.get(key, true);
@@ -126,7 +133,8 @@ final class CompactCharts {
         return null;
       }
       ByteSpan content = getContent(entry);
-      return new ChartState(Arrays.copyOfRange(entry, content.end(), entry.length))
+      int stateBytes = ByteBuffer.wrap(entry).getInt(HEAD_BYTES + Integer.BYTES);
+      return new ChartState(Arrays.copyOfRange(entry, content.end(), content.end() + stateBytes))
           .replaceContents(ChartColumns.decodeItems(content).iterator());
     }
 
@@ -137,12 +145,15 @@ final class CompactCharts {
       Rendering rendering = renderSummary(summary);
       int contentBytes = rendering.content().getLength();
       byte[] remainder = state.replaceContents(Iterators.cycle(ByteSpan.EMPTY)).getBytes();
+      int unitCount =
+          Math.ceilDiv(CONTENT_OFFSET + contentBytes + remainder.length, ENTRY_UNIT_BYTES);
       byte[] entry =
           state
               .getValidity()
-              .write(ByteBuffer.allocate(CONTENT_OFFSET + contentBytes + remainder.length))
+              .write(ByteBuffer.allocate(unitCount * ENTRY_UNIT_BYTES))
               .put(rendering.digest())
               .putInt(summary.countBytes())
+              .putInt(remainder.length)
               .putInt(contentBytes)
               .put(rendering.content().data(), rendering.content().start(), contentBytes)
               .put(remainder)
