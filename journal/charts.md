@@ -116,9 +116,28 @@ probably because they no longer match the versions' evidence. The on-call downlo
 layout, the kept candidates take most of what the columns save.
 
 Tablets use the incremental sync and hold their charts (`syncs.client=incremental`, `syncs.heldVersionShare=1`). One run each, before and after both changes: replies of 5.9 and 5.6 KB, 2,021 and 1,804 µs on
-the event loops, and 72% and 87% of the replies from them. The remainder are derivations. A held chart is found by its digest, which does not delay the eviction of its state; that cause is not confirmed.
+the event loops, and 72% and 87% of the replies from them. The remainder are derivations.
 
-Next: confirm it, and let a cold gateway fetch a chart's state from the device's usual one.
+## At full scale again
+
+One unchecked run each of d9ea172a on the standard population, at 1,800 syncs/s for 30 s with one consumer. Without charts, 2,100/s held a p99 of 63 ms. **Neither column meets the limit of 100 ms.**
+
+| | Every chart in full | Incremental, held charts |
+|---|---|---|
+| Syncs served per second; refused | 1,799; 0 | 1,440; 20,964 |
+| p50; p99, ms | 25; 197 | 3,301; 7,542 |
+| Replies from the event loop | 95.5% | 56.6% |
+| CPU per sync; of that, virtual threads, µs | 5,671; 517 | 7,645; 2,126 |
+| Collections; mean pause, ms | 70; 11 | 119; 22 |
+
+Counting the reasons for derivations in the small run found two.
+
+1. **Eviction.** A held chart was found by its digest, which did not delay the eviction of its state, so about 7% of the changes found none. A held chart now retains its state, and entries are padded to 1 KiB, so that
+   most changes overwrite them. In one small run each, no state was missing afterwards, and the replies from the event loop rose from 86% to 95%. Both runs were overloaded.
+2. **Late rows.** If a partition's rows are not pushed in time, its members' changes are unknown, and their charts are derived. That adds work exactly under overload, as does a refused tablet's move to a gateway
+   without its charts. Neither is fixed.
+
+Next: return a chart's changes with the read that replaces late rows, and let a cold gateway fetch a chart's state from the device's usual one.
 
 ## What the checks found
 

@@ -67,3 +67,6 @@ Reads, seeks and zstd are two fifths, so no renderer gains more than 2.5 times i
 
 **A change of method.** A page took 90 ms in the run above, of which the server needs under 30. The simulator's consumer built a tree of all fields; since e8f827a6 it binds those that it checks to records.
 That favours its delay, and delays before and after do not compare. I did not run the new server with the old consumer.
+
+With both, one unchecked run of d9ea172a on the standard population at 300 full syncs/s had a delay of 187 ms at the median and at most 339 ms, and pages of 56 ms. At 1,800 syncs/s on busy nodes, the consumer read
+31,000 events/s and fell behind.
