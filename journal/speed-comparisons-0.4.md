@@ -74,3 +74,49 @@ A sync at 1,800/s still costs 12% more, mostly in the feed's share. These are th
 | Recomputation | About 125 | 199 |
 | Virtual threads | 283 | 178 |
 | Total | 4,061 | 4,530 |
+
+## The first six-minute run
+
+`9480b5c2` with `benchmarks/compare-postgres --clients java --scenarios capacity`, one run of each side.
+
+- The ledger held a fixed 2,100 syncs/s beside 20,000 rows/s: p50 28 ms, p99 63 ms, worst 218 ms, 134 refusals, no violation. The waits did not drift.
+  A sync cost 4,145 µs, which is 8.7 of the 12 cores. Its commit took 15.9 ms on average, and there were 400 collection pauses of 12 ms.
+- PostgreSQL served 1,246 syncs/s for six minutes on 16 connections, with no feed and no latency limit (`--set storm:syncs.seconds=360 --peer-option=--capacity-connections=16`). Its 5 s probe gave 1,418.
+
+A checked ledger run takes 607 s and the peer's 518 s, so three of each and the load do not fit into an hour. The final comparison therefore keeps the
+command's default, the peer's best 20 s, which favors the peer.
+
+## `enterprise`
+
+`ca0709d3`, one run, two minutes after a restart, beside a continuous archive in a local directory. **The history has no valid check**: the script had stopped the nodes that the checker reads.
+
+| | Measured | Goal |
+|---|---|---|
+| 30,000 syncs: p50, p99, worst, ms | 16, 62, 177; 22 refusals | p99 50 |
+| 15M rows saved, reflected, s | 123 (122,000 rows/s), 188 | 50,000 rows/s |
+| Stale packages | 0 of 600,000 | 1% |
+| One node's stores before, after, MiB | 8,626, 10,208 | |
+
+The reply cache served 0.02% of its lookups and the version cache 43%, so assembling a reply took 9.8 ms on average, against 1.2 ms in `storm`.
+
+The archive had no complete checkpoint after ten minutes, and so could not be restored. It had uploaded 1,495 MiB in the first two. `0ad0d714` raises its rate; this run was not repeated.
+
+## Single runs of `d9ea172a`
+
+The fault scenarios ran with `--set scale=0.2 --set search.capacity=1800`, which is 1,080 syncs/s, and had no violation.
+
+| Scenario | Worst wait, s | Goal, s | Ready after, s |
+|---|---|---|---|
+| `failover`, plain client | 5.5; 1.9 after the node's return | 3.5 | 19.7 |
+| `degraded`: delay, packet loss, low bandwidth | 1.9, 4.8, 3.7 | 3 | |
+| `restart` of all nodes | 42.0; the backlog lasted until the load ended | Backlog gone in 30 | 12.6 |
+
+These ran on the standard population with one event consumer, unchecked:
+
+| Load | Served per second | p50, p99, ms | CPU per sync, µs | Reply cache hits | Event delay p99, s |
+|---|---|---|---|---|---|
+| 300/s, every chart, no feed | 300 | 6.3, 16 | 13,765 | 99.97% | 0.3 |
+| 1,800/s for 30 s, every chart | 1,799 | 25, 197 | 5,671 | 96% | 27 |
+| The same, only changed charts and versions | 1,440 | 3,301, 7,542 | 7,645 | 57% | 31 |
+
+`benchmarks/time-matching --seed 39 --steps roster,feed` enrolled 2.4M members in 80 s and matched a million patients in 164 s, against 110 s and 335 s at `923f83e7`.
