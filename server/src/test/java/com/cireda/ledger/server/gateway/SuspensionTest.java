@@ -12,7 +12,6 @@ import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
@@ -271,17 +270,16 @@ class SuspensionTest {
   private static void activateRules(TestNode node, String comment) {
     String bundle = node.get("/v1/rules/bundled", ADMIN).getText("/bundle") + "\n# " + comment;
     assertThat(node.send("POST", "/v1/rules/activate", ADMIN, bundle).status()).isEqualTo(200);
-    // The planted compiler runs in apply, and a lag of 2 s there makes the node refuse requests.
-    POLLING.waitUntil(
-        "the node is ready", () -> node.send("GET", "/ready", null, null).status() == 200);
   }
 
+  /** Wraps the node's cached compiler, because a compilation in apply would delay every request. */
+  @SuppressWarnings("unchecked")
   private void plantDefect(TestNode node) throws ReflectiveOperationException {
     Object supervisor = node.findComponent(ReplicaSupervisor.class);
     var replicas = (LocalReplicas) readField(supervisor, "replicas");
     Object rules = replicas.getCatalog().getCatalog().getEnvironments().getRuleHistory();
-    Function<String, RuleBundle> compiler = text -> addDefect(RuleBundles.compile(text));
-    getField(rules, "compiler").set(rules, compiler);
+    var compiler = (Function<String, RuleBundle>) readField(rules, "compiler");
+    getField(rules, "compiler").set(rules, compiler.andThen(this::addDefect));
   }
 
   private RuleBundle addDefect(RuleBundle bundle) {
