@@ -28,8 +28,12 @@ final class CaseloadCache {
   private final ByteCache caseloads;
   private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);
 
-  CaseloadCache(long maxBytes) {
+  /** Any clinician's visits may have changed until {@code openedAt}, the store's system time. */
+  CaseloadCache(long openedAt, long maxBytes) {
     caseloads = new ByteCache(maxBytes, STRIPE_COUNT);
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      changeTimes.setPlain(slot, openedAt);
+    }
   }
 
   /** Returns null unless the cached visits are those as of {@code asOf}. */

@@ -64,7 +64,7 @@ public final class Catalog {
     matchIndexes = new MatchIndexes(reader, directory, position.systemTime(), cacheSizes);
     unlinkedPatients = new UnlinkedPatientIndex(reader, directory);
     indexBuilds = new IndexBuilds(reader);
-    schedule = new Schedule(reader, directory, cacheSizes);
+    schedule = new Schedule(reader, directory, position.systemTime(), cacheSizes);
     reviewIndex = new ReviewIndex(reader);
     credentials = new Credentials(reader, cacheSizes);
     quarantine = new Quarantine(reader, new LatentItems(reader, directory));

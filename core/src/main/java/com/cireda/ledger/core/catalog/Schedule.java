@@ -59,8 +59,8 @@ public final class Schedule {
   private final VersionedTable<Visit> visitsByMember;
   private final VisitedMemberFilter visitedMembers;
 
-  Schedule(KeyValueReader reader, Directory directory, CacheSizes cacheSizes) {
-    caseloads = new CaseloadCache(cacheSizes.getCaseloadBytes());
+  Schedule(KeyValueReader reader, Directory directory, long openedAt, CacheSizes cacheSizes) {
+    caseloads = new CaseloadCache(openedAt, cacheSizes.getCaseloadBytes());
     this.directory = directory;
 
     visitsById = VersionedTable.of(reader, Table.VISITS, Visit.parser());
@@ -103,10 +103,7 @@ public final class Schedule {
         caseload, isCut ? OptionalLong.of(known.getOmittedFrom()) : OptionalLong.empty());
   }
 
-  /**
-   * Returns false if this process has applied no change of the clinician's visits after {@code
-   * systemTime}.
-   */
+  /** Returns false only if the clinician's visits have not changed after {@code systemTime}. */
   public boolean mayHaveChangedSince(String clinicianId, long systemTime) {
     return caseloads.getChangeTime(clinicianId) > systemTime;
   }

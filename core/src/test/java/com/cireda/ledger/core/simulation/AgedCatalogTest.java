@@ -80,6 +80,21 @@ class AgedCatalogTest {
   }
 
   @Test
+  void aReadOfATimeBeforeARestartDoesNotBecomeTheCurrentCaseload() {
+    Catalog first = openCatalog(NOW - 3);
+    applyVisits(first, NOW - 2, List.of(createVisit(0)));
+    applyVisits(
+        first,
+        NOW - 1,
+        List.of(createVisit(0).toBuilder().setCancelled(true).build(), createVisit(2)));
+    Schedule restarted = openCatalog(NOW - 1).getSchedule();
+
+    assertThat(restarted.listCaseload("c0", NOW - 2)).containsOnlyKeys("m0");
+    assertThat(restarted.listCaseload("c0", NOW)).containsOnlyKeys("m2");
+    assertThat(restarted.mayHaveChangedSince("c0", NOW - 2)).isTrue();
+  }
+
+  @Test
   void aCachedCaseloadReadsNoRow() {
     applyVisits(openCatalog(NOW - 1), NOW, List.of(createVisit(0), createVisit(2)));
     Catalog catalog = openCatalog(NOW);
