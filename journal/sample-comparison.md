@@ -31,3 +31,14 @@ The seventh is the same dispute.
 **Limit.** With 27 synthetic members and few repeated versions of a record, this does not estimate the rate of disputes in a real feed.
 
 The counts of 0.4.0 were the same at 3ce326a6.
+
+## The release candidate
+
+The comparison was repeated at e055a2d3, without the unmodified HL7 files. Facts (5,048 / 5,049), items (0 / 1), members with `cannotAssess` (1 / 1) and recommendations (4 / 4) were as above.
+This run counted every listed member, which gives 11 for HL7 and 30 in all, in both releases. The differences above remain, and there are three more:
+
+| Difference | Explanation |
+|---|---|
+| 1,745 orders gain `prescriber`, and 83 `directions` | They are now read for the chart. |
+| One condition gains the qualifier `admitting` | The diagnosis type is now read. |
+| The disputed visit has a `validTo` | Its own id has the discharged reading; the additional fact is the open one. |
