@@ -67,7 +67,7 @@ One partition's 149,000 facts, half of them claims, rewritten as one file. Each 
 | | Bytes a fact | A claim's entry | Another entry |
 |---|---|---|---|
 | Entries as messages, zstd level 1, 4 KiB blocks | 50.4 | 26.7 | 15.3 |
-| [A short form](../core/src/main/java/com/cireda/ledger/core/service/records/RecordEntryCodec.java) for a record's first entry (`b7481f97`) | 46.7 | 20.5 | 14.0 |
+| A short form for a record's first entry (`RecordEntryCodec`, `b7481f97`) | 46.7 | 20.5 | 14.0 |
 | **Level 2** (`02eeb81a`), in the same time | 45.7 | | |
 | Level 3, 8 KiB blocks, half as many restart points | 44.4 | | |
 
