@@ -24,7 +24,11 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path directory = connection.findDirectory();
-    return (directory == null ? printUrls() : printLocalNodes(directory)) ? 0 : 1;
+    boolean allReady =
+        (directory != null && LocalCluster.exists(directory))
+            ? printLocalNodes(directory)
+            : printUrls();
+    return allReady ? 0 : 1;
   }
 
   private boolean printUrls() throws IOException {

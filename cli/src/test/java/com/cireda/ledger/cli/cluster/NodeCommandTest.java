@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.cluster;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.ClusterFile;
@@ -78,6 +79,18 @@ class NodeCommandTest {
     var transport = new Transport(ClusterFile.read(directory).toTransportOptions());
     POLLING.waitUntil("the node is ready", () -> readStatus(transport, "/ready") == 200);
     return transport;
+  }
+
+  @Test
+  void statusProbesTheNodesOfAConfiguredCluster() throws Exception {
+    CommandResult stopped = runCommand("cluster", "status", "--dir", directory);
+    startReadyNode().close();
+
+    assertThat(stopped.output()).contains(ports.getBasePort() + "  not accepting connections");
+    assertThat(stopped.exitCode()).isOne();
+    POLLING.waitUntil(
+        "cluster status exits with 0",
+        () -> runCommand("cluster", "status", "--dir", directory).exitCode() == 0);
   }
 
   @Test
