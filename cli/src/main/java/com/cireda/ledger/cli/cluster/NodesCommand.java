@@ -234,8 +234,9 @@ final class NodesCommand {
   @Command(
       name = "vouch",
       description = {
-        "States that a restarted voter has the disk that it last ran with, so that it may vote",
-        "while another voter is down. If that is false, acknowledged writes can be lost."
+        "States that a restarted voter has the disk that it last ran with, so that it may vote"
+            + " while another voter is down.",
+        "If that is false, acknowledged writes can be lost."
       })
   void vouchForDisks(@Mixin Target target) throws IOException {
     Path path = target.cluster.findDirectory();

@@ -72,8 +72,9 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--keep-tokens",
       description =
-          "Also keeps the tokens and signing keys of --definition. Those ended after the backup, by a"
-              + " revocation, a change of role or a reassignment, are valid until that is repeated.")
+          "Also keeps the tokens and signing keys of --definition. With --backup, those that a"
+              + " later revocation, change of role or reassignment ended are valid until that is"
+              + " repeated. With --archive, every such change in the archive is applied.")
   private boolean keepsTokens;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Node count on this machine.")

@@ -110,7 +110,7 @@ final class DemoText {
       - Console: open member %s. Its riverside-lab results belong to demo-4; split them off.
       - Tablet: go online. The action gets a conflict and the package is recalled.
       - Console: resolve the open review of member demo-2 and the quarantined claim row.
-      - Console: under Patients, compare Evelin and Evelyn Brooks and link them. A new alert appears in the Worklist.
+      - Console: under Patients, compare Evelin and Evelyn Brooks and link them. Member demo-5 gets a new alert.
 
     Cluster directory: %s
     Press Ctrl-C to stop the cluster and delete its data.
