@@ -52,7 +52,7 @@ class ReleasedChartTest {
             "start",
             "--dir=" + cluster.getDirectory(),
             "--base-port=" + processes.reserveBasePort(),
-            "--heap-mib=4096",
+            "--heap-mib=8192", // 0.1.0 reads a whole chart into its heap, and can exhaust 4 GiB.
             "--memory-budget-mib=512"));
     ClusterFile file = ClusterFile.read(cluster.getDirectory());
     transport = new Transport(file.toTransportOptions().withTimeouts(TIMEOUT, TIMEOUT));
