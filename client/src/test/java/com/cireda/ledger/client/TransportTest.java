@@ -174,7 +174,7 @@ class TransportTest {
       var options =
           createOptions(gateways.toArray(URI[]::new))
               .withFailover(Duration.ofSeconds(90), Duration.ZERO)
-              .withTimeouts(Duration.ofHours(1), Duration.ofSeconds(50));
+              .withTimeouts(Duration.ofHours(1), Duration.ofSeconds(40));
       try (var transport = new Transport(options);
           var directTransport = new Transport(createOptions(gateways.getFirst()))) {
         var replies = new ArrayList<CompletableFuture<Reply>>();
