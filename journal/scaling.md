@@ -291,7 +291,7 @@ cost 4 to 6% of the syncs another handshake. `ad7aa6ae` removed both.
 Timed rounds pay on three nodes, where a round holds many of each gateway's syncs. They are now off above six nodes; 6 to 12 nodes were not measured either way.
 
 `national` ran at full size on the first row's build, with no violation in 22.4M verdicts on either 24 or 12 nodes. That replaces the third round's failed check on 12, whose own history was not checked again.
-[Sizing](../docs/sizing.md#many-machines) has the figures. The logs show why the failure cost 13 s and more: each successor was judged slow while it took the backlog, and was deposed, three times on 24 nodes and twice on 12.
+The median of each second's p99 was 185 to 203 ms, and the worst waits were 6.7 s on 24 nodes and 8.6 s on 12. The logs show why the failure cost 13 s and more: each successor was judged slow while it took the backlog, and was deposed, three times on 24 nodes and twice on 12.
 A successor now has a grace period of 10 s. **Its effect was not measured**: a second run on the same cluster exceeds the busiest member's limit of 10,000 visits.
 The cause of the p99 outside the failure was not isolated. The warm-up, without a backfill, had 256 ms on 24 nodes, so the backfill is not the main one.
 
