@@ -19,6 +19,8 @@ Most had not run since sync, sign-in, matching and recovery changed.
 **Open.** In the identity run, the checker and the ledger put a steward's death on different members in three families. In each, a steward had declared a merged member alive before further splits.
 In the one that was traced, the death left with the member that had brought it, as the manual says, so that member stayed deceased although the death had been reversed where it began.
 The other two were not traced, and the checker was not changed. [An earlier run](fault-verification.md#recorded-histories-for-040) had the same kind of report.
+The simplest case is the known issue MD1: removing a merged member's death leaves its survivor deceased. Refusing such an edit would fail a whole roster batch for one merged id,
+so the fix should carry it to the survivor, and record that for a later split. That is not built.
 
 ## Product bugs that they found
 

@@ -18,6 +18,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -305,6 +306,28 @@ class DemographicsTest {
                 .get("ehr", "a")
                 .getStrongIdsList())
         .containsExactly("medicareNumber:1");
+  }
+
+  @Test
+  @KnownIssue("MD1")
+  void removedDeathOfAMergedMemberLeavesItsSurvivor() {
+    ledger.editMember("b", DECEASED);
+    ledger.mergeMember("b", "a");
+
+    ledger.removeDeath("b");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
+  @Test
+  void inheritedDeathCanBeRemovedAtTheSurvivor() {
+    ledger.editMember("b", DECEASED);
+    ledger.mergeMember("b", "a");
+    assertThat(ledger.readDemographics("a")).isEqualTo(DECEASED);
+
+    ledger.removeDeath("a");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
   }
 
   @Test
