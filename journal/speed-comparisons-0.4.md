@@ -120,3 +120,22 @@ These ran on the standard population with one event consumer, unchecked:
 | The same, only changed charts and versions | 1,440 | 3,301, 7,542 | 7,645 | 57% | 31 |
 
 `benchmarks/time-matching --seed 39 --steps roster,feed` enrolled 2.4M members in 80 s and matched a million patients in 164 s, against 110 s and 335 s at `923f83e7`.
+
+## The final comparison with PostgreSQL
+
+`e3203bbe`, three alternating runs on 32 AMD EPYC CPUs: `benchmarks/compare-postgres --clients java --set capacity:search.enabled=false --set capacity:syncs.perSecond=RATE`.
+Every ledger history was checked, with no violation and no stale package. The host took 216, 16 and 250 CPU-seconds from the ledger's runs, and at most 1.3 from the peer's.
+
+| | Ledger | PostgreSQL |
+|---|---|---|
+| Storm p50, ms | 11.6, 11.6, 11.5 | 9.3, 6.3, 9.3 |
+| Storm p99, ms | 41.5, 36.9, **37.9** | **23.9**, 17.0, 25.2 |
+| Its backfill saved, s | 25.2, 18.6, **21.4** | **19.7**, 14.8, 20.2 |
+| Its backfill reflected, s | 34.6, 26.7, **30.4** | |
+| Backfill alone, thousand rows/s | **225**, 270, 192 | **261**, 265, 220 |
+| Bytes per fact | 45.9 in each | 127.4 in each |
+| Syncs/s | **No result** | **1,612**, 1,623, 1,322, for 20 s |
+
+**No run established the ledger's capacity.** The first offered 2,300 syncs/s for six minutes after the storm and the backfill. It served them all, but at p50 41 ms and p99 240 ms,
+with 1,552 refusals, so that rate did not hold. The other two were to offer 2,150, and offered 300 (p99 14 ms): the command took the storm's sustained rate for the previous
+capacity, and let it replace the given rate. The trial had run `capacity` alone, and so missed that defect. 0.3.0 did not fit into this series.
