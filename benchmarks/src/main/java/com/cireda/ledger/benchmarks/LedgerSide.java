@@ -124,7 +124,10 @@ final class LedgerSide implements Side {
       overrides.put("search.initialStep", "0.05");
     }
     createCommand(scenario, "run", seed, overrides).collectReport(report);
-    if (report.path("sustainedPerSecond").asDouble() > 0) {
+    // The storm also reports sustainedPerSecond, and a rate given without a search must stay fixed.
+    if (scenario.equals("capacity")
+        && workload.loadScenario(scenario).search().enabled()
+        && report.path("sustainedPerSecond").asDouble() > 0) {
       lastCapacities.put(client, report.path("sustainedPerSecond").asDouble());
     }
   }
