@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.partition.ListIndex;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Read;
@@ -92,7 +93,7 @@ public final class NewsDetector {
           RowScanner.scanRows(
               scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read))) {
         String memberId = Keys.decodeId(Arrays.copyOfRange(row.key(), to.length, row.key().length));
-        if (snapshot.catalog().getSchedule().mayHaveVisit(memberId, snapshot.asOf())) {
+        if (mayBeInCaseload(memberId, snapshot)) {
           lastNewsTime = snapshot.asOf();
           addNews(
               memberId,
@@ -101,6 +102,16 @@ public final class NewsDetector {
       }
       scannedTimesByPartition.put(scan.partition(), snapshot.asOf());
     }
+  }
+
+  /** A visit keeps its member id, so a merge's survivor needs no visit of its own. */
+  private static boolean mayBeInCaseload(String memberId, Snapshot snapshot) {
+    if (snapshot.catalog().getSchedule().mayHaveVisit(memberId, snapshot.asOf())) {
+      return true;
+    }
+    Member member = snapshot.catalog().getDirectory().readMember(memberId, snapshot.asOf());
+    // A split can empty merged_from while a watch still lists the member.
+    return member != null && member.getIdentityVersion() > 1;
   }
 
   private void addNews(String memberId, long systemTime) {
