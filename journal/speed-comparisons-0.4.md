@@ -62,7 +62,18 @@ A sync costs 17% more than in 0.3.0; the event feed's thread takes 293 µs. With
 
 ## After the second set of changes
 
-`a5388061` against 0.3.0; [the manual](../docs/performance.md#this-version-against-030) has the runs. The storm's median fell by 19% and its backfill's time by 29%. The ranges of its p99 overlap.
+`a5388061` against 0.3.0, in three alternating runs of `benchmarks/time-scenario` without charts. Only the last run of `a5388061` was checked, with no violation.
+
+| Figure | 0.3.0 | 0.4.0 | Goal |
+|---|---|---|---|
+| `storm`: median, ms | 11.7, 12.4, 12.9 | 10.0, 9.7, 10.7 | |
+| `storm`: p99, ms | 37, 37, 39 | 32, 36, 37 | 10 |
+| Its backfill saved, s | 23.5, 25.2, 26.9 | 17.9, 15.5, 19.6 | 10 |
+| Its backfill reflected, s | 31.8, 34.3, 36.8 | 25.0, 23.6, 27.6 | 20 |
+| 1,800 syncs/s: p99, ms | 38, 42, 42 | 36, 43, 38 | |
+| 1,800 syncs/s: CPU per sync, ms | 3.9, 4.1, 4.3 | 4.4, 4.8, 4.5 | |
+
+The storm's median fell by 19% and its backfill's time by 29%. The ranges of its p99 overlap.
 A sync at 1,800/s still costs 12% more, mostly in the feed's share. These are the medians, in µs per sync:
 
 | Thread group | 0.3.0 | `a5388061` |
