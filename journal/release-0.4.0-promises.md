@@ -67,6 +67,8 @@ their clients' timeouts. That run had no wrong answer. Later ones send a new res
 | fd573459, 207 | 6,268 | 5,185 | Passed after exempting a poll of a paused node | Passed after a correction of the verifier's model |
 | 0b1a32e3, 208 | 6,221 | 5,481 | Passed | Passed |
 
+The whole check passed again at `da1eba7b`, the last change of the nodes and clients, with seed 309.
+
 During run 206 the machine's load average was about 290 on 32 CPUs, and a JVM took 40 s to start. It was not repeated under that load, so starvation is the probable cause, not a proven one.
 Both corrections of the verifier concern disputes of claims. It had expected a second item while one was open, and had compared two claims without their values.
 

@@ -150,3 +150,11 @@ Every ledger history was checked, with no violation and no stale package. The ho
 **No run established the ledger's capacity.** The first offered 2,300 syncs/s for six minutes after the storm and the backfill. It served them all, but at p50 41 ms and p99 240 ms,
 with 1,552 refusals, so that rate did not hold. The other two were to offer 2,150, and offered 300 (p99 14 ms): the command took the storm's sustained rate for the previous
 capacity, and let it replace the given rate. The trial had run `capacity` alone, and so missed that defect. 0.3.0 did not fit into this series.
+
+## Single runs of `e238c1f8`
+
+| Run | Result |
+|---|---|
+| `capacity` at 2,100/s for six minutes, after a restart, with no storm before it | Held: p50 27 ms, p99 59 ms, 143 refusals, 4,074 µs per sync, no violation |
+| Incremental syncs with charts and one consumer at 1,800/s, after `d954153c`; not checked | Still overloaded: 1,637 served a second, p99 5.0 s, 69% of replies without a read |
+| `restart` of all nodes, after `ca8e3465` reverted the closing of connections | Worst wait 16.7 s instead of 42; normal after 36 s; no violation |
