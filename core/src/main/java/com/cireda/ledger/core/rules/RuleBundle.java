@@ -7,7 +7,7 @@ import java.util.List;
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {
   /** Raise it with any change to how an entry is decided (docs/development.md). */
-  int LATEST_ENGINE_VERSION = 4;
+  int LATEST_ENGINE_VERSION = 5;
 
   List<Rule> getRules();
 

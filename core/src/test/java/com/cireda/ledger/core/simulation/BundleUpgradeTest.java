@@ -166,6 +166,20 @@ class BundleUpgradeTest {
     assertThat(scenario.readAdvice("m").cannotAssess()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uneditedRulesAreNotReportedAsEdited(boolean equalsBundledRules) throws IOException {
+    var scenario =
+        new ScenarioLedger(
+            4, equalsBundledRules ? RuleBundles.readBundledSource() : readRules("0.4.0"));
+
+    upgradeCluster(scenario);
+
+    assertThat(scenario.ledger.getRules().hasInheritedRules()).isFalse();
+    assertThat(scenario.ledger.getRules().getActive(ROOT, OptionalLong.empty()).value().text())
+        .isEqualTo(RuleBundles.readBundledSource());
+  }
+
   static void upgradeCluster(ScenarioLedger scenario) {
     scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
     scenario.ledger.getRules().upgradeUneditedRules();

@@ -82,7 +82,7 @@ public final class RuleService {
 
   /**
    * Returns whether the rules that this node last saw activated are still those of an earlier
-   * release's time.
+   * release's time, and differ from this release's.
    */
   public boolean hasInheritedRules() {
     return hasInheritedRules(transactions.getLocalSnapshot());
@@ -94,7 +94,8 @@ public final class RuleService {
     String text = getActiveText(snapshot);
     return !text.isEmpty()
         && (upgradeTime > snapshot.asOf()
-            || text.equals(getActiveText(snapshot.rewindTo(upgradeTime - 1))));
+            || text.equals(getActiveText(snapshot.rewindTo(upgradeTime - 1))))
+        && !RuleUpgrade.isCurrentRelease(text);
   }
 
   public AsOf<ActiveBundle> getActive(Principal user, OptionalLong asOf) {
