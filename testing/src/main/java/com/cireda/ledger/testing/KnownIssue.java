@@ -8,7 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test of an open bug as expected to fail. The test asserts the right behavior and must
- * throw an {@link AssertionError}; the build fails if it passes or throws anything else.
+ * throw the {@link AssertionError} that {@link #failure} names; the build fails if it passes or
+ * throws anything else.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -16,4 +17,10 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface KnownIssue {
   /** The bug's id under "Known issues" in the README. */
   String value();
+
+  /**
+   * Text that the message of the intended assertion contains and that of a failed set-up does not,
+   * such as the description given to AssertJ's {@code as}.
+   */
+  String failure();
 }

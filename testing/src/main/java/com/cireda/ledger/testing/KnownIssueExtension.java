@@ -17,7 +17,8 @@ final class KnownIssueExtension implements InvocationInterceptor {
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
-    expectFailure(method.getExecutable().getAnnotation(KnownIssue.class).value(), invocation);
+    KnownIssue issue = method.getExecutable().getAnnotation(KnownIssue.class);
+    expectFailure(issue.value(), issue.failure(), invocation);
   }
 
   @Override
@@ -29,10 +30,19 @@ final class KnownIssueExtension implements InvocationInterceptor {
     interceptTestMethod(invocation, method, context);
   }
 
-  static void expectFailure(String issueId, Invocation<@Nullable Void> test) throws Throwable {
+  static void expectFailure(String issueId, String expectedText, Invocation<@Nullable Void> test)
+      throws Throwable {
+    if (expectedText.isBlank()) {
+      throw new IllegalArgumentException("known issue " + issueId + " has a blank failure text");
+    }
     try {
       test.proceed();
     } catch (AssertionError e) {
+      if (!String.valueOf(e.getMessage()).contains(expectedText)) {
+        throw new AssertionError(
+            "known issue %s failed without the expected text '%s'".formatted(issueId, expectedText),
+            e);
+      }
       throw new TestAbortedException("known issue " + issueId + " failed as expected", e);
     }
     throw new AssertionError(

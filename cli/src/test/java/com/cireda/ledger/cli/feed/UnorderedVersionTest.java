@@ -261,13 +261,13 @@ class UnorderedVersionTest {
    */
   @ParameterizedTest
   @CsvSource({"fhir", "csv"})
-  @KnownIssue("TW4")
+  @KnownIssue(value = "TW4", failure = "effective values")
   void aFutureTimeThatPassedBeforeItsImportHidesNoCorrection(String format) throws IOException {
     feed.createSource("lab");
     importResult(format, -100, true, "4.2");
     importResult(format, -106, true, "6.8");
 
-    assertThat(feed.readFactField("@a", "value")).contains("6.8");
+    assertThat(feed.readFactField("@a", "value")).as("effective values").contains("6.8");
   }
 
   @ParameterizedTest

@@ -92,7 +92,7 @@ class GrowthTest {
   }
 
   @Test
-  @KnownIssue("K2")
+  @KnownIssue(value = "K2", failure = "the old copy is fenced")
   void isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe(
       @TempDir Path directory, @TempDir Path copy) throws Exception {
     try (var cluster = new EmbeddedCluster(directory)) {
@@ -113,7 +113,7 @@ class GrowthTest {
         JsonNode reply =
             cluster.waitForStatus(
                 "n1", status -> isFenced(status) || status.path("ready").asBoolean());
-        assertThat(isFenced(reply)).isTrue();
+        assertThat(isFenced(reply)).as("the old copy is fenced").isTrue();
       }
     }
   }

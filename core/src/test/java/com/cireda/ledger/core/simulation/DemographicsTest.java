@@ -309,14 +309,14 @@ class DemographicsTest {
   }
 
   @Test
-  @KnownIssue("MD1")
+  @KnownIssue(value = "MD1", failure = "the survivor's demographics")
   void removedDeathOfAMergedMemberLeavesItsSurvivor() {
     ledger.editMember("b", DECEASED);
     ledger.mergeMember("b", "a");
 
     ledger.removeDeath("b");
 
-    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("a")).as("the survivor's demographics").isEqualTo(MARY);
   }
 
   @Test

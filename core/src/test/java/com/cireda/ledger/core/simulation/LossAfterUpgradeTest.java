@@ -273,7 +273,7 @@ class LossAfterUpgradeTest {
 
   /** The stored form of a denial with an RXD segment equals that of a fill. */
   @Test
-  @KnownIssue("DF1")
+  @KnownIssue(value = "DF1", failure = "the open items")
   void aFillThatADeniedRefillStatedIsDisputed() {
     ingestFacts(createResult("RXD/1/1/K/20260301", 4, 0, 0).setType(Fact.Type.MEDICATION_DISPENSE));
 
@@ -393,6 +393,7 @@ class LossAfterUpgradeTest {
           .map(Fact::getValue)
           .containsExactlyInAnyOrderElementsOf(expectedValues);
       assertThat(snapshot.catalog().getQuarantine().listOpen("lab", "", snapshot.asOf(), 10))
+          .as("the open items")
           .singleElement()
           .satisfies(item -> {
             assertThat(item.getCause()).contains(expectedCause);

@@ -109,7 +109,7 @@ class MovedFactsReadTest {
   }
 
   @Test
-  @KnownIssue("K43")
+  @KnownIssue(value = "K43", failure = "bytes loaded")
   void replayOfEngineVersionOneLoadsNoMoreThanAFullChart() {
     var store = new InMemoryStore();
     var block = ChartBlock.newBuilder().setSystemTime(1);
@@ -133,6 +133,7 @@ class MovedFactsReadTest {
             .addIdentifiers(Identifier.newBuilder().setSourceId("lab").setPatientId("p"));
 
     assertThat(Row.countValueBytes(new MovedFactsRead(0, source.build(), 2, 1).execute(store)))
+        .as("bytes loaded")
         .isLessThan(ChartLimits.MAX_BYTES + (1 << 20));
   }
 }

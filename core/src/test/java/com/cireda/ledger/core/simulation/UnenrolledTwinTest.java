@@ -83,12 +83,12 @@ class UnenrolledTwinTest {
 
   @ParameterizedTest
   @MethodSource("streamNames")
-  @KnownIssue("PM5")
+  @KnownIssue(value = "PM5", failure = "the twin's link")
   void aTwinOfWhomNoRecordTellsIsNotLinked(String memberName, String twinName) {
     match.putMember("m", memberName + SHARED_FIELDS);
     match.sendPatient("p", twinName + SHARED_FIELDS);
 
-    assertThat(match.findMemberId("p")).isEmpty();
+    assertThat(match.findMemberId("p")).as("the twin's link").isEmpty();
   }
 
   @ParameterizedTest

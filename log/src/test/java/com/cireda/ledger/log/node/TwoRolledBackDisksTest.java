@@ -298,7 +298,7 @@ class TwoRolledBackDisksTest {
 
   /** Nothing that the three nodes can read differs from a power cut while n3 was still dead. */
   @Test
-  @KnownIssue("K2")
+  @KnownIssue(value = "K2", failure = "a commit on the old disks")
   void oldDisksWithoutRecordsDoNotCommitWithoutAVoterThatTheyHadSeenDead() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
       cluster.crashNodes(3);
@@ -307,7 +307,9 @@ class TwoRolledBackDisksTest {
       deleteVoterRecords(cluster);
       cluster.startNodes(0, 1, 2);
 
-      assertThat(cluster.getLog(0).submitBarrier()).failsWithin(TestCluster.TIMEOUT);
+      assertThat(cluster.getLog(0).submitBarrier())
+          .as("a commit on the old disks")
+          .failsWithin(TestCluster.TIMEOUT);
     }
   }
 

@@ -111,17 +111,19 @@ class SupervisionSimulationTest {
   }
 
   @Test
-  @KnownIssue("K16")
+  @KnownIssue(value = "K16", failure = "the answer after the restart")
   void wrongReplayDoesNotAnswerWhileNoOtherReplicaIsReachable() throws Exception {
     startCluster(0);
     NODE_IDS.forEach(this::stopNode);
     writeWrongEntry("n1");
 
-    assertThat(restartAndReadActors().orElse(expectedActors)).isEqualTo(expectedActors);
+    assertThat(restartAndReadActors().orElse(expectedActors))
+        .as("the answer after the restart")
+        .isEqualTo(expectedActors);
   }
 
   @Test
-  @KnownIssue("K17")
+  @KnownIssue(value = "K17", failure = "the answer after the restart")
   void storeThatLostRowsBelowACommitDoesNotAnswerBeforeItsScrub() throws Exception {
     startCluster(0);
     writeEntry();
@@ -129,7 +131,9 @@ class SupervisionSimulationTest {
     stopNode("n1");
     deleteAuditRows(/* leavesEvidence= */ false);
 
-    assertThat(restartAndReadActors().orElse(expectedActors)).isEqualTo(expectedActors);
+    assertThat(restartAndReadActors().orElse(expectedActors))
+        .as("the answer after the restart")
+        .isEqualTo(expectedActors);
   }
 
   @Test

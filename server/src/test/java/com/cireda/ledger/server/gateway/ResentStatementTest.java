@@ -69,7 +69,7 @@ class ResentStatementTest {
   }
 
   @Test
-  @KnownIssue("G24")
+  @KnownIssue(value = "G24", failure = "the refused merge is applied")
   void delayedAttemptWithoutAKeyIsNotAppliedAfterARefusal(TestNode node) {
     new TestPatient(node, "keyless-from");
     String path = "/v1/identity/merges";
@@ -86,6 +86,7 @@ class ResentStatementTest {
     firstAttempt.join();
 
     assertThat(node.get("/v1/members/keyless-from", ADMIN).json().hasNonNull("mergedInto"))
+        .as("the refused merge is applied")
         .isFalse();
   }
 
