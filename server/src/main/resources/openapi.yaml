@@ -3299,6 +3299,7 @@ components:
         types: {type: array, items: {$ref: "#/components/schemas/EventType"}}
         sourceId: {$ref: "#/components/schemas/Id"}
         cursor: {type: string, description: "Follows the events that the receiver has accepted."}
+        pausedAt: {$ref: "#/components/schemas/Time", description: "The time of the restore that has paused the deliveries. Another PUT resumes them."}
     SubscriptionReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}, {$ref: "#/components/schemas/Subscription"}]

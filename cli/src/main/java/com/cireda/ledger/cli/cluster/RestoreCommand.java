@@ -236,7 +236,8 @@ final class RestoreCommand implements Callable<Integer> {
                     : "the archive lacks; all archived ones are applied.")
             : "Then register each device, source and user again, which returns its new token.");
     output.println(
-        "Each source's watermark is held: have it resend what it sent after the backup, then resolve its item (see cireda quarantine).");
+        "Each source's watermark is held: have it resend what its item names, then resolve that item (see cireda quarantine).");
+    output.println("Each subscription is paused until another PUT confirms it.");
   }
 
   private void keepAuthority(Path definitionFile, ClusterDirectory directory) throws IOException {

@@ -72,11 +72,10 @@ final class SourceOptions extends ConnectionOptions {
   Path resolveSpoolDirectory(SourceSession session) {
     Path spools = getStateDirectory().resolve("mllp");
     if (stateDirectory == null && directory == null) {
-      String fingerprint =
-          session.sourceApi().get("/v1/fingerprint").required("fingerprint").asText();
       spools =
           getStateDirectory()
-              .resolveSibling("mllp-" + URLEncoder.encode(fingerprint, StandardCharsets.UTF_8));
+              .resolveSibling(
+                  "mllp-" + URLEncoder.encode(session.readFingerprint(), StandardCharsets.UTF_8));
     }
     return spools.resolve(URLEncoder.encode(sourceId, StandardCharsets.UTF_8));
   }

@@ -12,14 +12,12 @@ import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -333,25 +331,8 @@ class RepeatedImportTest {
                     "")));
   }
 
-  /** Stalls at the first quarantined record, and fails at the progress message that follows. */
   private void interruptImport(Object... arguments) {
-    var messages =
-        new PrintWriter(new StringWriter()) {
-          private boolean stalled;
-
-          @Override
-          public void println(String line) {
-            if (stalled) {
-              stalled = false;
-              throw new IllegalArgumentException("interrupted");
-            }
-            if (line.contains("rows.csv:2")) {
-              stalled = true;
-              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1100));
-            }
-          }
-        };
-    runFailingImport(messages, arguments);
+    runFailingImport(new InterruptingWriter(), arguments);
   }
 
   private void runFailingImport(PrintWriter messages, Object... arguments) {

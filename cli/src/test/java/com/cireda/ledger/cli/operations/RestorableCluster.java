@@ -8,7 +8,9 @@ import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,6 +23,7 @@ public final class RestorableCluster implements AutoCloseable {
   private final Instant startTime = Instant.now();
   private EmbeddedCluster cluster;
   private AdminClient admin;
+  private String adminToken;
   private String backupPath;
   private int nameCount;
 
@@ -39,6 +42,10 @@ public final class RestorableCluster implements AutoCloseable {
 
   public Transport getTransport() {
     return cluster.getTransport();
+  }
+
+  void sendRequest(String method, String path, Object body) {
+    getTransport().execute(Request.of(method, path, adminToken, body));
   }
 
   /** Enrols a member with an alert, whom the clinician of the same {@code id} visits. */
@@ -82,7 +89,8 @@ public final class RestorableCluster implements AutoCloseable {
             "Another person"));
   }
 
-  void createBackup() {
+  /** Returns its directory. */
+  String createBackup() {
     backupPath =
         CommandResult.runCommand(
                 "cluster", "backup", "--dir", getDirectory(), "--node=n1", "b" + ++nameCount)
@@ -90,17 +98,24 @@ public final class RestorableCluster implements AutoCloseable {
             .output()
             .strip()
             .split("  as of ", -1)[0];
+    return backupPath;
   }
 
   /** Ends all tokens but the admin's. */
   void restoreBackup() throws IOException {
+    restoreBackup(backupPath);
+  }
+
+  /** Restores a backup of this cluster or of one that it replaced. */
+  void restoreBackup(String path, Object... options) throws IOException {
     cluster.close();
     startCluster(
-        "restore",
-        "--backup",
-        backupPath,
-        "--definition",
-        getDirectory().resolve("definition.json"));
+        ObjectArrays.concat(
+            new Object[] {
+              "restore", "--backup", path, "--definition", getDirectory().resolve("definition.json")
+            },
+            options,
+            Object.class));
   }
 
   @Override
@@ -113,6 +128,7 @@ public final class RestorableCluster implements AutoCloseable {
     cluster.configureCluster(1, arguments);
     cluster.startNodes("n1");
     cluster.waitUntilHealthy();
-    admin = new AdminClient(getTransport(), cluster.readConfig("n1").adminToken());
+    adminToken = cluster.readConfig("n1").adminToken();
+    admin = new AdminClient(getTransport(), adminToken);
   }
 }

@@ -49,6 +49,11 @@ public final class LostIntervals {
         .max(Comparator.comparingLong(Interval::restoreTime));
   }
 
+  /** Returns those that had ended by {@code asOf}, oldest first. */
+  public List<Interval> listIntervals(long asOf) {
+    return intervals.stream().filter(interval -> interval.restoreTime() <= asOf).toList();
+  }
+
   /** Every node of a restored cluster logs the backup's time, and the first entry counts. */
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     long backupTime = change.getRestoredBackupTime();

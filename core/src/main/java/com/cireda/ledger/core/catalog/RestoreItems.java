@@ -2,6 +2,7 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.catalog.LostIntervals.Interval;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -16,6 +17,24 @@ final class RestoreItems {
     return createItem(
         lost,
         "the restore at %s lost what this source sent after %s; send that again, then resolve this item");
+  }
+
+  /**
+   * A listener may have received a message before the backup and saved it afterwards, or never. So
+   * the item starts at the last watermark that each of the listeners of {@code source} confirmed.
+   */
+  static QuarantineItem createForListeningSource(Interval lost, Source source) {
+    long watermark = source.hasWatermark() ? source.getWatermark() : Long.MIN_VALUE;
+    long savedThrough =
+        source.getListenerSessionsList().stream()
+            .mapToLong(
+                session -> session.hasDrainedThrough() ? session.getDrainedThrough() : watermark)
+            .reduce(lost.backupTime(), Math::min);
+    return savedThrough == Long.MIN_VALUE
+        ? createItem(
+            lost,
+            "a restore lost what this source's MLLP listener had not saved, and the source has no watermark; send all of its messages again, then resolve this item")
+        : createForRestoredSource(new Interval(savedThrough, lost.restoreTime()));
   }
 
   /** The backup has no trace of a source that was first registered during {@code lost}. */

@@ -38,9 +38,12 @@ record SourceWriter(
     if (lost.restoreTime() != systemTime) {
       return environment;
     }
-    QuarantineItem item = RestoreItems.createForRestoredSource(lost);
     Environment held = environment;
     for (Source source : environment.sources().values()) {
+      QuarantineItem item =
+          environment.engineVersion() >= 5
+              ? RestoreItems.createForListeningSource(lost, source)
+              : RestoreItems.createForRestoredSource(lost);
       // The item covers what the backup's listeners lost, and a running one registers again.
       Source restored = source.toBuilder().clearListenerSessions().build();
       held =

@@ -6,8 +6,6 @@ import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.ObservationBatch.ArchivedMessage;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
-import com.google.common.collect.Comparators;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +24,6 @@ final class BatchSender {
   private final RepeatCounter repeats;
   private final List<String> clusterCauses = new ArrayList<>();
   private String requestKey;
-  private Instant systemTime = Instant.EPOCH;
 
   BatchSender(FeedClient feed, RepeatCounter repeats, String requestKey) {
     this.repeats = repeats;
@@ -45,10 +42,6 @@ final class BatchSender {
   /** Returns the causes for which the cluster itself quarantined rows. */
   List<String> getClusterCauses() {
     return clusterCauses;
-  }
-
-  Instant getSystemTime() {
-    return systemTime;
   }
 
   private void sendItems(List<LoadItem> items) {
@@ -114,10 +107,8 @@ final class BatchSender {
     FeedClient.Receipt receipt =
         feed.commitBatch(batch, hasTie ? requestKey : UUID.randomUUID().toString());
     clusterCauses.addAll(receipt.quarantineCauses());
-    Instant savedAt = receipt.systemTime();
-    systemTime = Comparators.max(systemTime, savedAt);
     if (hasTie) {
-      requestKey = LoadItem.computeDigest(requestKey + savedAt);
+      requestKey = LoadItem.computeDigest(requestKey + receipt.systemTime());
     }
   }
 }

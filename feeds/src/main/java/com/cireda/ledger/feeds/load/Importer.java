@@ -11,7 +11,6 @@ import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.load.ImportPlan.InputFile;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Comparators;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -95,7 +94,7 @@ public final class Importer {
             .readProgress()
             .orElseGet(() ->
                 new Checkpoint.Progress(
-                    0, 0, null, importId, Instant.EPOCH, session.countQuarantined(), Map.of()));
+                    0, 0, null, importId, session.countQuarantined(), Map.of()));
     repeats = new RepeatCounter(resumed.repeatCounts());
     arrivalOrder =
         new ArrivalOrder(session, resumed.openItemCount() + resumed.quarantinedCount() > 0);
@@ -172,6 +171,7 @@ public final class Importer {
     unterminatedFiles.updateItems();
     arrivalOrder.flushRows();
     checkpoint.delete();
+    checkpoint.requireSameCluster();
     counts.isRepeat =
         failedFileCount == 0
             && readCount > 0
@@ -344,7 +344,6 @@ public final class Importer {
                 resumed.quarantinedCount() + counts.getQuarantinedCount(),
                 findWatermark().orElse(null),
                 loader.getCompletedRequestKey(),
-                Comparators.max(resumed.systemTime(), loader.getCompletedAt()),
                 resumed.openItemCount(),
                 repeats.getSavedCounts()));
       }

@@ -4,7 +4,6 @@ import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
-import com.google.common.collect.Comparators;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,7 +57,6 @@ final class Loader {
   private long openSizeBytes;
   private long completedCount;
   private String completedRequestKey;
-  private Instant completedAt = Instant.EPOCH;
 
   /** Loaders with an equal {@code inputId}, {@code requestKey} and input change the ledger once. */
   Loader(
@@ -136,10 +134,6 @@ final class Loader {
   /** Returns the {@code requestKey} of a loader that continues after the completed records. */
   String getCompletedRequestKey() {
     return completedRequestKey;
-  }
-
-  Instant getCompletedAt() {
-    return completedAt;
   }
 
   /** Keeps the quarantine items of two files in two entries, whose times order their replay. */
@@ -251,7 +245,6 @@ final class Loader {
     }
     counts.addClusterCauses(batch.sender().getClusterCauses());
     completedCount += batch.items().size();
-    completedAt = Comparators.max(completedAt, batch.sender().getSystemTime());
     if (batch.orderKeys().contains(TIE_KEY)) {
       completedRequestKey = batch.sender().getNextRequestKey();
     }

@@ -93,17 +93,9 @@ public record SourceSession(
     return options.enroll() || options.confirmPatient() ? privilegedPatients : patients;
   }
 
-  /** Whether the cluster's history includes {@code systemTime}. */
-  boolean hasSystemTime(Instant systemTime) {
-    try {
-      api.get(Request.formatPath("/v1/sources/%s?asOf=%s", sourceId, systemTime));
-      return true;
-    } catch (ApiException e) {
-      if (e.getStatus() >= 500) {
-        throw e;
-      }
-      return false;
-    }
+  /** Returns the text that identifies the cluster's history. A restore changes it. */
+  public String readFingerprint() {
+    return sourceApi.get("/v1/fingerprint").required("fingerprint").asText();
   }
 
   /** Returns the source's watermark, as if no quarantine item held it, or {@link Instant#MIN}. */

@@ -6,8 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class RestoredData {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredData.class);
   private static final String STORES_DIRECTORY = "stores";
+
+  /** Earlier releases kept the manifest, which had no checksum, and deleted this file instead. */
+  private static final String EARLIER_MARKER_FILE = "lost-after";
 
   private RestoredData() {}
 
@@ -45,23 +47,25 @@ public final class RestoredData {
     StoreDirectory.deleteRecursively(pending);
   }
 
-  /**
-   * Passes the backup's time, after which writes are lost, to {@code recordRestore}. Then deletes
-   * the manifest, so that a lost log is never created from it again.
-   */
-  public static void finishRestore(Path dataDirectory, LongConsumer recordRestore)
-      throws IOException {
-    // Earlier releases kept the manifest, which had no checksum, and deleted this file instead.
-    Path marker = dataDirectory.resolve("lost-after");
-    Optional<BackupManifest> manifest = BackupManifest.find(dataDirectory);
-    if (manifest.isPresent()) {
-      if (manifest.get().checksum() != null || DurableFiles.exists(marker)) {
-        recordRestore.accept(
+  /** Returns the time after which writes are lost, until {@link #finishRestore}. */
+  public static OptionalLong findLostAfter(Path dataDirectory) throws IOException {
+    BackupManifest manifest = BackupManifest.find(dataDirectory).orElse(null);
+    return manifest == null
+            || (manifest.checksum() == null
+                && !DurableFiles.exists(dataDirectory.resolve(EARLIER_MARKER_FILE)))
+        ? OptionalLong.empty()
+        : OptionalLong.of(
             Objects.requireNonNullElse(
-                manifest.get().lostAfter(), manifest.get().logState().systemTimeMicros()));
-      }
-      Files.deleteIfExists(marker);
-      Files.delete(dataDirectory.resolve(BackupManifest.FILE_NAME));
+                manifest.lostAfter(), manifest.logState().systemTimeMicros()));
+  }
+
+  /**
+   * Deletes the manifest, so that a lost log is never created from it again. The log must have
+   * recorded the restore.
+   */
+  public static void finishRestore(Path dataDirectory) throws IOException {
+    Files.deleteIfExists(dataDirectory.resolve(EARLIER_MARKER_FILE));
+    if (Files.deleteIfExists(dataDirectory.resolve(BackupManifest.FILE_NAME))) {
       DurableFiles.syncPath(dataDirectory);
     }
   }

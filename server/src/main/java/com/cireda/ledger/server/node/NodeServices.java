@@ -64,6 +64,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -100,6 +101,7 @@ final class NodeServices implements NodeRuntime {
   private final long secretFingerprint;
   private final GrowthPreparation growth;
   private final ExecutorService compactionThread;
+  private volatile boolean isRestoreRecorded;
   private volatile Supplier<Duration> syncWaitSource = () -> Duration.ZERO;
 
   /** Starts the services and adds what must be closed to {@code resources}. */
@@ -206,7 +208,14 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask(
         "reports", Duration.ofMillis(100), () -> exchangeReports(exchange, syncs));
     tasks.schedulePeriodicTask("digests", Duration.ofMillis(50), supervisor::recordServedDigests);
-    tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
+    tasks.schedulePeriodicTask(
+        "recompute",
+        Duration.ofMillis(50),
+        () -> {
+          if (recordRestore()) {
+            recomputation.drainMembers();
+          }
+        });
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
     var indexer = new ReviewIndexer(cluster);
@@ -302,10 +311,29 @@ final class NodeServices implements NodeRuntime {
         .anyMatch(config.node().id()::equals);
   }
 
+  /**
+   * Ends a restore's lost interval, and returns whether this node may write. What it wrote earlier
+   * would count as lost.
+   */
+  private boolean recordRestore() throws IOException {
+    if (!isRestoreRecorded && replicas.isCaughtUp()) {
+      OptionalLong lostAfter = RestoredData.findLostAfter(config.dataDir());
+      if (lostAfter.isPresent()) {
+        var _ = new Ledger(cluster).getSetup().recordRestore(lostAfter.getAsLong());
+        cluster.awaitCatalog(cluster.commitBarrier().index());
+      }
+      isRestoreRecorded = true;
+    }
+    return isRestoreRecorded;
+  }
+
   private void finishStartup() throws IOException {
-    if (!health.hasStarted() && health.isMember() && supervisor.hasStartedReplicas()) {
+    if (!health.hasStarted()
+        && health.isMember()
+        && supervisor.hasStartedReplicas()
+        && isRestoreRecorded) {
       var ledger = new Ledger(cluster);
-      RestoredData.finishRestore(config.dataDir(), ledger.getSetup()::recordRestore);
+      RestoredData.finishRestore(config.dataDir());
       NodeHistory.deleteOrigin(config);
       ledger
           .getTablets()

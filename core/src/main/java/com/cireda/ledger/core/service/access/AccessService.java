@@ -327,6 +327,7 @@ public final class AccessService {
                     renews
                         ? Math.max(minGeneration, existing.getGeneration() + 1)
                         : existing.getGeneration());
+                credential.setUsesProvider(!renews && existing.getUsesProvider());
                 if (!existing.equals(credential.build())) {
                   proposal.markChanged(Registers.EPOCH);
                 }

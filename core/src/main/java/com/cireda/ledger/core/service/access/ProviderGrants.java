@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The refresh tokens of the devices that signed in through the identity provider. */
 public final class ProviderGrants {
+  /** Keeps the provider's users and devices apart from those that an administrator registers. */
+  public static final String ID_PREFIX = "sso:";
+
   private final Transactions transactions;
 
   public ProviderGrants(Cluster cluster) {
@@ -33,7 +36,63 @@ public final class ProviderGrants {
   public void putGrant(ProviderGrant grant) {
     commitChange(
         grant,
-        snapshot -> planPut(snapshot, grant.toBuilder().setAcceptedAt(snapshot.asOf()).build()));
+        snapshot -> {
+          Proposal proposal =
+              planPut(snapshot, grant.toBuilder().setAcceptedAt(snapshot.asOf()).build());
+          Credential device = findDevice(snapshot, grant);
+          if (device != null && !usesProvider(device)) {
+            proposal.editCatalog().setCredential(device.toBuilder().setUsesProvider(true));
+          }
+          return proposal;
+        });
+  }
+
+  /**
+   * Gives a grant without a refresh token to each provider's token that the last restore kept
+   * without its grant. It was never accepted, so the token ends as the restored ones do.
+   */
+  public void replaceLostGrants() {
+    long restoreTime = findLastRestoreTime();
+    if (restoreTime == 0) {
+      return;
+    }
+    Snapshot latest = transactions.getLocalSnapshot();
+    for (Credential device :
+        latest.catalog().getCredentials().listDevices("", "", restoreTime, Integer.MAX_VALUE)) {
+      ProviderGrant grant =
+          ProviderGrant.newBuilder()
+              .setDeviceId(device.getId())
+              .setGeneration(device.getGeneration())
+              .build();
+      if (usesProvider(device) && isGrantMissing(latest, grant)) {
+        commitChange(
+            grant,
+            snapshot ->
+                isGrantMissing(snapshot, grant) ? planPut(snapshot, grant) : new Proposal());
+      }
+    }
+  }
+
+  private static boolean usesProvider(Credential device) {
+    return device.getUsesProvider() || device.getId().startsWith(ID_PREFIX);
+  }
+
+  /** Whether the token of {@code grant} is valid, and no stored grant is for that token. */
+  private static boolean isGrantMissing(Snapshot snapshot, ProviderGrant grant) {
+    if (findDevice(snapshot, grant) == null) {
+      return false;
+    }
+    ProviderGrant stored = readGrant(snapshot, grant.getDeviceId());
+    return stored == null || stored.getGeneration() != grant.getGeneration();
+  }
+
+  private static @Nullable ProviderGrant readGrant(Snapshot snapshot, String deviceId) {
+    var read =
+        new Read.Get(
+            snapshot.catalog().getPartition(deviceId),
+            Table.PROVIDER_GRANTS,
+            Keys.encode(deviceId));
+    return Messages.parseFirst(ProviderGrant.parser(), snapshot.readRows(read));
   }
 
   /** Reads on demand, without a barrier. */
@@ -113,16 +172,10 @@ public final class ProviderGrants {
   private void commitIfStored(ProviderGrant grant, Function<Snapshot, Proposal> planner) {
     commitChange(
         grant,
-        snapshot -> {
-          var read =
-              new Read.Get(
-                  snapshot.catalog().getPartition(grant.getDeviceId()),
-                  Table.PROVIDER_GRANTS,
-                  Keys.encode(grant.getDeviceId()));
-          return grant.equals(Messages.parseFirst(ProviderGrant.parser(), snapshot.readRows(read)))
-              ? planner.apply(snapshot)
-              : new Proposal();
-        });
+        snapshot ->
+            grant.equals(readGrant(snapshot, grant.getDeviceId()))
+                ? planner.apply(snapshot)
+                : new Proposal());
   }
 
   private void commitChange(ProviderGrant grant, Function<Snapshot, Proposal> planner) {

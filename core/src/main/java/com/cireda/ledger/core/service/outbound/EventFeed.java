@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -8,6 +9,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
@@ -64,17 +66,33 @@ public final class EventFeed {
 
   public EventPage listEvents(Principal user, OptionalLong asOf, Query query) {
     Snapshot snapshot = transactions.beginRead(user, asOf);
-    Snapshot latest = transactions.getLocalSnapshot();
-    var _ = Transactions.rewindToRequested(latest, "the cursor at", query.after().getSystemTime());
-    if (query.after().getSystemTime() > latest.asOf() + 1) {
-      throw FeedCursor.createError();
-    }
+    checkCursor(transactions.getLocalSnapshot(), query.after());
     if (!query.sourceId().isEmpty()) {
       snapshot.getSource(query.sourceId());
     }
     EventPage page = readPage(snapshot, query);
     auditPage(user, "listEvents", page);
-    return page;
+    List<LostIntervals.Interval> restores =
+        snapshot.getEnvironment().engineVersion() < 5
+            ? List.of()
+            : snapshot.catalog().getLostIntervals().listIntervals(page.cursor().getSystemTime());
+    return new EventPage(
+        page.asOf(), page.items(), page.cursor().withRestores(restores), page.hasMore());
+  }
+
+  private static void checkCursor(Snapshot latest, FeedCursor cursor) {
+    OptionalLong forkTime =
+        cursor.findForkTime(latest.catalog().getLostIntervals().listIntervals(latest.asOf()));
+    if (forkTime.isPresent()) {
+      throw new LedgerException(
+          LedgerException.Code.LOST_SYSTEM_TIME,
+          "the cursor is from another restore; this cluster has its events up to the backup of %s and the later ones are lost"
+              .formatted(Transactions.formatTime(forkTime.getAsLong())));
+    }
+    var _ = Transactions.rewindToRequested(latest, "the cursor at", cursor.getSystemTime());
+    if (cursor.getSystemTime() > latest.asOf() + 1) {
+      throw FeedCursor.createError();
+    }
   }
 
   /** Reads for a webhook, with neither a barrier nor an audit record. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.catalog.LostIntervals.Interval;
 import com.cireda.ledger.core.model.RowWrite;
 import com.cireda.ledger.core.model.Subscription;
 import com.cireda.ledger.core.service.Cluster;
@@ -16,6 +17,8 @@ import com.cireda.ledger.core.view.AsOf;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The receivers of webhooks, and how far each has got. */
@@ -30,18 +33,26 @@ public final class Subscriptions {
     transactions = new Transactions(cluster, requestId);
   }
 
-  public AsOf<List<Subscription>> listSubscriptions(Principal admin) {
+  /**
+   * A subscription with its state.
+   *
+   * @param pausedAt the time of the restore that has paused it until its next PUT, or zero
+   */
+  public record Status(Subscription subscription, long pausedAt) {}
+
+  public AsOf<List<Status>> listSubscriptions(Principal admin) {
     Snapshot snapshot = transactions.beginRead(admin, OptionalLong.empty());
-    return new AsOf<>(snapshot.asOf(), readAll(snapshot));
+    return new AsOf<>(snapshot.asOf(), readStatuses(snapshot));
   }
 
   /** Reads without a barrier. */
-  public List<Subscription> listLocalSubscriptions() {
-    return readAll(transactions.getLocalSnapshot());
+  public List<Status> listLocalSubscriptions() {
+    return readStatuses(transactions.getLocalSnapshot());
   }
 
   /**
-   * An existing subscription keeps its secret and, unless {@code requested} has one, its cursor.
+   * An existing subscription keeps its secret and, unless {@code requested} has one, its cursor. If
+   * a restore has paused it, it resumes with an announcement of that restore.
    */
   public long putSubscription(Principal admin, Subscription requested, boolean replacesSecret) {
     return transactions
@@ -58,7 +69,10 @@ public final class Subscriptions {
                     LedgerException.Code.REQUEST_TOO_LARGE,
                     "a cluster has at most " + MAX_COUNT + " subscriptions");
               }
-              Subscription.Builder next = requested.toBuilder();
+              Subscription.Builder next = requested.toBuilder().setConfirmedAt(snapshot.asOf());
+              if (existing != null) {
+                next.setLostAfter(findLostAfter(snapshot, existing, requested.getCursor()));
+              }
               if (requested.getCursor().isEmpty()) {
                 next.setCursor(
                     existing == null
@@ -92,7 +106,49 @@ public final class Subscriptions {
 
   /** Does nothing if the stored subscription is no longer {@code delivered}. */
   public void advanceCursor(Subscription delivered, FeedCursor cursor) {
-    Subscription.Builder next = delivered.toBuilder().setCursor(cursor.format());
+    replaceSubscription(delivered, delivered.toBuilder().setCursor(cursor.format()));
+  }
+
+  /** Records that the receiver has accepted the announcement of a restore. */
+  public void completeAnnouncement(Subscription delivered) {
+    replaceSubscription(delivered, delivered.toBuilder().clearLostAfter());
+  }
+
+  /** Returns the earliest time after which the receiver may hold lost events, or zero. */
+  private static long findLostAfter(
+      Snapshot snapshot, Subscription stored, String requestedCursor) {
+    OptionalLong lostAfter =
+        LongStream.concat(
+                LongStream.of(stored.getLostAfter()).filter(time -> time != 0),
+                streamUnconfirmedRestores(snapshot, stored).mapToLong(Interval::backupTime))
+            .min();
+    return lostAfter.isEmpty() || requestedCursor.isEmpty()
+        ? lostAfter.orElse(0)
+        : Math.clamp(FeedCursor.parse(requestedCursor).getSystemTime(), 1, lostAfter.getAsLong());
+  }
+
+  /** A restore before engine version 5 let the deliveries continue. */
+  private static Stream<Interval> streamUnconfirmedRestores(
+      Snapshot snapshot, Subscription stored) {
+    long firstPausingTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    return snapshot.catalog().getLostIntervals().listIntervals(snapshot.asOf()).stream()
+        .filter(lost ->
+            lost.restoreTime() > stored.getConfirmedAt() && lost.restoreTime() >= firstPausingTime);
+  }
+
+  private static List<Status> readStatuses(Snapshot snapshot) {
+    return readAll(snapshot).stream()
+        .map(stored ->
+            new Status(
+                stored,
+                streamUnconfirmedRestores(snapshot, stored)
+                    .mapToLong(Interval::restoreTime)
+                    .max()
+                    .orElse(0)))
+        .toList();
+  }
+
+  private void replaceSubscription(Subscription delivered, Subscription.Builder next) {
     var _ =
         transactions.awaitSnapshot(
             transactions.commitPlan(

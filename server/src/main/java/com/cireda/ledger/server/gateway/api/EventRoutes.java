@@ -89,7 +89,7 @@ public final class EventRoutes {
   }
 
   private Reply listSubscriptions(Request request) {
-    List<Subscription> subscriptions =
+    List<Subscriptions.Status> subscriptions =
         new Subscriptions(cluster, null).listSubscriptions(request.getCaller()).value();
     return Reply.ofJson(
         json -> json.putObjects("subscriptions", subscriptions, EventRoutes::writeSubscription));
@@ -127,9 +127,9 @@ public final class EventRoutes {
     var subscriptions = new Subscriptions(cluster, request.computeRequestId());
     long systemTime =
         subscriptions.putSubscription(request.getCaller(), requested.build(), replacesSecret);
-    Subscription saved =
+    Subscriptions.Status saved =
         subscriptions.listSubscriptions(request.getCaller()).value().stream()
-            .filter(item -> item.getSubscriptionId().equals(subscriptionId))
+            .filter(item -> item.subscription().getSubscriptionId().equals(subscriptionId))
             .findFirst()
             .orElseThrow(
                 () -> Problem.NOT_FOUND.toException("The subscription was deleted meanwhile"));
@@ -139,7 +139,9 @@ public final class EventRoutes {
           writeSubscription(json, saved);
           json.put(
               "secret",
-              "whsec_" + Base64.getEncoder().encodeToString(saved.getSecret().toByteArray()));
+              "whsec_"
+                  + Base64.getEncoder()
+                      .encodeToString(saved.subscription().getSecret().toByteArray()));
         });
   }
 
@@ -149,13 +151,17 @@ public final class EventRoutes {
             .deleteSubscription(request.getCaller(), request.getPathIdentifier("subscriptionId")));
   }
 
-  private static void writeSubscription(JsonWriter json, Subscription subscription)
+  private static void writeSubscription(JsonWriter json, Subscriptions.Status status)
       throws IOException {
+    Subscription subscription = status.subscription();
     json.put("subscriptionId", subscription.getSubscriptionId());
     json.put("url", subscription.getUrl());
     json.putStrings("types", subscription.getTypesList());
     json.putIfNotEmpty("sourceId", subscription.getSourceId());
     json.put("cursor", subscription.getCursor());
+    if (status.pausedAt() != 0) {
+      json.putSystemTime("pausedAt", status.pausedAt());
+    }
   }
 
   private static String checkUrl(String text) {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
+import static com.cireda.ledger.core.service.access.ProviderGrants.ID_PREFIX;
+
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.api.Ledger;
@@ -32,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * (journal/single-sign-on.md).
  */
 public final class OidcRoutes {
-  /** Keeps the provider's users apart from those that an administrator registers. */
-  private static final String ID_PREFIX = "sso:";
-
   private static final int MAX_BODY_BYTES = 32 << 10;
 
   /** Bounds how long a disabled user keeps a console session. */

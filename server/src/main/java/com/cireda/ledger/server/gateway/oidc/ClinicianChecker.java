@@ -41,6 +41,7 @@ public final class ClinicianChecker implements AutoCloseable {
   private final ClusterSecret secret;
   private final BooleanSupplier isLeader;
   private final Thread thread;
+  private boolean hasReplacedLostGrants;
 
   public ClinicianChecker(
       IdentityProvider provider, Cluster cluster, ClusterSecret secret, BooleanSupplier isLeader) {
@@ -89,6 +90,10 @@ public final class ClinicianChecker implements AutoCloseable {
     var permits = new Semaphore(MAX_CONCURRENT_CHECK_COUNT);
     var lastFailure = new AtomicReference<RuntimeException>();
     try (ExecutorService checks = Executors.newVirtualThreadPerTaskExecutor()) {
+      if (!hasReplacedLostGrants) {
+        grants.replaceLostGrants();
+        hasReplacedLostGrants = true;
+      }
       for (ProviderGrant grant : grants.scanGrants()) {
         permits.acquire();
         if (!isLeader.getAsBoolean()) {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.gateway.outbound;
 
-import com.cireda.ledger.core.model.Subscription;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.outbound.DecisionReport;
@@ -135,7 +134,9 @@ public final class OutboundTasks implements AutoCloseable {
     List<String> ids =
         isLeader
             ? new Subscriptions(cluster, null)
-                .listLocalSubscriptions().stream().map(Subscription::getSubscriptionId).toList()
+                .listLocalSubscriptions().stream()
+                    .map(status -> status.subscription().getSubscriptionId())
+                    .toList()
             : List.of();
     Map<String, RunningSender> ended = Maps.filterKeys(sendersById, id -> !ids.contains(id));
     for (RunningSender sender : ended.values()) {

@@ -42,6 +42,7 @@ final class WebhookSender {
   private static final Duration BATCH_DURATION = Duration.ofSeconds(1);
 
   private static final int PAGE_SIZE = 200;
+  private static final String RESTORE_TYPE = "ledger.restored";
 
   private final HttpClient client;
   private final EventFeed feed;
@@ -82,13 +83,24 @@ final class WebhookSender {
 
   /** Returns whether further events may be waiting. */
   private boolean deliverBatch(int limit) throws IOException, InterruptedException {
-    Subscription subscription =
+    Subscriptions.Status status =
         subscriptions.listLocalSubscriptions().stream()
-            .filter(item -> item.getSubscriptionId().equals(subscriptionId))
+            .filter(item -> item.subscription().getSubscriptionId().equals(subscriptionId))
             .findFirst()
             .orElse(null);
-    if (subscription == null) {
+    if (status == null) {
       return false;
+    }
+    if (status.pausedAt() != 0) {
+      pendingSince = status.pausedAt();
+      return false;
+    }
+    Subscription subscription = status.subscription();
+    if (subscription.getLostAfter() != 0) {
+      pendingSince = subscription.getConfirmedAt();
+      announceRestore(subscription);
+      subscriptions.completeAnnouncement(subscription);
+      return true;
     }
     FeedCursor cursor = FeedCursor.parse(subscription.getCursor());
     EventFeed.EventPage page =
@@ -123,18 +135,48 @@ final class WebhookSender {
     }
   }
 
+  /** Its id differs from that of every other confirmation, so a receiver can discard a repeat. */
+  private void announceRestore(Subscription subscription) throws IOException, InterruptedException {
+    String eventId = "restore-" + subscription.getConfirmedAt();
+    sendMessage(
+        subscription,
+        eventId,
+        RESTORE_TYPE,
+        subscription.getConfirmedAt(),
+        json -> {
+          json.put("eventId", eventId);
+          json.put("type", RESTORE_TYPE);
+          json.putSystemTime("systemTime", subscription.getConfirmedAt());
+          json.putSystemTime("lostAfter", subscription.getLostAfter());
+        });
+  }
+
   private void sendEvent(Subscription subscription, EventFeed.Item item)
+      throws IOException, InterruptedException {
+    sendMessage(
+        subscription,
+        item.event().eventId(),
+        item.event().type().formatName(),
+        item.event().systemTime(),
+        json -> EventJson.writeEvent(json, item, subscription.getSourceId()));
+  }
+
+  private void sendMessage(
+      Subscription subscription,
+      String eventId,
+      String type,
+      long systemTime,
+      JsonWriter.Fields data)
       throws IOException, InterruptedException {
     var output = new OutputBuffer(1024);
     JsonWriter.writeDocument(
         output,
         json -> {
-          json.put("type", item.event().type().formatName());
-          json.putSystemTime("timestamp", item.event().systemTime());
-          json.putObject("data", _ -> EventJson.writeEvent(json, item, subscription.getSourceId()));
+          json.put("type", type);
+          json.putSystemTime("timestamp", systemTime);
+          json.putObject("data", data);
         });
     byte[] body = output.toByteArray();
-    String eventId = item.event().eventId();
     String timestamp = Long.toString(Instant.now().getEpochSecond());
     byte[] signature =
         Hashing.hmacSha256(subscription.getSecret().toByteArray())

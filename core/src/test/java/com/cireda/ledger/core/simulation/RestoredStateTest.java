@@ -1,0 +1,111 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.ProviderGrant;
+import com.cireda.ledger.core.model.SessionReport;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.access.ProviderGrants;
+import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** What the entry that ends a lost interval does to listeners' sessions and provider's tokens. */
+class RestoredStateTest {
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+  private final Transactions transactions = new Transactions(gateway, null);
+
+  @Test
+  void aSourceResendsWhatItsListenerHadNotConfirmed() {
+    long drainedThrough = readLatest().getSource("lab").getWatermark();
+    long clinicWatermark = readLatest().getSource("clinic").getWatermark();
+    scenario
+        .ledger
+        .getAccess()
+        .putSource(ROOT, Source.newBuilder().setSourceId("new").setKind(Source.Kind.LAB).build());
+    var sessions = new ListenerSessionService(transactions);
+    var report = SessionReport.newBuilder().setSessionId("session");
+    sessions.saveReport(ROOT, "clinic", report.build());
+    sessions.saveReport(ROOT, "new", report.build());
+    sessions.saveReport(ROOT, "lab", report.setDrainedThrough(drainedThrough).build());
+    scenario.advanceClock(1);
+
+    long backupTime = recordRestore();
+
+    assertThat(readRestoreCause("lab"))
+        .contains("sent after " + Transactions.formatTime(drainedThrough));
+    assertThat(readRestoreCause("clinic"))
+        .contains("sent after " + Transactions.formatTime(clinicWatermark));
+    assertThat(readRestoreCause("new")).contains("send all of its messages again");
+    assertThat(readRestoreCause("pharmacy"))
+        .contains("sent after " + Transactions.formatTime(backupTime));
+  }
+
+  /** A restore keeps a later registration, which is in the catalog, without its grant. */
+  @Test
+  void eachProviderTokenWithoutItsGrantGetsOneThatWasNeverAccepted() {
+    var grants = new ProviderGrants(gateway);
+    for (String deviceId : List.of("sso:kept", "sso:lost", "sso:renewed", "adopted", "built-in")) {
+      scenario.ledger.getAccess().putDevice(ROOT, deviceId, "nurse");
+    }
+    for (String deviceId : List.of("sso:kept", "sso:renewed", "adopted")) {
+      readLatest();
+      grants.putGrant(
+          ProviderGrant.newBuilder()
+              .setDeviceId(deviceId)
+              .setGeneration(1)
+              .setSealedRefreshToken("sealed")
+              .build());
+    }
+    scenario.ledger.getAccess().revokeCredential(ROOT, Credential.Kind.DEVICE, "sso:renewed");
+    readLatest();
+    grants.deleteGrant(
+        Iterables.find(grants.scanGrants(), grant -> grant.getDeviceId().equals("adopted")));
+    scenario.ledger.getAccess().putDevice(ROOT, "sso:renewed", "nurse");
+    scenario.ledger.getAccess().putDevice(ROOT, "adopted", "nurse");
+    recordRestore();
+
+    grants.replaceLostGrants();
+
+    readLatest();
+    assertThat(grants.scanGrants())
+        .extracting(
+            ProviderGrant::getDeviceId,
+            ProviderGrant::getGeneration,
+            ProviderGrant::getSealedRefreshToken)
+        .containsExactlyInAnyOrder(
+            tuple("sso:kept", 1, "sealed"),
+            tuple("sso:lost", 1, ""),
+            tuple("sso:renewed", 2, ""),
+            tuple("adopted", 1, ""));
+  }
+
+  /** Returns the backup's time. */
+  private long recordRestore() {
+    long backupTime = scenario.getTime();
+    scenario.ledger.getSetup().recordRestore(backupTime);
+    readLatest();
+    return backupTime;
+  }
+
+  private String readRestoreCause(String sourceId) {
+    Snapshot snapshot = readLatest();
+    return Iterables.find(
+            snapshot.catalog().getQuarantine().listOpen(sourceId, "", snapshot.asOf(), 10),
+            item -> item.getFile().equals("restore"))
+        .getCause();
+  }
+
+  private Snapshot readLatest() {
+    return transactions.beginRead(ROOT, OptionalLong.empty());
+  }
+}
