@@ -7,7 +7,7 @@ one split whose repair always throws would keep every node from serving. A test 
 |---|---|
 | Skip the split | Its members read as clear. Rejected. |
 | Flag it after a number of failures | A partition that starts late would turn restorable records into manual work. Rejected. |
-| Retry an outage (503, 504), and flag both people for any other failure | Chosen. A read that times out on every attempt still blocks the start. |
+| Retry an outage (503, 504), and flag both people for any other failure | Chosen at first. A read that timed out on every attempt still blocked the start ([RD31](bugs/RD31-repair-timeout-blocks-start.md)). |
 
 **The status during the scan for losses.** The first version asked whether any member predates the upgrade, which reads every member
 of a new cluster on each status request. It now asks whether any source does.

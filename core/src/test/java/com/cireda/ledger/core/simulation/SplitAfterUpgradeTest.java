@@ -24,12 +24,14 @@ import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
+import com.cireda.ledger.core.timeline.ChartRead;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -205,6 +207,21 @@ class SplitAfterUpgradeTest {
   }
 
   @Test
+  void aChartWhoseReadsAlwaysTimeOutFlagsBothPatientsAndReturns() {
+    splitBeforeUpgrade();
+    var timeout = new LedgerException(LedgerException.Code.UNAVAILABLE, "the read timed out");
+
+    new EarlierSplits(failReads(timeout, read -> read instanceof ChartRead)).repairSplits();
+
+    assertThat(IdentityLedger.listOpenItems(readSnapshot(), SOURCE_ID))
+        .singleElement()
+        .satisfies(item -> {
+          assertThat(item.getCause()).contains("the read timed out");
+          assertThat(item.getPatientIdsList()).containsExactly("a", "b");
+        });
+  }
+
+  @Test
   void aRepairIsRetriedAfterAnOutage() {
     splitBeforeUpgrade();
     var outage = new LedgerException(LedgerException.Code.UNAVAILABLE, "no replica");
@@ -254,10 +271,16 @@ class SplitAfterUpgradeTest {
   }
 
   private Cluster failChartReads(RuntimeException failure) {
+    return failReads(failure, _ -> true);
+  }
+
+  private Cluster failReads(RuntimeException failure, Predicate<Object> isFailing) {
     return Reflection.newProxy(
         Cluster.class,
         (_, method, arguments) -> {
-          if (method.getName().startsWith("read")) {
+          if (method.getName().startsWith("read")
+              && (arguments[1] instanceof List<?> reads ? reads : List.of(arguments[1]))
+                  .stream().anyMatch(isFailing)) {
             throw failure;
           }
           return method.invoke(gateway, arguments);

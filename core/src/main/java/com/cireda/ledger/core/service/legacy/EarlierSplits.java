@@ -16,8 +16,11 @@ import com.cireda.ledger.core.service.records.splits.CrossWithdrawals;
 import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.service.records.splits.SplitSides;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Restores and disputes, once per cluster, the records that splits before release 0.4.0 left
@@ -29,6 +32,7 @@ public final class EarlierSplits {
 
   private static final int CHANGES_PER_STEP = 1000;
   private static final int RECORDS_PER_ENTRY = 1000;
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final Cluster cluster;
   private final Transactions transactions;
@@ -78,23 +82,45 @@ public final class EarlierSplits {
 
   /** Rethrows only an outage: any other failure would recur, and no node would ever serve. */
   private void repairOrFlagSource(SplitSides sides) {
-    try {
-      repairSource(sides);
-    } catch (RuntimeException e) {
-      if (e instanceof LedgerException refusal && refusal.getCode().getStatus() >= 500) {
-        throw e;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        repairSource(sides);
+        return;
+      } catch (RuntimeException e) {
+        boolean isUnavailable =
+            e instanceof LedgerException refusal && refusal.getCode().getStatus() >= 500;
+        if (isUnavailable) {
+          checkPartitionsAnswer();
+        }
+        if (!isUnavailable || attemptCount == MAX_ATTEMPT_COUNT) {
+          flagSource(sides, e);
+          return;
+        }
       }
-      String changeId = sides.change().getChangeId();
-      EarlierLosses.flagPatients(
-          new IngestionService(cluster, transactions),
-          sides.sourceId(),
-          QuarantineItem.newBuilder()
-              .setQuarantineId("upgrade-split-" + Keys.computeDigest(changeId))
-              .setCause(
-                  "the upgrade failed to restore the records that split '%s' left withdrawn (%s). Send each person's records again with higher revisions; then resolve this item"
-                      .formatted(changeId, e))
-              .addAllPatientIds(sides.nextHolders().keySet()));
     }
+  }
+
+  /** Tells an outage, in which this throws, from a chart that is too large to read in time. */
+  private void checkPartitionsAnswer() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    var _ =
+        snapshot.readRows(
+            IntStream.range(0, snapshot.catalog().getPartitionCount())
+                .mapToObj(partition -> new Read.Get(partition, Table.FEED, Keys.FIRST))
+                .toList());
+  }
+
+  private void flagSource(SplitSides sides, RuntimeException failure) {
+    String changeId = sides.change().getChangeId();
+    EarlierLosses.flagPatients(
+        new IngestionService(cluster, transactions),
+        sides.sourceId(),
+        QuarantineItem.newBuilder()
+            .setQuarantineId("upgrade-split-" + Keys.computeDigest(changeId))
+            .setCause(
+                "the upgrade failed to restore the records that split '%s' left withdrawn (%s). Send each person's records again with higher revisions; then resolve this item"
+                    .formatted(changeId, failure))
+            .addAllPatientIds(sides.nextHolders().keySet()));
   }
 
   private void repairSource(SplitSides sides) {
