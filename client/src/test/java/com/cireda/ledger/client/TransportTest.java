@@ -394,6 +394,19 @@ class TransportTest {
   }
 
   @Test
+  void aSingleAttemptCarriesTheRequestsOwnIdempotencyKey() {
+    URI gateway =
+        stubs.startGateway((request, _) ->
+            sendJson(
+                request, 200, Map.of("key", String.valueOf(request.getHeader("Idempotency-Key")))));
+    try (var transport = new Transport(createOptions(gateway))) {
+      Reply reply = transport.sendOnce(WRITE.withIdempotencyKey("k1"), gateway).join().reply();
+
+      assertThat(reply.parseBody(Map.class).get("key")).isEqualTo("\"k1\"");
+    }
+  }
+
+  @Test
   void resendsAfterAnUnknownOutcomeOnlyIfIdempotent() {
     var requestCount = new AtomicInteger();
     URI gateway =

@@ -42,8 +42,10 @@ record MatchingWorkload(Feed lab) implements Workload {
             .toList();
     var requests = new ArrayList<Request>();
     requests.add(
-        client.createAdminPost(
-            "/v1/identity/links", Map.of("links", links, "confirm", true, "reason", "Called")));
+        client
+            .createAdminPost(
+                "/v1/identity/links", Map.of("links", links, "confirm", true, "reason", "Called"))
+            .withIdempotencyKey(otherId));
     requests.add(createEnrollment(round, numberedId, "Margaret " + familyName, birthDate, number));
     givenNames.forEach((patientId, givenName) -> {
       requests.add(createStatement(patientId, givenName + familyName, birthDate, number));
@@ -53,11 +55,12 @@ record MatchingWorkload(Feed lab) implements Workload {
     outcomes.forEach(Outcome::requireBody);
     var chosenIds = new ArrayList<String>();
     for (int index = 0; index < links.size(); index++) {
-      Outcome outcome = outcomes.getFirst();
-      String status = outcome.body().requiredAt("/links/" + index + "/status").asText();
-      // A resend without an idempotency key finds the link of its own earlier attempt.
-      if (status.equals("linked")
-          || (status.equals("alreadyLinked") && outcome.hasUnknownAttempt())) {
+      if (outcomes
+          .getFirst()
+          .body()
+          .requiredAt("/links/" + index + "/status")
+          .asText()
+          .equals("linked")) {
         chosenIds.add(links.get(index).patientId());
       }
     }

@@ -132,7 +132,7 @@ final class Call {
     this.request = request;
     this.result = result;
     idempotencyKey =
-        "\"" + Objects.requireNonNullElseGet(request.idempotencyKey(), UUID::randomUUID) + "\"";
+        Objects.requireNonNullElseGet(request.idempotencyKey(), () -> UUID.randomUUID().toString());
     sentTimeout = options.timeouts().attempt();
     hedgeDelayMillis = options.failover().hedgeDelay().toMillis();
     targets = gateways.chooseOrder(request.affinityKey()).stream().map(Target::new).toList();
@@ -267,10 +267,14 @@ final class Call {
     return lastMillis;
   }
 
+  static Map<String, String> createKeyHeader(String idempotencyKey) {
+    return Map.of("Idempotency-Key", "\"" + idempotencyKey + "\"");
+  }
+
   private void startAttempt(Target target, boolean isHedge) {
     target.inFlight = true;
     long startMillis = getElapsedMillis();
-    Map<String, String> headers = new HashMap<>(Map.of("Idempotency-Key", idempotencyKey));
+    Map<String, String> headers = new HashMap<>(createKeyHeader(idempotencyKey));
     if (attemptCount == 0 && targets.size() > 1) {
       headers.put("Prefer", "fail-fast");
     }

@@ -128,9 +128,11 @@ public final class Transport implements AutoCloseable {
         request,
         result,
         connector -> {
+          String key = request.idempotencyKey();
+          Map<String, String> headers = key == null ? Map.of() : Call.createKeyHeader(key);
           Connector.Exchange exchange =
               connector.createExchange(
-                  request, 1, gateway, Map.of(), _ -> CompletableFuture.completedFuture(true));
+                  request, 1, gateway, headers, _ -> CompletableFuture.completedFuture(true));
           configuration.accept(exchange);
           var _ =
               exchange
