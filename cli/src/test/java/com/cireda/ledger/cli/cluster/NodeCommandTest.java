@@ -51,6 +51,8 @@ class NodeCommandTest {
   void stopNode() throws Exception {
     node.destroyForcibly().waitFor();
     ports.close();
+    // The directory is deleted, but the test's report keeps its standard output.
+    System.out.println(Files.readString(directory.resolve("output")));
   }
 
   private Process startProcess(String outputName, String jvmOption, String... arguments)
