@@ -1,10 +1,12 @@
 package com.cireda.ledger.core.patient;
 
+import com.cireda.ledger.core.model.DeathStatement;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.SourcePatient.DeathStatus;
 import com.cireda.ledger.core.model.SourcePatientOrBuilder;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -18,7 +20,10 @@ public final class DeathReports {
         && patient.getDeathStatus() != DeathStatus.OVERRULED;
   }
 
-  /** Gives a living {@code member} the earliest standing death of {@code patients}, if any. */
+  /**
+   * Gives a living {@code member} the earliest standing death of {@code patients}, as engine
+   * versions before 5 did.
+   */
   public static void applyEarliest(
       Demographics.Builder member, Stream<? extends SourcePatientOrBuilder> patients) {
     if (!member.hasDeceasedAt()) {
@@ -37,29 +42,27 @@ public final class DeathReports {
         .mapToLong(SourcePatient::getConfirmedDeceasedAt);
   }
 
-  /** Returns {@code patient} as it is after a steward has stated the death in {@code stated}. */
-  public static SourcePatient confirmReport(SourcePatient patient, Demographics stated) {
-    return isStanding(patient) && hasEqualDeaths(patient.getCurrent(), stated)
-        ? patient.toBuilder().setConfirmedDeceasedAt(stated.getDeceasedAt()).build()
-        : patient;
+  /** Returns a steward's statement of the death that {@code patient} had reported. */
+  public static Optional<DeathStatement> findConfirmation(SourcePatient patient) {
+    if (patient.hasConfirmedDeceasedAt()) {
+      return Optional.of(
+          DeathStatement.newBuilder()
+              .setDeceasedAt(patient.getConfirmedDeceasedAt())
+              .setSystemTime(patient.getChangedAt())
+              .build());
+    }
+    return patient.hasDeathConfirmation()
+        ? Optional.of(patient.getDeathConfirmation())
+        : Optional.empty();
   }
 
-  /** Returns {@code patient} as it is after a steward has removed its member's death. */
-  public static SourcePatient overruleReport(SourcePatient patient) {
-    SourcePatient.Builder overruled = patient.toBuilder().clearConfirmedDeceasedAt();
-    return (isStanding(patient) ? overruled.setDeathStatus(DeathStatus.OVERRULED) : overruled)
-        .build();
+  public static boolean hasDeathStatement(SourcePatient patient) {
+    return patient.getCurrent().hasDeceasedAt() || findConfirmation(patient).isPresent();
   }
 
   public static boolean hasEqualDeaths(Demographics first, Demographics second) {
     return first.hasDeceasedAt() == second.hasDeceasedAt()
         && first.getDeceasedAt() == second.getDeceasedAt();
-  }
-
-  /** Release 0.2.0 did not mark the reports that a steward overruled. */
-  public static boolean mayBeOverruled(
-      SourcePatientOrBuilder patient, Reconciliation.History history) {
-    return isStanding(patient) && patient.getDeathChangedAt() == 0 && history.hasRemovedDeath();
   }
 
   /** Returns whether the member's death rests on this report, alone or with others. */

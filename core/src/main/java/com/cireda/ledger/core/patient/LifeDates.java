@@ -36,9 +36,29 @@ public final class LifeDates {
     if (!deathDate.isAfter(PLACEHOLDER_DATE)) {
       return Optional.of("deceasedAt is not after " + PLACEHOLDER_DATE);
     }
-    return birthDate.compareTo(deathDate.plusDays(1).toString()) > 0
-        ? Optional.of("deceasedAt precedes birthDate")
-        : Optional.empty();
+    return isPossibleDeath(birthDate, person.getDeceasedAt())
+        ? Optional.empty()
+        : Optional.of("deceasedAt precedes birthDate");
+  }
+
+  public static boolean isPossibleDeath(String birthDate, long deceasedAt) {
+    return birthDate.compareTo(toDate(deceasedAt).plusDays(1).toString()) <= 0;
+  }
+
+  /**
+   * Returns whether the times are equal, or one is a date on which the other lies in some time
+   * zone.
+   */
+  public static boolean isSameDeath(long first, long second) {
+    return first == second || isOnDate(first, second) || isOnDate(second, first);
+  }
+
+  private static boolean isOnDate(long time, long date) {
+    long dayMicros = TimeUnit.DAYS.toMicros(1);
+    return date % dayMicros == 0
+        && time % dayMicros != 0
+        && time >= date - TimeUnit.HOURS.toMicros(14)
+        && time < date + TimeUnit.HOURS.toMicros(36);
   }
 
   /** As {@link #findError}, unless {@code stored} has that error, which must not block updates. */

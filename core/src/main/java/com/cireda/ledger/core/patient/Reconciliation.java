@@ -8,7 +8,6 @@ import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,30 +37,12 @@ public final class Reconciliation {
     boolean mayFollowName(long statedAt);
   }
 
-  /** The member's earlier versions. */
-  public interface History {
-    UnattributedHistory getUnattributed();
-
-    /** Returns whether a death was ever removed from the member, or from one merged into it. */
-    boolean hasRemovedDeath();
-
-    /** Returns whether a steward recorded this death, for the member or one merged into it. */
-    boolean hasStewardDeath(long deceasedAt);
-
-    /**
-     * Returns the earliest death that a steward gave a merged member, and has not removed since.
-     */
-    default OptionalLong findMergedStewardDeath() {
-      return OptionalLong.empty();
-    }
-  }
-
   private final PatientStatement statement;
   private final Demographics stated;
   private final SourcePatient.Builder known;
   private final Demographics.Builder member;
   private final Supplier<Stream<SourcePatient>> otherPatients;
-  private final History history;
+  private final UnattributedHistory history;
   private final UpdateTimes times;
   private final boolean confirmed;
 
@@ -76,7 +57,7 @@ public final class Reconciliation {
       SourcePatient.Builder known,
       Demographics.Builder member,
       Supplier<Stream<SourcePatient>> otherPatients,
-      History history,
+      UnattributedHistory history,
       boolean confirmed) {
     this.statement = statement;
     this.known = known;
@@ -146,7 +127,7 @@ public final class Reconciliation {
             && known.getCurrent().getName().isEmpty()
             && Set.of(Agreement.PARTIAL, Agreement.DIFFERENT)
                 .contains(DemographicField.NAME.compareValues(stated, member))
-            && history.getUnattributed().mayFollowName(statedAt)
+            && history.mayFollowName(statedAt)
         ? Optional.of("release 0.1.0 may have received a later name")
         : Optional.empty();
   }
@@ -160,9 +141,18 @@ public final class Reconciliation {
         && times.isLatest(UpdateTimes.VITAL_STATUS_INDEX);
   }
 
-  /** Returns whether the statement denies a death that it cannot reverse. */
-  public boolean applyStatement(long systemTime) {
-    boolean disputesDeath = false;
+  /** Returns whether the statement says that the patient was alive after the member's death. */
+  public boolean deniesDeath(long systemTime) {
+    return statement.vitalStatus() == VitalStatus.ALIVE
+        && statement.purpose() == Purpose.UPDATE
+        && member.hasDeceasedAt()
+        && statement.statedAt().orElse(systemTime) >= member.getDeceasedAt();
+  }
+
+  /**
+   * Leaves the member's death as it is, because it follows from the reports of all of its patients.
+   */
+  public void applyStatement(long systemTime) {
     if (!isOutdated()) {
       // Records that precede a correction may still arrive, or be imported again.
       addAccepted(member.build());
@@ -174,7 +164,7 @@ public final class Reconciliation {
         // An undated death is not later than its first report.
         reportDeath(Math.min(statedAt, systemTime), systemTime);
       } else {
-        disputesDeath = reverseDeath(statedAt, systemTime);
+        known.clearDeathStatus().clearDeathReportedAt().getCurrentBuilder().clearDeceasedAt();
       }
       times.recordField(UpdateTimes.VITAL_STATUS_INDEX, systemTime);
     }
@@ -182,7 +172,6 @@ public final class Reconciliation {
       times.recordUpdate();
     }
     addAccepted(stated);
-    return disputesDeath;
   }
 
   private void mergeFields(long systemTime) {
@@ -232,26 +221,21 @@ public final class Reconciliation {
         stated.hasDeceasedAt()
             ? stated.getDeceasedAt()
             : own.hasDeceasedAt() ? own.getDeceasedAt() : defaultTime;
-    boolean isRepeat = own.hasDeceasedAt() && own.getDeceasedAt() == time;
-    if (isRepeat && (member.hasDeceasedAt() || !(confirmed || isDroppedReport()))) {
+    if (own.hasDeceasedAt() && own.getDeceasedAt() == time && !confirmed) {
       return;
     }
-    if (member.hasDeceasedAt()) {
-      if (isOwnDeath()) {
-        member.setDeceasedAt(time);
-      } else {
-        known.setDeathStatus(
-            otherPatients.get().anyMatch(DeathReports::isEffective)
-                ? DeathStatus.EFFECTIVE
-                : DeathStatus.REDUNDANT);
-      }
-    } else if (!confirmed && streamEarlierImports().anyMatch(this::mayHaveStatedDeath)) {
-      known.setDeathStatus(DeathStatus.OVERRULED);
-    } else {
-      member.setDeceasedAt(time);
-      known.setDeathStatus(DeathStatus.EFFECTIVE);
+    if (!own.hasDeceasedAt()) {
+      known.setDeathReportedAt(systemTime);
     }
-    known.setDeathChangedAt(systemTime).getCurrentBuilder().setDeceasedAt(time);
+    boolean isRemovedImport =
+        !confirmed
+            && !member.hasDeceasedAt()
+            && streamEarlierImports().anyMatch(this::mayHaveStatedDeath);
+    known
+        .setDeathStatus(isRemovedImport ? DeathStatus.OVERRULED : DeathStatus.EFFECTIVE)
+        .setDeathChangedAt(systemTime)
+        .getCurrentBuilder()
+        .setDeceasedAt(time);
   }
 
   private boolean mayHaveStatedDeath(Demographics stored) {
@@ -261,52 +245,10 @@ public final class Reconciliation {
             || DeathReports.hasEqualDeaths(stored, stated));
   }
 
-  /** Release 0.2.0 did not carry a reported death over a merge, a split or an enrolment. */
-  private boolean isDroppedReport() {
-    return known.getDeathChangedAt() == 0
-        && DeathReports.isStanding(known)
-        && !history.hasRemovedDeath();
-  }
-
-  private boolean reverseDeath(long statedAt, long systemTime) {
-    boolean denies =
-        statement.vitalStatus() == VitalStatus.ALIVE
-            && statement.purpose() == Purpose.UPDATE
-            && statedAt >= member.getDeceasedAt();
-    if (confirmed && (denies || known.getCurrent().hasDeceasedAt())) {
-      member.clearDeceasedAt();
-    } else if (isOwnDeath()) {
-      member.clearDeceasedAt();
-      history.findMergedStewardDeath().ifPresent(member::setDeceasedAt);
-      DeathReports.applyEarliest(
-          member,
-          otherPatients.get().filter(other -> !DeathReports.mayBeOverruled(other, history)));
-    }
-    if (DeathReports.isEffective(known)) {
-      known.setDeathChangedAt(systemTime).setDeathReversedAt(systemTime);
-    } else if (known.getCurrent().hasDeceasedAt()) {
-      known.clearDeathChangedAt();
-      if (known.getDeathStatus() == DeathStatus.OVERRULED) {
-        known.setDeathReversedAt(systemTime);
-      }
-    }
-    known.clearDeathStatus().getCurrentBuilder().clearDeceasedAt();
-    return denies && member.hasDeceasedAt();
-  }
-
-  public boolean isOwnDeath() {
-    return DeathReports.isEffective(known)
-        && member.hasDeceasedAt()
-        && member.getDeceasedAt() == known.getCurrent().getDeceasedAt()
-        && !history.hasStewardDeath(member.getDeceasedAt());
-  }
-
   /** Streams what release 0.1.0 may have stored from this same statement. */
   private Stream<Demographics> streamEarlierImports() {
     boolean isFirst = known.getUpdatedAt() == 0;
-    return history
-        .getUnattributed()
-        .streamUnattributed(statement.statedAt().orElse(isFirst ? 0 : Long.MAX_VALUE));
+    return history.streamUnattributed(statement.statedAt().orElse(isFirst ? 0 : Long.MAX_VALUE));
   }
 
   /**
@@ -315,9 +257,7 @@ public final class Reconciliation {
   private boolean mayCorrectAsFirst() {
     String sourceId = known.getIdentifier().getSourceId();
     return (confirmed
-            || !history
-                .getUnattributed()
-                .hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE)))
+            || !history.hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE)))
         && otherPatients
             .get()
             .noneMatch(other ->

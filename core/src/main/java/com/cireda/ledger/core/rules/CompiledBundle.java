@@ -215,10 +215,13 @@ final class CompiledBundle implements RuleBundle {
     Demographics demographics = input.demographics();
     if (demographics.hasDeceasedAt() && !context.isBefore(demographics.getDeceasedAt())) {
       Arrays.fill(readSetBits, context.drainReadSetBits());
-      return new Assessment(
-          Collections.nCopies(selectedRules.size(), new RuleOutcome.Clear()),
-          Long.MAX_VALUE,
-          ImmutableLongArray.copyOf(readSetBits));
+      return DisputedDeaths.evaluateIfDisputed(
+              facts, input, living -> evaluateRules(selectedRules, living, omittedFacts, standing))
+          .orElseGet(() ->
+              new Assessment(
+                  Collections.nCopies(selectedRules.size(), new RuleOutcome.Clear()),
+                  Long.MAX_VALUE,
+                  ImmutableLongArray.copyOf(readSetBits)));
     }
     var outcomes = new ArrayList<RuleOutcome>(selectedRules.size());
     for (CompiledRule rule : selectedRules) {

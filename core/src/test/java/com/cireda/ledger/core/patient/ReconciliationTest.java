@@ -37,41 +37,33 @@ class ReconciliationTest {
 
   private static Demographics applyMistakenStatement(long statedAt) {
     Demographics.Builder member = CORRECTED.toBuilder();
-    createReconciliation(statedAt, member).applyStatement(2 * STORED_AT);
+    var known = SourcePatient.newBuilder();
+    createReconciliation(statedAt, known, member).applyStatement(2 * STORED_AT);
+    DeathReports.applyEarliest(member, Stream.of(known));
     return member.build();
   }
 
   private static Reconciliation createReconciliation(long statedAt, Demographics.Builder member) {
+    return createReconciliation(statedAt, SourcePatient.newBuilder(), member);
+  }
+
+  private static Reconciliation createReconciliation(
+      long statedAt, SourcePatient.Builder known, Demographics.Builder member) {
     var history =
-        new Reconciliation.History() {
+        new Reconciliation.UnattributedHistory() {
           @Override
-          public Reconciliation.UnattributedHistory getUnattributed() {
-            return new Reconciliation.UnattributedHistory() {
-              @Override
-              public Stream<Demographics> streamUnattributed(long systemTime) {
-                return Stream.of(MISTAKEN).filter(_ -> systemTime <= STORED_AT);
-              }
-
-              @Override
-              public boolean hasUnattributedPeriod(long systemTime) {
-                return systemTime < UPGRADED_AT;
-              }
-
-              @Override
-              public boolean mayFollowName(long statedAt) {
-                return statedAt > STORED_AT && statedAt < UPGRADED_AT;
-              }
-            };
+          public Stream<Demographics> streamUnattributed(long systemTime) {
+            return Stream.of(MISTAKEN).filter(_ -> systemTime <= STORED_AT);
           }
 
           @Override
-          public boolean hasStewardDeath(long deceasedAt) {
-            return false;
+          public boolean hasUnattributedPeriod(long systemTime) {
+            return systemTime < UPGRADED_AT;
           }
 
           @Override
-          public boolean hasRemovedDeath() {
-            return true;
+          public boolean mayFollowName(long statedAt) {
+            return statedAt > STORED_AT && statedAt < UPGRADED_AT;
           }
         };
     var statement =
@@ -82,7 +74,6 @@ class ReconciliationTest {
             PatientStatement.VitalStatus.DECEASED,
             statedAt == UNDATED ? OptionalLong.empty() : OptionalLong.of(statedAt),
             List.of());
-    return new Reconciliation(
-        statement, SourcePatient.newBuilder(), member, Stream::empty, history, false);
+    return new Reconciliation(statement, known, member, Stream::empty, history, false);
   }
 }

@@ -18,7 +18,6 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -309,7 +308,6 @@ class DemographicsTest {
   }
 
   @Test
-  @KnownIssue(value = "MD1", failure = "the survivor's demographics")
   void removedDeathOfAMergedMemberLeavesItsSurvivor() {
     ledger.editMember("b", DECEASED);
     ledger.mergeMember("b", "a");

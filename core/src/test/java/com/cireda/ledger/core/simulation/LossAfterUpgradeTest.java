@@ -300,6 +300,8 @@ class LossAfterUpgradeTest {
     gateway.submitProposal(proposal);
 
     assertUpgradeResult(List.of(), "deceasedAt precedes birthDate");
+    var _ = scenario.createAcceptances("tablet");
+    assertThat(scenario.readAdvice("a").cannotAssess()).isNotEmpty();
   }
 
   @Test

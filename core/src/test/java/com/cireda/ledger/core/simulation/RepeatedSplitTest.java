@@ -36,6 +36,7 @@ class RepeatedSplitTest {
     Demographics stated = MARY;
     Demographics expected = MARY;
     boolean hasStewardDeath;
+final Set<Long> removedDeaths = new HashSet<>();
 
     Person(String patientId) {
       this.patientId = patientId;
@@ -278,7 +279,7 @@ class RepeatedSplitTest {
       person.stated = person.stated.toBuilder().clearDeceasedAt().build();
     } else if (!person.expected.hasDeceasedAt()) {
       person.stated = person.stated.toBuilder().setDeceasedAt(deceasedAt).build();
-      person.expected = person.expected.toBuilder().setDeceasedAt(deceasedAt).build();
+      if (person.removedDeaths.stream().noneMatch(date -> LifeDates.isSameDeath(date, deceasedAt))) { person.expected = person.expected.toBuilder().setDeceasedAt(deceasedAt).build(); }
     }
     steps.add("report " + person.patientId + " deceased=" + person.stated.hasDeceasedAt());
     ledger.sendUpdate("ehr", person.patientId, person.stated);
@@ -288,6 +289,8 @@ class RepeatedSplitTest {
   private void editMember(Person person, Random random, int step) {
     if (person.isAlone() && person.expected.hasDeceasedAt() && random.nextBoolean()) {
       steps.add("remove the death of " + person.patientId);
+person.removedDeaths.add(person.expected.getDeceasedAt());
+if (person.stated.hasDeceasedAt()) { person.removedDeaths.add(person.stated.getDeceasedAt()); }
       person.expected = person.expected.toBuilder().clearDeceasedAt().build();
       person.hasStewardDeath = false;
       ledger.removeDeath(person.readHolder());

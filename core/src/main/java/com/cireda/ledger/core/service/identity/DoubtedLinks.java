@@ -125,6 +125,7 @@ public final class DoubtedLinks {
         QuarantineItem.newBuilder()
             .setQuarantineId(itemId)
             .setCause(cause)
+            .setDisputesDeath(!itemId.startsWith("rival-"))
             .addPatientIds(patient.getPatientId())
             .addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM))
             .build();

@@ -1,11 +1,10 @@
 package com.cireda.ledger.core.service.identity;
 
-import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.ClaimKeys;
@@ -17,6 +16,8 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class EnrolmentPlan {
   private record Enrolment(Member member, List<Identifier> added, boolean confirmed) {}
 
   private final boolean isStewardEdit;
+  private final ListMultimap<String, QuarantineItem> deathDisputes = ArrayListMultimap.create();
   private int attemptCount;
 
   EnrolmentPlan(boolean isStewardEdit) {
@@ -128,42 +130,64 @@ final class EnrolmentPlan {
   /** Omits the members that the request leaves as they are. */
   private List<Enrolment> listEnrolments(
       Snapshot snapshot, List<MemberPatch> members, Proposal proposal) {
-    var enrolments = new ArrayList<Enrolment>(members.size());
+    var planned = new PlannedIdentities(snapshot);
+    var addedByMemberId = new HashMap<String, List<Identifier>>();
+    var confirmedIds = new HashSet<String>();
     Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
-    int identifierCount = 0;
+    deathDisputes.clear();
     for (MemberPatch patch : members) {
       Member requested = patch.member();
       proposal.claimExclusive(ClaimKeys.hashMember(requested.getMemberId()));
       List<Identifier> added = listNewIdentifiers(snapshot, requested, owners);
-      Member existing = snapshot.findMember(requested.getMemberId());
+      Member existing = planned.findMember(requested.getMemberId());
       if (existing != null && !added.isEmpty()) {
         IdentityPlan.requireNotMerged(existing);
       }
-      Demographics demographics = planDemographics(snapshot, patch, existing, added, proposal);
-      if (isStewardEdit && requested.getDemographics().hasDeceasedAt()) {
-        recordStewardDeath(snapshot, existing, added, demographics, proposal);
+      addedByMemberId.put(requested.getMemberId(), added);
+      if (patch.confirmed()) {
+        confirmedIds.add(requested.getMemberId());
       }
-      Member member =
+      Member.Builder member =
           (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
               .setMemberId(requested.getMemberId())
-              .setDemographics(demographics)
+              .setDemographics(patch.mergeDemographics(existing, snapshot.asOf()))
               .addAllIdentifiers(added)
               .clearStrongIds()
-              .addAllStrongIds(planStrongIds(patch, existing, proposal))
-              .build();
-      if (!member.equals(existing)) {
-        enrolments.add(new Enrolment(member, added, patch.confirmed()));
-        identifierCount += member.getIdentifiersCount();
-      }
-      if (identifierCount > MAX_IDENTIFIER_COUNT) {
-        throw new LedgerException(
-            Code.REQUEST_TOO_LARGE,
-            "the changed members have more than "
-                + MAX_IDENTIFIER_COUNT
-                + " identifiers in all; send fewer in one request");
+              .addAllStrongIds(planStrongIds(patch, existing, proposal));
+      if (!isStewardEdit && requested.hasDeathStatements()) {
+        // The caller has derived the death, from patients that it changes itself.
+        planned.putMember(member.setDeathStatements(requested.getDeathStatements()).build());
+      } else {
+        planned.putMember(member.build());
+        new DeathEdit(snapshot, planned, isStewardEdit, deathDisputes)
+            .applyPatch(patch, existing, added, proposal);
       }
     }
-    return enrolments;
+    planned.addPatients(proposal);
+    List<Member> changed = planned.listMembers();
+    if (changed.stream().mapToInt(Member::getIdentifiersCount).sum() > MAX_IDENTIFIER_COUNT) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "the changed members have more than "
+              + MAX_IDENTIFIER_COUNT
+              + " identifiers in all; send fewer in one request");
+    }
+    changed.stream()
+        .map(Member::getMemberId)
+        .filter(id -> !addedByMemberId.containsKey(id))
+        .forEach(id -> proposal.claimExclusive(ClaimKeys.hashMember(id)));
+    return changed.stream()
+        .map(member ->
+            new Enrolment(
+                member,
+                addedByMemberId.getOrDefault(member.getMemberId(), List.of()),
+                confirmedIds.contains(member.getMemberId())))
+        .toList();
+  }
+
+  /** Returns the items that the last proposal must open, by source id. */
+  ListMultimap<String, QuarantineItem> getDeathDisputes() {
+    return deathDisputes;
   }
 
   private static List<String> planStrongIds(
@@ -184,87 +208,6 @@ final class EnrolmentPlan {
           .sorted()
           .forEach(id -> proposal.claimShared(ClaimKeys.hashStrongId(id)));
     }
-  }
-
-  /** Makes the death in {@code stated} one that no source's reversal removes. */
-  private static void recordStewardDeath(
-      Snapshot snapshot,
-      @Nullable Member existing,
-      List<Identifier> added,
-      Demographics stated,
-      Proposal proposal) {
-    var restated = new ArrayList<>(added);
-    if (existing != null && !DeathReports.hasEqualDeaths(existing.getDemographics(), stated)) {
-      for (SourcePatient patient : listStored(snapshot, existing.getIdentifiersList())) {
-        if (!existing.getDemographics().hasDeceasedAt()
-            && DeathReports.isEffective(patient)
-            && DeathReports.hasEqualDeaths(patient.getCurrent(), stated)) {
-          // Release 0.2.0 did not carry this report over a merge, so the edit restates it.
-          putPatient(DeathReports.confirmReport(patient, stated), proposal);
-          continue;
-        }
-        SourcePatient.Builder superseded = patient.toBuilder();
-        // The edit stays in a split, so a merged member needs its confirmation afterwards.
-        if (existing.getMergedFromCount() == 0) {
-          superseded.clearConfirmedDeceasedAt();
-        }
-        if (patient.getCurrent().hasDeceasedAt()) {
-          superseded.setDeathStatus(SourcePatient.DeathStatus.REDUNDANT);
-        }
-        if (patient.getCurrent().hasDeceasedAt() || patient.hasConfirmedDeceasedAt()) {
-          putPatient(superseded.build(), proposal);
-        }
-      }
-    } else if (existing != null
-        && !new MemberHistory(snapshot, existing.getMemberId())
-            .hasStewardDeath(stated.getDeceasedAt())) {
-      restated.addAll(existing.getIdentifiersList());
-    }
-    // The member's versions attribute such a death to its report, so the report keeps the mark.
-    for (SourcePatient patient : listStored(snapshot, restated)) {
-      SourcePatient confirmed = DeathReports.confirmReport(patient, stated);
-      if (!confirmed.equals(patient)) {
-        putPatient(confirmed, proposal);
-      }
-    }
-  }
-
-  private static List<SourcePatient> listStored(Snapshot snapshot, List<Identifier> identifiers) {
-    return snapshot
-        .catalog()
-        .getDirectory()
-        .getSourcePatients()
-        .listStored(identifiers, snapshot.asOf());
-  }
-
-  private static void putPatient(SourcePatient patient, Proposal proposal) {
-    proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
-    proposal.editCatalog().addSourcePatients(patient);
-  }
-
-  /** A death that was reported before its identifier is {@code added} reaches the member. */
-  private static Demographics planDemographics(
-      Snapshot snapshot,
-      MemberPatch patch,
-      @Nullable Member existing,
-      List<Identifier> added,
-      Proposal proposal) {
-    Demographics.Builder demographics =
-        patch.mergeDemographics(existing, snapshot.asOf()).toBuilder();
-    var identifiers = new ArrayList<>(added);
-    if (patch.alive() && existing != null && existing.getDemographics().hasDeceasedAt()) {
-      identifiers.addAll(existing.getIdentifiersList());
-    }
-    var reports = new ArrayList<SourcePatient>();
-    for (SourcePatient patient : listStored(snapshot, identifiers)) {
-      if (!patch.alive()) {
-        reports.add(patient);
-      } else if (!DeathReports.overruleReport(patient).equals(patient)) {
-        putPatient(DeathReports.overruleReport(patient), proposal);
-      }
-    }
-    DeathReports.applyEarliest(demographics, reports.stream());
-    return demographics.build();
   }
 
   private static List<Identifier> listNewIdentifiers(

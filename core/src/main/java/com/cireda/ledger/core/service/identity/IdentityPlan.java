@@ -27,7 +27,6 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
@@ -37,6 +36,7 @@ import java.util.function.BiConsumer;
  * @param change with the identifiers that move
  * @param placements of the merged members that a split concerns
  * @param patients those that a split moves or changes
+ * @param otherMembers the merged members that change
  * @param stewardItems by source id, what a split leaves to a steward, other than records
  */
 public record IdentityPlan(
@@ -46,6 +46,7 @@ public record IdentityPlan(
     Member into,
     List<Placement> placements,
     List<SourcePatient> patients,
+    List<Member> otherMembers,
     ListMultimap<String, QuarantineItem> stewardItems) {
   private static final int MAX_LINK_COUNT = 5000;
 
@@ -74,6 +75,13 @@ public record IdentityPlan(
         + "' of source '"
         + identifier.getSourceId()
         + "'";
+  }
+
+  /** Returns the identifier under which a quarantine item can flag {@code member}. */
+  static Optional<Identifier> findRegisteredIdentifier(Snapshot snapshot, Member member) {
+    return member.getIdentifiersList().stream()
+        .filter(id -> snapshot.getEnvironment().sources().containsKey(id.getSourceId()))
+        .findFirst();
   }
 
   /** Sends {@code update} to its partition, and its member and {@code linked} to the catalog. */
@@ -180,55 +188,69 @@ public record IdentityPlan(
       }
     }
     registers.forEach(proposal::markChanged);
-    addRelocations(proposal);
+    for (Member member : otherMembers) {
+      proposal.claimExclusive(ClaimKeys.hashMember(member.getMemberId()));
+      proposal.editCatalog().addMembers(member);
+    }
     if (split) {
       splitEffects.accept(this, proposal);
     }
     return proposal;
   }
 
-  /** Updates the other members whose {@code mergedInto} or {@code mergedFrom} changes. */
-  private void addRelocations(Proposal proposal) {
-    var memberIds = new TreeSet<String>();
-    for (Placement placement : listRelocated(placements)) {
-      Member member = placement.member();
-      Collections.addAll(
-          memberIds, member.getMemberId(), member.getMergedInto(), placement.parentId());
+  private static IdentityPlan planMerge(
+      Snapshot snapshot, IdentityChange requested, Member stored) {
+    String fromId = requested.getFromMemberId();
+    String intoId = requested.getIntoMemberId();
+    requireNotMerged(snapshot.getMember(intoId));
+    var planned = new PlannedIdentities(snapshot);
+    List.of(fromId, intoId).forEach(id -> FamilyDeaths.of(snapshot, planned, id));
+    planned.putMember(
+        raiseVersion(
+            planned.getMember(fromId).toBuilder().clearIdentifiers().setMergedInto(intoId)));
+    planned.putMember(
+        raiseVersion(
+            planned.getMember(intoId).toBuilder()
+                .addAllIdentifiers(stored.getIdentifiersList())
+                .addMergedFrom(fromId)));
+    new FamilyDeaths(
+            planned, intoId, planned.getMember(intoId).getIdentifiersList(), snapshot.asOf())
+        .updateMember();
+    if (snapshot.getEnvironment().engineVersion() < 5) {
+      planned.putMember(
+          planned.getMember(intoId).toBuilder()
+              .setDemographics(EarlierSplitDeaths.mergeDeath(snapshot, requested))
+              .build());
     }
-    memberIds.removeAll(Set.of("", from.getMemberId(), into.getMemberId()));
-    for (String memberId : memberIds) {
-      proposal.claimExclusive(ClaimKeys.hashMember(memberId));
-      proposal.editCatalog().addMembers(applyPlacements(snapshot.getMember(memberId), placements));
-    }
-  }
-
-  private static IdentityPlan planMerge(Snapshot snapshot, IdentityChange requested, Member from) {
-    Member into = snapshot.getMember(requested.getIntoMemberId());
-    requireNotMerged(into);
-    Member.Builder survivor = into.toBuilder();
-    if (from.getDemographics().hasDeceasedAt() && !into.getDemographics().hasDeceasedAt()) {
-      survivor.getDemographicsBuilder().setDeceasedAt(from.getDemographics().getDeceasedAt());
-      // A death that precedes the survivor's birth is another person's.
-      if (LifeDates.findNewError(
-              into.getDemographics(), survivor.getDemographics(), snapshot.asOf())
-          .isPresent()) {
-        survivor.setDemographics(into.getDemographics());
-      }
-    }
-    return new IdentityPlan(
+    return of(
         snapshot,
         requested.toBuilder()
             .clearIdentifiers()
-            .addAllIdentifiers(from.getIdentifiersList())
+            .addAllIdentifiers(stored.getIdentifiersList())
             .build(),
-        raiseVersion(from.toBuilder().clearIdentifiers().setMergedInto(into.getMemberId())),
-        raiseVersion(
-            survivor
-                .addAllIdentifiers(from.getIdentifiersList())
-                .addMergedFrom(from.getMemberId())),
-        List.of(),
+        planned,
         List.of(),
         ImmutableListMultimap.of());
+  }
+
+  private static IdentityPlan of(
+      Snapshot snapshot,
+      IdentityChange change,
+      PlannedIdentities planned,
+      List<Placement> placements,
+      ListMultimap<String, QuarantineItem> stewardItems) {
+    List<String> sideIds = List.of(change.getFromMemberId(), change.getIntoMemberId());
+    return new IdentityPlan(
+        snapshot,
+        change,
+        planned.getMember(sideIds.getFirst()),
+        planned.getMember(sideIds.getLast()),
+        placements,
+        planned.listPatients(),
+        planned.listMembers().stream()
+            .filter(member -> !sideIds.contains(member.getMemberId()))
+            .toList(),
+        stewardItems);
   }
 
   private static IdentityPlan planSplit(Snapshot snapshot, IdentityChange requested, Member from) {
@@ -261,40 +283,58 @@ public record IdentityPlan(
     List<Placement> placements =
         Separations.listAll(snapshot, requested, Math.max(3, engineVersion));
     var demographics = new SplitDemographics(snapshot, requested, kept, placements);
-    // A preview as of an earlier engine version keeps its answer.
-    if (existing != null && engineVersion >= 3) {
-      requireSameDeath(existing, demographics.getTarget(), requested.getDemographics());
+    var planned = new PlannedIdentities(snapshot);
+    var deaths = new SplitDeaths(snapshot, requested, planned);
+    if (existing == null) {
+      planned.putMember(
+          Member.newBuilder()
+              .setMemberId(requested.getIntoMemberId())
+              .setOriginMemberId(demographics.getOriginId())
+              .build());
     }
-    Member into =
-        existing == null
-            ? Member.newBuilder()
-                .setMemberId(requested.getIntoMemberId())
-                .setOriginMemberId(demographics.getOriginId())
-                .build()
-            : existing;
-    Member remaining =
+    var movedIds = new TreeSet<String>();
+    for (Placement placement : listRelocated(placements)) {
+      Member member = placement.member();
+      Collections.addAll(
+          movedIds, member.getMemberId(), member.getMergedInto(), placement.parentId());
+    }
+    movedIds.remove("");
+    movedIds.forEach(
+        id -> planned.putMember(applyPlacements(planned.getMember(id), placements).build()));
+    planned.putMember(
         raiseVersion(
-            applyPlacements(from, placements)
+            planned.getMember(from.getMemberId()).toBuilder()
                 .setDemographics(demographics.getKept())
                 .clearIdentifiers()
-                .addAllIdentifiers(kept));
-    Member target =
+                .addAllIdentifiers(kept)));
+    planned.putMember(
         raiseVersion(
-            applyPlacements(into, placements)
+            planned.getMember(requested.getIntoMemberId()).toBuilder()
                 .setDemographics(demographics.getTarget())
-                .addAllIdentifiers(requested.getIdentifiersList()));
+                .addAllIdentifiers(requested.getIdentifiersList())));
+    demographics.listPatients().forEach(planned::putPatient);
     var items = new StewardItems(snapshot, requested);
+    deaths.divideDeaths(demographics.getOrigin(), items.getItems());
+    Member target = planned.getMember(requested.getIntoMemberId());
+    // A preview as of an earlier engine version keeps its answer.
+    if (engineVersion < 5) {
+      target =
+          target.toBuilder()
+              .setDemographics(
+                  new EarlierSplitDeaths(snapshot, requested, placements, demographics.getOrigin())
+                      .addDeath(target.getDemographics()))
+              .build();
+      planned.putMember(target);
+    }
+    if (existing != null && engineVersion >= 3) {
+      requireSameDeath(existing, target.getDemographics(), requested.getDemographics());
+    }
+    Member remaining = planned.getMember(from.getMemberId());
     items.checkVisits(placements, target);
-    items.checkDemographics(remaining, demographics.listKeptAlternatives());
-    items.checkDemographics(target, demographics.listTargetAlternatives());
-    return new IdentityPlan(
-        snapshot,
-        requested,
-        remaining,
-        target,
-        placements,
-        demographics.listPatients(),
-        items.getItems());
+    items.checkDemographics(
+        remaining, demographics.listKeptAlternatives(remaining.getDemographics()));
+    items.checkDemographics(target, demographics.listTargetAlternatives(target.getDemographics()));
+    return of(snapshot, requested, planned, placements, items.getItems());
   }
 
   /**

@@ -59,8 +59,7 @@ final class InlineLinks {
           && changes.findLinkedMember(identifier.getPatientId()) == null
           && !snapshot.catalog().getProbableMatches().hasFacts(identifier, snapshot.asOf())
           && finder.findLink(patient, mayReadOtherMembers).filter(this::addLink).isPresent()) {
-        changes.replacePatient(
-            LinkPlan.acceptDescription(patient, automaticLinks.getLast().link()));
+        changes.putPatient(LinkPlan.acceptDescription(patient, automaticLinks.getLast().link()));
         linkedIds.add(identifier.getPatientId());
       }
     }

@@ -1,21 +1,24 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Plans one request's links of unlinked patients to existing members, again after a void entry. */
 public final class LinkPlan {
   private final EnrolmentPlan enrolments = new EnrolmentPlan(/* isStewardEdit= */ false);
-  private final BiConsumer<Snapshot, Proposal> enrolmentEffects;
+  private final DoubtedLinks.ItemEffects enrolmentEffects;
 
-  public LinkPlan(BiConsumer<Snapshot, Proposal> enrolmentEffects) {
+  public LinkPlan(DoubtedLinks.ItemEffects enrolmentEffects) {
     this.enrolmentEffects = enrolmentEffects;
   }
 
@@ -48,8 +51,22 @@ public final class LinkPlan {
       }
     }
     addRules(links, proposal);
-    enrolmentEffects.accept(snapshot, proposal);
+    enrolmentEffects.addItems(snapshot, ImmutableListMultimap.of(), proposal);
     return proposal;
+  }
+
+  /** Returns {@code member} as a link of {@code identifier} would leave it. */
+  public static Member previewMember(Snapshot snapshot, Member member, Identifier identifier) {
+    var planned = new PlannedIdentities(snapshot);
+    Member.Builder linked = member.toBuilder().addIdentifiers(identifier);
+    if (snapshot.getEnvironment().engineVersion() < 5) {
+      DeathReports.applyEarliest(
+          linked.getDemographicsBuilder(), Stream.of(planned.getPatient(identifier)));
+      return linked.build();
+    }
+    planned.putMember(linked.build());
+    FamilyDeaths.of(snapshot, planned, member.getMemberId()).updateMember();
+    return planned.getMember(member.getMemberId());
   }
 
   /** Otherwise the source's next record, with the same typing error, would be quarantined. */

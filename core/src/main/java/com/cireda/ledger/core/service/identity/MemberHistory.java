@@ -2,16 +2,9 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
-import com.cireda.ledger.core.catalog.SourcePatients;
-import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DeathReports;
-import com.cireda.ledger.core.patient.Reconciliation;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.legacy.FirstReleaseMember;
-import com.cireda.ledger.core.service.legacy.UnversionedDeaths;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -19,16 +12,13 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The versions of one member up to a snapshot. An id that is not enrolled has none. */
-record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliation.History {
+record MemberHistory(Snapshot snapshot, String memberId) {
   /** Newest first. */
   Stream<MemberVersion> streamVersions() {
     return getDirectory().streamVersions(memberId, snapshot.asOf());
@@ -166,128 +156,6 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
         .orElse(Set.of());
   }
 
-  /** Returns whether the member that this one is merged into has had a death ever since. */
-  boolean isParentDeceasedThroughout() {
-    String parentId = snapshot.getMember(memberId).getMergedInto();
-    long joinTime = findStartTime(member -> member.getMergedInto().equals(parentId));
-    return new MemberHistory(snapshot, parentId)
-        .streamVersions()
-        .takeWhile(version -> version.systemTime() >= joinTime)
-        .allMatch(version -> version.member().getDemographics().hasDeceasedAt());
-  }
-
-  /** Returns the member's death, unless a source, a merge or a split gave it that. */
-  OptionalLong findStewardDeath() {
-    Demographics current = snapshot.getMember(memberId).getDemographics();
-    if (!current.hasDeceasedAt()) {
-      return OptionalLong.empty();
-    }
-    long writtenAt =
-        findStartTime(member -> DeathReports.hasEqualDeaths(member.getDemographics(), current));
-    Member written = snapshot.rewindTo(writtenAt).getMember(memberId);
-    Snapshot before = snapshot.rewindTo(writtenAt - 1);
-    Member previous = before.findMember(memberId);
-    OptionalLong death = OptionalLong.of(current.getDeceasedAt());
-    if (previous == null && !written.getOriginMemberId().isEmpty()) {
-      var origin = new MemberHistory(before, written.getOriginMemberId());
-      return origin.findStewardDeath().equals(death) ? death : OptionalLong.empty();
-    }
-    boolean isStewardDeath =
-        (previous == null || previous.getIdentityVersion() == written.getIdentityVersion())
-            && !isReportedDeath(written, previous, writtenAt);
-    return isStewardDeath ? death : OptionalLong.empty();
-  }
-
-  private boolean isReportedDeath(Member written, @Nullable Member previous, long writtenAt) {
-    SourcePatients patients = getDirectory().getSourcePatients();
-    Predicate<SourcePatient> statesDeath =
-        patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), written.getDemographics());
-    if (writtenAt >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
-      List<SourcePatient> linked = patients.listStored(written.getIdentifiersList(), writtenAt);
-      List<SourcePatient> changed =
-          linked.stream().filter(patient -> patient.getChangedAt() == writtenAt).toList();
-      boolean isEnrolment =
-          previous == null || previous.getIdentifiersCount() < written.getIdentifiersCount();
-      boolean isReversal =
-          !isEnrolment
-              && changed.stream()
-                  .anyMatch(patient ->
-                      !patient.getCurrent().hasDeceasedAt()
-                          && patients
-                              .getVersion(patient.getIdentifier(), writtenAt - 1)
-                              .getCurrent()
-                              .hasDeceasedAt());
-      // A steward's edit makes every report redundant, also one of the same date.
-      return isReversal
-          || ((isEnrolment || !changed.isEmpty())
-              && linked.stream().anyMatch(statesDeath.and(DeathReports::isEffective)));
-    }
-    return UnversionedDeaths.isReported(
-        patients.listStored(written.getIdentifiersList(), snapshot.asOf()),
-        written.getDemographics(),
-        writtenAt);
-  }
-
-  @Override
-  public boolean hasStewardDeath(long deceasedAt) {
-    return streamConfirmedDeaths().anyMatch(time -> time == deceasedAt)
-        || hasStewardWrite(deceasedAt);
-  }
-
-  /** As {@link #hasStewardDeath}, without the reports that a steward has only confirmed. */
-  boolean hasStewardWrite(long deceasedAt) {
-    return streamMergeTree()
-        .anyMatch(history -> history.findStewardDeath().equals(OptionalLong.of(deceasedAt)));
-  }
-
-  private LongStream streamConfirmedDeaths() {
-    Member member = snapshot.findMember(memberId);
-    return member == null
-        ? LongStream.empty()
-        : DeathReports.streamConfirmed(
-            getDirectory()
-                .getSourcePatients()
-                .listStored(member.getIdentifiersList(), snapshot.asOf()));
-  }
-
-  @Override
-  public OptionalLong findMergedStewardDeath() {
-    var deceasedIds = new HashSet<>(Set.of(memberId));
-    LongStream.Builder deaths = LongStream.builder();
-    for (MemberHistory merged : streamMergeTree().skip(1).toList()) {
-      if (deceasedIds.contains(snapshot.getMember(merged.memberId).getMergedInto())
-          && merged.isParentDeceasedThroughout()) {
-        deceasedIds.add(merged.memberId);
-        merged.findStewardDeath().ifPresent(deaths);
-      }
-    }
-    return LongStream.concat(deaths.build(), streamConfirmedDeaths()).min();
-  }
-
-  @Override
-  public Reconciliation.UnattributedHistory getUnattributed() {
-    return new FirstReleaseMember(snapshot, memberId);
-  }
-
-  @Override
-  public boolean hasRemovedDeath() {
-    return streamMergeTree()
-        .anyMatch(history ->
-            history
-                .streamVersions()
-                .map(version -> version.member().getDemographics())
-                .dropWhile(Demographics::hasDeceasedAt)
-                .anyMatch(Demographics::hasDeceasedAt));
-  }
-
-  private Stream<MemberHistory> streamMergeTree() {
-    Member root = snapshot.findMember(memberId);
-    return root == null
-        ? Stream.empty()
-        : Streams.stream(getDirectory().iterateMergeTree(root, snapshot.asOf()))
-            .map(member -> new MemberHistory(snapshot, member.getMemberId()));
-  }
-
   MemberVersion findLastUnmerged() {
     return streamVersions()
         .filter(version -> version.member().getMergedInto().isEmpty())
@@ -295,7 +163,7 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
         .orElseThrow();
   }
 
-  private long findStartTime(Predicate<Member> condition) {
+  long findStartTime(Predicate<Member> condition) {
     return streamVersions()
         .takeWhile(version -> condition.test(version.member()))
         .mapToLong(MemberVersion::systemTime)

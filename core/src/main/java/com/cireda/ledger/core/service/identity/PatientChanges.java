@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One source's patients and their members as a request has changed them so far. It records what it
  * reads, so that the entry can claim that.
  */
-final class PatientChanges {
+final class PatientChanges implements FamilyDeaths.Store {
   private final Snapshot snapshot;
   private final String sourceId;
   private final Map<String, SourcePatient> storedPatients = new HashMap<>();
@@ -47,13 +48,16 @@ final class PatientChanges {
     return changedMembers.containsKey(memberId);
   }
 
-  /** Unlike {@link #putPatient}, takes a patient of any source and does not compare it. */
-  void replacePatient(SourcePatient patient) {
-    changedPatients.put(patient.getIdentifier(), patient);
+  @Override
+  public Member getMember(String memberId) {
+    return Objects.requireNonNull(findMember(memberId));
   }
 
-  void putMember(Member member) {
-    changedMembers.put(member.getMemberId(), member);
+  @Override
+  public void putMember(Member member) {
+    if (!member.equals(findMember(member.getMemberId()))) {
+      changedMembers.put(member.getMemberId(), member);
+    }
   }
 
   void addLink(String patientId, String memberId) {
@@ -87,19 +91,22 @@ final class PatientChanges {
     }
     return member.getIdentifiersList().stream()
         .filter(other -> !other.equals(own))
-        .map(other -> {
-          if (other.getSourceId().equals(sourceId)) {
-            return getPatient(other.getPatientId());
-          }
-          readIdentifiers.add(other);
-          return changedPatients.getOrDefault(
-              other,
-              snapshot
-                  .catalog()
-                  .getDirectory()
-                  .getSourcePatients()
-                  .get(other.getSourceId(), other.getPatientId()));
-        });
+        .map(this::getPatient);
+  }
+
+  @Override
+  public SourcePatient getPatient(Identifier identifier) {
+    if (identifier.getSourceId().equals(sourceId)) {
+      return getPatient(identifier.getPatientId());
+    }
+    readIdentifiers.add(identifier);
+    return changedPatients.getOrDefault(
+        identifier,
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .get(identifier.getSourceId(), identifier.getPatientId()));
   }
 
   SourcePatient getPatient(String patientId) {
@@ -112,8 +119,9 @@ final class PatientChanges {
         _ -> snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId));
   }
 
-  void putPatient(SourcePatient patient) {
-    if (!patient.equals(getPatient(patient.getIdentifier().getPatientId()))) {
+  @Override
+  public void putPatient(SourcePatient patient) {
+    if (!patient.equals(getPatient(patient.getIdentifier()))) {
       changedPatients.put(patient.getIdentifier(), patient);
     }
   }

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.DemographicMatch;
@@ -17,6 +18,9 @@ import com.cireda.ledger.core.patient.UpdateTimes;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.legacy.FirstReleaseMember;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,6 +35,7 @@ final class PatientPlan {
   private final PatientChanges changes;
   private final PatientNumbers numbers;
   private final InlineLinks inlineLinks;
+  private final ListMultimap<String, QuarantineItem> deathDisputes = ArrayListMultimap.create();
 
   PatientPlan(Snapshot snapshot, String sourceId, PatientService.Options options) {
     this.snapshot = snapshot;
@@ -54,7 +59,47 @@ final class PatientPlan {
     return doubtedLinks;
   }
 
+  /** Returns the items that the statements open, by source id. */
+  ListMultimap<String, QuarantineItem> getDeathDisputes() {
+    return deathDisputes;
+  }
+
   PatientOutcome addStatement(PatientStatement statement) {
+    PatientOutcome outcome = applyStatement(statement);
+    return outcome.cause().isEmpty() ? outcome : addDeathDispute(statement, outcome);
+  }
+
+  /**
+   * A refused denial or reversal, or a doubt about the reporting patient's link, puts the member's
+   * death in doubt.
+   */
+  private PatientOutcome addDeathDispute(PatientStatement statement, PatientOutcome outcome) {
+    Member member = changes.findLinkedMember(outcome.patientId());
+    SourcePatient patient = changes.getPatient(outcome.patientId());
+    if (member == null
+        || !member.getDemographics().hasDeceasedAt()
+        || !(statement.vitalStatus() == PatientStatement.VitalStatus.ALIVE
+            || (DeathReports.isStanding(patient)
+                && (statement.withdrawsDeath() || !patient.getMatchedMemberId().isEmpty())))) {
+      return outcome;
+    }
+    QuarantineItem item =
+        DeathDisputes.createItem(
+            changes.toIdentifier(outcome.patientId()),
+            member.getDemographics().getDeceasedAt() + " " + outcome.status(),
+            outcome.cause());
+    if (!deathDisputes.containsEntry(sourceId, item)
+        && snapshot.catalog().getQuarantine().get(sourceId, item.getQuarantineId(), snapshot.asOf())
+            == null) {
+      deathDisputes.put(sourceId, item);
+    }
+    return new PatientOutcome(
+        outcome.patientId(),
+        outcome.status(),
+        DeathDisputes.appendReference(outcome.cause(), item));
+  }
+
+  private PatientOutcome applyStatement(PatientStatement statement) {
     List<String> candidates = numbers.listCandidates(statement);
     List<String> linked =
         candidates.stream().filter(id -> changes.findLinkedMember(id) != null).toList();
@@ -188,16 +233,14 @@ final class PatientPlan {
         enrolled == null ? Demographics.getDefaultInstance() : enrolled.getDemographics();
     Demographics.Builder demographics =
         (member == null ? known.getCurrent() : member.getDemographics()).toBuilder();
-    if (member != null && !member.getIdentifiersList().contains(identifier)) {
-      DeathReports.applyEarliest(demographics, Stream.of(known));
-    }
+
     var reconciliation =
         new Reconciliation(
             statement,
             known,
             demographics,
             () -> changes.streamOtherPatients(member, identifier),
-            new MemberHistory(snapshot, known.getMemberId()),
+            new FirstReleaseMember(snapshot, known.getMemberId()),
             options.confirm());
     Optional<String> fields = reconciliation.findContradiction();
     if (fields.isPresent()) {
@@ -244,74 +287,77 @@ final class PatientPlan {
     if (sent.isMultipleBirth() && snapshot.getEnvironment().engineVersion() >= 4) {
       known.setMultipleBirth(true);
     }
-    if (reconciliation.hasLatestVitalStatus()
-        && statement.withdrawsDeath()
-        && known.getCurrent().hasDeceasedAt()) {
-      withdrawRetiredReports(statement, known, demographics);
-    }
-    boolean reversesOwnDeath =
-        statement.withdrawsDeath()
-            && reconciliation.hasLatestVitalStatus()
-            && reconciliation.isOwnDeath();
-    boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
+    boolean isReversal =
+        reconciliation.hasLatestVitalStatus()
+            && statement.withdrawsDeath()
+            && known.getCurrent().hasDeceasedAt();
+    boolean isDenial =
+        reconciliation.hasLatestVitalStatus() && reconciliation.deniesDeath(snapshot.asOf());
+    boolean isReport = reconciliation.hasLatestVitalStatus() && !statement.withdrawsDeath();
+    reconciliation.applyStatement(snapshot.asOf());
     order.recordStatement();
+    Demographics.Builder checked = demographics.clone();
+    if (isReport) {
+      checked.setDeceasedAt(known.getCurrent().getDeceasedAt());
+    } else if (isReversal) {
+      checked.clearDeceasedAt();
+    }
     Optional<String> dateError =
         LifeDates.findError(statement.demographics(), snapshot.asOf())
-            .or(() -> LifeDates.findNewError(stored, demographics, snapshot.asOf()));
+            .or(() -> LifeDates.findNewError(stored, checked, snapshot.asOf()));
     if (dateError.isPresent()) {
       return new PatientOutcome(
           patientId, Status.CONTRADICTED, "patient '" + patientId + "': " + dateError.get());
     }
-    if (reversesOwnDeath && demographics.hasDeceasedAt()) {
-      // The death now rests on the other reports.
-      changes
-          .streamOtherPatients(member, identifier)
-          .filter(other -> other.getDeathStatus() == SourcePatient.DeathStatus.REDUNDANT)
-          .forEach(other -> changes.replacePatient(other.toBuilder().clearDeathStatus().build()));
+    FamilyDeaths deaths = null;
+    if (member != null) {
+      Member.Builder updated = member.toBuilder().setDemographics(demographics);
+      if (!member.getIdentifiersList().contains(identifier)) {
+        updated.addIdentifiers(identifier);
+        changes.addLink(patientId, member.getMemberId());
+      }
+      if (!updated.build().equals(member)) {
+        changes.putMember(updated.build());
+      }
+      if (isReport
+          || FamilyDeaths.hasDeathHistory(member)
+          || DeathReports.hasDeathStatement(previous)) {
+        deaths = FamilyDeaths.of(snapshot, changes, member.getMemberId());
+      }
     }
-    if (stored.hasDeceasedAt() && !demographics.hasDeceasedAt()) {
-      // Only a statement that a steward vouches for removes a confirmed death.
-      known.clearConfirmedDeceasedAt();
-      changes
-          .streamOtherPatients(member, identifier)
-          .filter(SourcePatient::hasConfirmedDeceasedAt)
-          .forEach(other -> changes.replacePatient(DeathReports.overruleReport(other)));
+    if (isReversal) {
+      withdrawRetiredReports(statement, patientId);
     }
     numbers.addIdentifiers(statement, known, isOutdated);
     if (member == null) {
       return new PatientOutcome(patientId, Status.UNLINKED, "");
     }
-    Status status = enrolled == null ? Status.ENROLLED : Status.LINKED;
-    Member.Builder updated = member.toBuilder().setDemographics(demographics);
-    if (!member.getIdentifiersList().contains(identifier)) {
-      updated.addIdentifiers(identifier);
-      changes.addLink(patientId, member.getMemberId());
-    }
-    if (!updated.build().equals(member)) {
-      changes.putMember(updated.build());
-    }
-    return disputesDeath
-        ? new PatientOutcome(
+    if (deaths != null) {
+      if (options.confirm() && isReport) {
+        deaths.cancelRemoval(known.getCurrent().getDeceasedAt());
+      } else if (options.confirm() && (isDenial || isReversal)) {
+        deaths.removeDeath();
+      }
+      deaths.updateMember();
+      if (isDenial && deaths.findDeath().isPresent()) {
+        return new PatientOutcome(
             patientId,
             Status.DEATH_DISPUTED,
             "patient '"
                 + patientId
-                + "' is stated to be alive, but a death is recorded from elsewhere; a steward must confirm the statement or resolve the item")
-        : new PatientOutcome(patientId, status, "");
+                + "' is stated to be alive, but a death is recorded from elsewhere; a steward must confirm the statement or resolve the item");
+      }
+    }
+    return new PatientOutcome(patientId, enrolled == null ? Status.ENROLLED : Status.LINKED, "");
   }
 
   /** The source sends nothing more under the ids that it has merged with this one. */
-  private void withdrawRetiredReports(
-      PatientStatement statement, SourcePatient.Builder known, Demographics.Builder member) {
+  private void withdrawRetiredReports(PatientStatement statement, String patientId) {
     for (String mergedId :
-        new IdentityEvents(snapshot, sourceId)
-            .listMergedIds(known.getIdentifier().getPatientId(), Long.MAX_VALUE)) {
+        new IdentityEvents(snapshot, sourceId).listMergedIds(patientId, Long.MAX_VALUE)) {
       SourcePatient.Builder retired = changes.getPatient(mergedId).toBuilder();
       if (retired.getCurrent().hasDeceasedAt()) {
-        if (DeathReports.hasEqualDeaths(retired.getCurrent(), member.build())) {
-          known.getCurrentBuilder().setDeceasedAt(member.getDeceasedAt());
-        }
-        retired.setDeathChangedAt(snapshot.asOf()).getCurrentBuilder().clearDeceasedAt();
+        retired.clearDeathStatus().clearDeathReportedAt().getCurrentBuilder().clearDeceasedAt();
       }
       new UpdateTimes(retired, statement.statedAt())
           .recordField(UpdateTimes.VITAL_STATUS_INDEX, snapshot.asOf());

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.model.PatientReply;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientOutcome;
@@ -24,6 +25,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -109,10 +111,10 @@ public final class PatientService {
                       ? new PatientOutcome(outcome.patientId(), PatientOutcome.Status.LINKED, "")
                       : outcome);
               Proposal proposal = plan.createProposal(enrolments);
-              itemEffects.addItems(
-                  snapshot,
-                  plan.getDoubtedLinks().checkProposal(proposal).getItemsBySource(),
-                  proposal);
+              ListMultimap<String, QuarantineItem> items =
+                  plan.getDoubtedLinks().checkProposal(proposal).getItemsBySource();
+              items.putAll(plan.getDeathDisputes());
+              itemEffects.addItems(snapshot, items, proposal);
               if (transactions.hasRequestId()) {
                 proposal
                     .editCatalog()

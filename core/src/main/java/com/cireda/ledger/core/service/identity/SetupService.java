@@ -14,16 +14,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Enrolment, visits and the simulated clock. Each method returns its system time. */
 public final class SetupService {
   private final Transactions transactions;
-  private final BiConsumer<Snapshot, Proposal> enrolmentEffects;
+  private final DoubtedLinks.ItemEffects enrolmentEffects;
 
   /** {@code enrolmentEffects} adds what new links mean for records to their entry. */
-  public SetupService(Transactions transactions, BiConsumer<Snapshot, Proposal> enrolmentEffects) {
+  public SetupService(Transactions transactions, DoubtedLinks.ItemEffects enrolmentEffects) {
     this.enrolmentEffects = enrolmentEffects;
     this.transactions = transactions;
   }
@@ -41,7 +40,7 @@ public final class SetupService {
         admin,
         snapshot -> {
           Proposal proposal = plan.createProposal(snapshot, patches);
-          enrolmentEffects.accept(snapshot, proposal);
+          enrolmentEffects.addItems(snapshot, plan.getDeathDisputes(), proposal);
           return proposal;
         });
   }

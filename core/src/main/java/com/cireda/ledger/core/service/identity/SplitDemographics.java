@@ -6,7 +6,6 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.Snapshot;
@@ -20,18 +19,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a member's demographics in a split. Deaths and corrections follow the identifiers whose
+ * Divides a member's name, birth date and sex in a split. Corrections follow the identifiers whose
  * sources stated them; a value that no source stated is a steward's, and stays.
  */
 final class SplitDemographics {
@@ -44,9 +38,6 @@ final class SplitDemographics {
 
   /** The merged-away member whose demographics the target starts from. */
   private final @Nullable Member origin;
-
-  /** The identifiers on whose reports a death rests after the split. */
-  private final Set<Identifier> effectiveReports = new HashSet<>();
 
   private final Demographics keptDemographics;
   private final Demographics targetDemographics;
@@ -80,19 +71,19 @@ final class SplitDemographics {
    * Lists the other demographics that the data of a release before 0.3.0 permits for the split
    * member.
    */
-  List<Demographics> listKeptAlternatives() {
-    var alternatives = new ArrayList<>(UnversionedDeaths.listAlternatives(keptDemographics, kept));
+  List<Demographics> listKeptAlternatives(Demographics planned) {
+    var alternatives = new ArrayList<>(UnversionedDeaths.listAlternatives(planned, kept));
     var lineage = new Lineage(snapshot, from);
     if (Iterators.getLast(lineage.iterateVersions()).systemTime()
         >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
       return alternatives;
     }
     Demographics.Builder edited = new FieldHistory(snapshot, lineage, kept).replayWrites(false);
-    copyDeath(keptDemographics, edited);
+    copyDeath(planned, edited);
     // A value that changes although no patient leaves may be a steward's, who restated it.
     Demographics.Builder unsplit =
         new FieldHistory(snapshot, lineage, listStored(from.getIdentifiersList())).replayWrites();
-    Demographics.Builder restated = keptDemographics.toBuilder();
+    Demographics.Builder restated = planned.toBuilder();
     for (DemographicField field : DemographicField.values()) {
       if (field.hasEqualValues(unsplit, keptDemographics)) {
         field.setValue(restated, field.getValue(from.getDemographics()));
@@ -102,10 +93,14 @@ final class SplitDemographics {
     return alternatives;
   }
 
-  List<Demographics> listTargetAlternatives() {
+  List<Demographics> listTargetAlternatives(Demographics planned) {
     return change.getDemographics().hasDeceasedAt()
         ? List.of()
-        : UnversionedDeaths.listAlternatives(targetDemographics, moved);
+        : UnversionedDeaths.listAlternatives(planned, moved);
+  }
+
+  @Nullable Member getOrigin() {
+    return origin;
   }
 
   /** Returns the {@code originMemberId} of a new target. */
@@ -119,11 +114,7 @@ final class SplitDemographics {
     SetMultimap<Identifier, Demographics> formerDescriptions = collectFormerDescriptions();
     for (SourcePatient patient : moved) {
       SourcePatient.Builder updated = removeAccepted(patient, keptDemographics, targetDemographics);
-      if (effectiveReports.contains(patient.getIdentifier())
-          || (isRecentReport(patient)
-              && patient.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED)) {
-        updated.clearDeathStatus();
-      }
+
       // Otherwise the next statement is checked as a first one.
       boolean isChecked =
           !patient.getMemberId().isEmpty()
@@ -132,22 +123,11 @@ final class SplitDemographics {
                       formerDescriptions.get(patient.getIdentifier()).stream())
                   .anyMatch(description ->
                       !DemographicMatch.of(patient.getCurrent(), description).isContradiction());
-      patients.add(
-          confirmReport(
-              (isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build()));
-    }
-    Member target = snapshot.findMember(change.getIntoMemberId());
-    for (SourcePatient patient :
-        listStored(target == null ? List.of() : target.getIdentifiersList())) {
-      if (!confirmReport(patient).equals(patient)) {
-        patients.add(confirmReport(patient));
-      }
+      patients.add((isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build());
     }
     for (SourcePatient patient : kept) {
       SourcePatient.Builder staying = removeAccepted(patient, targetDemographics, keptDemographics);
-      if (effectiveReports.contains(patient.getIdentifier())) {
-        staying.clearDeathStatus();
-      }
+
       String checkedId =
           snapshot.catalog().getDirectory().resolveMerges(patient.getMemberId(), snapshot.asOf());
       SourcePatient updated =
@@ -157,13 +137,6 @@ final class SplitDemographics {
       }
     }
     return patients;
-  }
-
-  /** A death that the split states is a steward's. */
-  private SourcePatient confirmReport(SourcePatient patient) {
-    return DeathReports.hasEqualDeaths(change.getDemographics(), targetDemographics)
-        ? DeathReports.confirmReport(patient, targetDemographics)
-        : patient;
   }
 
   /**
@@ -206,161 +179,34 @@ final class SplitDemographics {
                 .toList());
   }
 
+  /** Has the death that the target starts from, which decides between reports without an order. */
   private Demographics computeTarget(@Nullable Member existing) {
+    if (existing == null && change.hasDemographics()) {
+      return change.getDemographics();
+    }
     Member base = origin != null ? origin : existing != null ? existing : from;
-    var lineage = new Lineage(snapshot, base);
     var patients = new ArrayList<>(moved);
     if (existing != null) {
       patients.addAll(listStored(existing.getIdentifiersList()));
     }
-    Demographics.Builder target;
-    if (existing == null && change.hasDemographics()) {
-      target = change.getDemographics().toBuilder();
-      if (target.hasDeceasedAt()) {
-        return target.build();
-      }
-    } else {
-      target = new FieldHistory(snapshot, lineage, patients).replayWrites();
-      moveUnrecordedWrites(target);
-      // A merged member's reported death is decided again below.
-      if (origin == null ? existing != null : retainsDeath(origin)) {
-        copyDeath(base.getDemographics(), target);
-      }
-    }
-    boolean hadDeath =
-        from.getDemographics().hasDeceasedAt()
-            || (origin != null && origin.getDemographics().hasDeceasedAt());
-    applyReports(
-        target,
-        moved.stream()
-            .filter(patient -> isRecentReport(patient) || (hadDeath && isValidReport(patient))),
-        origin == null ? Demographics.getDefaultInstance() : origin.getDemographics());
-    if (hadDeath && !target.hasDeceasedAt()) {
-      streamStewardDeaths(true).min().ifPresent(target::setDeceasedAt);
-    }
-    selectReportedDate(target, base, new DeathHistory(snapshot, lineage, patients));
-    applyConfirmedDeath(target, base, patients, streamStewardDeaths(true));
+    Demographics.Builder target =
+        new FieldHistory(snapshot, new Lineage(snapshot, base), patients).replayWrites();
+    moveUnrecordedWrites(target);
+    copyDeath(base.getDemographics(), target);
     return target.build();
   }
 
   private Demographics computeKept() {
-    Demographics shared = from.getDemographics();
-    var lineage = new Lineage(snapshot, from);
-    Demographics.Builder remaining = new FieldHistory(snapshot, lineage, kept).replayWrites();
-    copyDeath(shared, remaining);
-    LongPredicate isSharedDeath = time -> time == shared.getDeceasedAt();
-    if (shared.hasDeceasedAt()
-        && getHistory(from).findStewardDeath().isEmpty()
-        && streamStewardDeaths(false).noneMatch(isSharedDeath)
-        && (streamStewardDeaths(true).anyMatch(isSharedDeath)
-            || hasUnattributedOriginDeath()
-            || DeathReports.streamConfirmed(moved).anyMatch(isSharedDeath)
-            || moved.stream()
-                .anyMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared)))) {
-      remaining.clearDeceasedAt();
-      streamStewardDeaths(false).min().ifPresent(remaining::setDeceasedAt);
-      applyReports(remaining, kept.stream().filter(this::isValidReport), shared);
-    }
-    selectReportedDate(remaining, from, new DeathHistory(snapshot, lineage, kept));
-    applyConfirmedDeath(remaining, from, kept, streamStewardDeaths(false));
+    Demographics.Builder remaining =
+        new FieldHistory(snapshot, new Lineage(snapshot, from), kept).replayWrites();
+    copyDeath(from.getDemographics(), remaining);
     return remaining.build();
   }
 
-  private boolean retainsDeath(Member merged) {
-    Demographics former = merged.getDemographics();
-    return former.hasDeceasedAt()
-        && (getHistory(merged).findStewardDeath().isPresent()
-            || streamStewardDeaths(true).anyMatch(time -> time == former.getDeceasedAt())
-            || hasUnattributedOriginDeath());
-  }
-
-  /**
-   * Returns whether {@code origin} brought a death without a report or a steward's write, as a
-   * split of release 0.2.0 left it.
-   */
-  private boolean hasUnattributedOriginDeath() {
-    Demographics shared = from.getDemographics();
-    if (origin == null
-        || !shared.hasDeceasedAt()
-        || !DeathReports.hasEqualDeaths(origin.getDemographics(), shared)) {
-      return false;
-    }
-    Member beforeMerge =
-        snapshot.rewindTo(getHistory(origin).findMergeTime() - 1).findMember(from.getMemberId());
-    return beforeMerge != null
-        && !beforeMerge.getDemographics().hasDeceasedAt()
-        && Stream.concat(moved.stream(), kept.stream())
-            .noneMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared))
-        && !getHistory(from).hasStewardDeath(shared.getDeceasedAt());
-  }
-
-  /**
-   * A confirmed report outranks the others, but not a date that a steward gave {@code member} or
-   * one merged into it.
-   */
-  private void applyConfirmedDeath(
-      Demographics.Builder person,
-      Member member,
-      List<SourcePatient> patients,
-      LongStream mergedDeaths) {
-    OptionalLong confirmed = DeathReports.streamConfirmed(patients).min();
-    if (confirmed.isEmpty()) {
-      return;
-    }
-    boolean isStewardDeath =
-        person.hasDeceasedAt()
-            && LongStream.concat(getHistory(member).findStewardDeath().stream(), mergedDeaths)
-                .anyMatch(time -> time == person.getDeceasedAt());
-    if (!isStewardDeath) {
-      person.setDeceasedAt(confirmed.getAsLong());
-    }
-  }
-
-  private static void copyDeath(Demographics source, Demographics.Builder person) {
+  static void copyDeath(Demographics source, Demographics.Builder person) {
     if (source.hasDeceasedAt()) {
       person.setDeceasedAt(source.getDeceasedAt());
     }
-  }
-
-  /** Applies if the death rests on several reports, and their order was recorded. */
-  private void selectReportedDate(
-      Demographics.Builder person, Member member, DeathHistory history) {
-    List<SourcePatient> reports =
-        history.patients().stream().filter(DeathReports::isStanding).toList();
-    Demographics chosen = person.build();
-    if (reports.size() > 1
-        && reports.stream().allMatch(report -> report.getDeathChangedAt() != 0)
-        && reports.stream()
-            .anyMatch(report -> DeathReports.hasEqualDeaths(report.getCurrent(), chosen))
-        && !getHistory(member).hasStewardWrite(chosen.getDeceasedAt())) {
-      applyReports(person.clearDeceasedAt(), reports.stream(), history.replayReports());
-    }
-  }
-
-  /**
-   * Gives a living {@code person} the {@code former} death if it is reported, else the earliest.
-   */
-  private void applyReports(
-      Demographics.Builder person, Stream<SourcePatient> patients, Demographics former) {
-    if (person.hasDeceasedAt()) {
-      return;
-    }
-    List<SourcePatient> reports =
-        patients.filter(patient -> patient.getCurrent().hasDeceasedAt()).toList();
-    reports.forEach(report -> effectiveReports.add(report.getIdentifier()));
-    reports.stream()
-        .map(SourcePatient::getCurrent)
-        .min(
-            Comparator.comparing(
-                    (Demographics stated) -> !DeathReports.hasEqualDeaths(stated, former))
-                .thenComparingLong(Demographics::getDeceasedAt))
-        .ifPresent(stated -> person.setDeceasedAt(stated.getDeceasedAt()));
-  }
-
-  private boolean isValidReport(SourcePatient patient) {
-    return DeathReports.isStanding(patient)
-        && (DeathReports.hasEqualDeaths(patient.getCurrent(), from.getDemographics())
-            || !DeathReports.mayBeOverruled(patient, getHistory(from)));
   }
 
   /** Moves a value that filled in a blank, or that a release before 0.3.0 corrected. */
@@ -374,17 +220,6 @@ final class SplitDemographics {
         field.setValue(target, field.getValue(shared));
       }
     }
-  }
-
-  /** Returns whether the death was reported or reversed while the other person's member had it. */
-  private boolean isRecentReport(SourcePatient patient) {
-    return patient.getDeathChangedAt() != 0 && patient.getDeathChangedAt() >= findJoinTime(patient);
-  }
-
-  private long findJoinTime(SourcePatient patient) {
-    return origin == null
-        ? getHistory(from).findJoinTime(patient.getIdentifier(), change.getIntoMemberId())
-        : getHistory(origin).findMergeTime();
   }
 
   /** Finds the merged member that last brought the first identifier that any of them brought. */
@@ -402,16 +237,6 @@ final class SplitDemographics {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
-  }
-
-  /** Streams those of the merged members that end on the target's side, or on the other. */
-  private LongStream streamStewardDeaths(boolean followsTarget) {
-    String survivorId = followsTarget ? change.getIntoMemberId() : from.getMemberId();
-    return placements.stream()
-        .filter(placement -> placement.survivorId().equals(survivorId))
-        // A steward's removal of the death changed only the member that it was merged into.
-        .filter(placement -> getHistory(placement.member()).isParentDeceasedThroughout())
-        .flatMapToLong(placement -> getHistory(placement.member()).findStewardDeath().stream());
   }
 
   private List<SourcePatient> listStored(List<Identifier> identifiers) {

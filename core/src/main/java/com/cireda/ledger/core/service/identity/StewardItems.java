@@ -111,9 +111,7 @@ final class StewardItems {
       // A dispute flags only the rules that read its record, and no record has this id.
       item.addDisputedRecordIds(subject);
     }
-    member.getIdentifiersList().stream()
-        .filter(id -> snapshot.getEnvironment().sources().containsKey(id.getSourceId()))
-        .findFirst()
+    IdentityPlan.findRegisteredIdentifier(snapshot, member)
         .ifPresent(id ->
             items.put(
                 id.getSourceId(),

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.identity.DeathDisputes;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -99,6 +100,7 @@ final class QuarantineMarkers {
             .setRecordId(RECORD_ID_PREFIX + item.getQuarantineId())
             .setQuarantineId(item.getQuarantineId())
             .setStatus(status)
+            .setDisputesDeath(DeathDisputes.isDeathDispute(item))
             .addAllDisputedRecordIds(item.getDisputedRecordIdsList())
             .setRevision(status == Fact.Status.ACTIVE ? 1 : 2)
             .addAllPossibleTypes(

@@ -51,13 +51,18 @@ public final class SplitEffects {
    * An enrolment that gives the number of an alias to another member splits the two numbers. An
    * edit may put automatic links in doubt.
    */
-  public static void addEnrolmentEffects(Snapshot snapshot, Proposal proposal) {
+  public static void addEnrolmentEffects(
+      Snapshot snapshot, ListMultimap<String, QuarantineItem> stewardItems, Proposal proposal) {
     List<SplitSides> splits = LinkedAliases.listSplits(snapshot, proposal);
-    addSeparations(
-        snapshot,
-        splits,
-        new DoubtedLinks(snapshot).checkProposal(proposal).getItemsBySource(),
-        proposal);
+    ListMultimap<String, QuarantineItem> items =
+        new DoubtedLinks(snapshot).checkProposal(proposal).getItemsBySource();
+    stewardItems.forEach((sourceId, item) -> {
+      if (snapshot.catalog().getQuarantine().get(sourceId, item.getQuarantineId(), snapshot.asOf())
+          == null) {
+        items.put(sourceId, item);
+      }
+    });
+    addSeparations(snapshot, splits, items, proposal);
   }
 
   /** Opens items that are about no record, by source id. */

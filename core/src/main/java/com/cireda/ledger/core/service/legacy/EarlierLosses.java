@@ -215,6 +215,7 @@ public final class EarlierLosses implements ChartRepair {
             .setCause(
                 "an earlier release stored impossible dates for member '%s': %s. Correct them with POST /v1/members; then resolve this item"
                     .formatted(member.getMemberId(), error.get()))
+            .setDisputesDeath(true)
             .addPatientIds(identifier.get().getPatientId()));
   }
 

@@ -6,18 +6,17 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.IdentityPlan;
+import com.cireda.ledger.core.service.identity.LinkPlan;
 import com.cireda.ledger.core.service.rules.DryRunChanges;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.MatchCandidate;
 import com.cireda.ledger.core.view.MatchPreview;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Evaluates a member with the facts that a link or a merge would give it. */
 final class MatchPreviewer {
@@ -40,10 +39,11 @@ final class MatchPreviewer {
           IdentityPlan.describeIdentifier(identifier) + " belongs to member '" + holder + "'");
     }
     SourcePatient patient = finder.getPatient(identifier);
-    Member.Builder linked = member.toBuilder().addIdentifiers(identifier);
-    DeathReports.applyEarliest(linked.getDemographicsBuilder(), Stream.of(patient));
+
     return evaluateMember(
-        finder.compareWithPatient(finder.readIdentity(memberId), patient), linked.build(), holder);
+        finder.compareWithPatient(finder.readIdentity(memberId), patient),
+        LinkPlan.previewMember(snapshot, member, identifier),
+        holder);
   }
 
   MatchPreview previewMerge(String fromMemberId, String intoMemberId) {

@@ -1,0 +1,88 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans what an enrolment or a link means for the death of its member, and of that member's
+ * survivor.
+ *
+ * @param disputes receives the items to open, by source id
+ */
+record DeathEdit(
+    Snapshot snapshot,
+    PlannedIdentities planned,
+    boolean isStewardEdit,
+    ListMultimap<String, QuarantineItem> disputes) {
+  /** {@code planned} must have the member with the fields of {@code patch}, and {@code added}. */
+  void applyPatch(
+      MemberPatch patch, @Nullable Member existing, List<Identifier> added, Proposal proposal) {
+    String memberId = patch.member().getMemberId();
+    Demographics stated = patch.member().getDemographics();
+    if (existing != null && !existing.getMergedInto().isEmpty()) {
+      // A roster may repeat the death that the member had when it was merged.
+      if (isStewardEdit
+          && (patch.alive()
+              || (stated.hasDeceasedAt()
+                  && !DeathReports.hasEqualDeaths(stated, existing.getDemographics())))) {
+        editMergedMember(patch, proposal);
+      }
+    } else if (FamilyDeaths.hasDeathHistory(planned.getMember(memberId))
+        || (existing != null && FamilyDeaths.hasDeathHistory(existing))
+        || added.stream().map(planned::getPatient).anyMatch(DeathReports::hasDeathStatement)) {
+      FamilyDeaths deaths = FamilyDeaths.of(snapshot, planned, memberId);
+      recordStatement(patch, deaths);
+      deaths.updateMember();
+    }
+  }
+
+  /**
+   * The statement is about the merged member and the identifiers that it brought, so that it
+   * follows them through a split.
+   */
+  private void editMergedMember(MemberPatch patch, Proposal proposal) {
+    String memberId = patch.member().getMemberId();
+    String survivorId = snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf());
+    proposal.claimExclusive(ClaimKeys.hashMember(survivorId));
+    FamilyDeaths survivorDeaths = FamilyDeaths.of(snapshot, planned, survivorId);
+    List<Identifier> brought =
+        new MemberHistory(snapshot, memberId)
+            .findLastUnmerged().member().getIdentifiersList().stream()
+                .filter(Set.copyOf(planned.getMember(survivorId).getIdentifiersList())::contains)
+                .toList();
+    var deaths = new FamilyDeaths(planned, memberId, brought, snapshot.asOf());
+    recordStatement(patch, deaths);
+    deaths.updateMember();
+    survivorDeaths.updateMember();
+    if (patch.alive()) {
+      survivorDeaths
+          .findDeath()
+          .ifPresent(deceasedAt ->
+              DeathDisputes.addItem(
+                  snapshot,
+                  planned.getMember(survivorId),
+                  memberId + ' ' + deceasedAt,
+                  "member '%1$s' is stated to be alive, but is merged into '%2$s', whose death is recorded from elsewhere; send alive for '%2$s', or split them, and then resolve this item"
+                      .formatted(memberId, survivorId),
+                  disputes));
+    }
+  }
+
+  private void recordStatement(MemberPatch patch, FamilyDeaths deaths) {
+    if (isStewardEdit && patch.member().getDemographics().hasDeceasedAt()) {
+      deaths.recordDeath(patch.member().getDemographics().getDeceasedAt());
+    } else if (isStewardEdit && patch.alive()) {
+      deaths.removeDeath();
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.catalog.SourcePatients;
+import com.cireda.ledger.core.model.DeathStatement;
+import com.cireda.ledger.core.model.DeathStatements;
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.patient.LifeDates;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.UnversionedDeaths;
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Infers from a member's versions what stewards stated about its death, which releases before 0.5.0
+ * did not store.
+ */
+record EarlierDeaths(Snapshot snapshot, String memberId) {
+  /**
+   * Plans the statements of those of {@code members} that have none. The first is their survivor,
+   * whose death they leave as it is.
+   */
+  static void addStatements(Snapshot snapshot, FamilyDeaths.Store store, List<Member> members) {
+    Member survivor = snapshot.findMember(members.getFirst().getMemberId());
+    var deceasedIds = new HashSet<String>();
+    for (Member member : members) {
+      var earlier = new EarlierDeaths(snapshot, member.getMemberId());
+      Member stored = snapshot.findMember(member.getMemberId());
+      if (stored == null || member.hasDeathStatements()) {
+        deceasedIds.add(member.getMemberId());
+        continue;
+      }
+      boolean isStanding =
+          stored.equals(survivor)
+              || stored.getMergedInto().isEmpty()
+              || (deceasedIds.contains(stored.getMergedInto())
+                  && earlier.isParentDeceasedThroughout());
+      if (isStanding) {
+        deceasedIds.add(member.getMemberId());
+      }
+      var statements = DeathStatements.newBuilder().addAllRemoved(earlier.listRemovals());
+      earlier
+          .findStewardDeath()
+          .ifPresent(date ->
+              statements
+                  .getStatedBuilder()
+                  .setDeceasedAt(date)
+                  .setSystemTime(earlier.findWriteTime())
+                  .setOverruled(!isStanding));
+      if (stored.getDemographics().hasDeceasedAt() || statements.getRemovedCount() > 0) {
+        store.putMember(member.toBuilder().setDeathStatements(statements).build());
+      }
+    }
+    if (survivor != null
+        && survivor.getDemographics().hasDeceasedAt()
+        && !members.getFirst().hasDeathStatements()) {
+      addUnattributedDeath(snapshot, store, survivor, members);
+    }
+  }
+
+  /**
+   * An earlier split can have left a death without its report. It is taken for a steward's, about
+   * the last member to have that date.
+   */
+  private static void addUnattributedDeath(
+      Snapshot snapshot, FamilyDeaths.Store store, Member survivor, List<Member> members) {
+    long deceasedAt = survivor.getDemographics().getDeceasedAt();
+    var deaths =
+        new FamilyDeaths(
+            store, survivor.getMemberId(), survivor.getIdentifiersList(), snapshot.asOf());
+    if (!deaths.findDeath().equals(OptionalLong.of(deceasedAt))
+        && snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listStored(survivor.getIdentifiersList(), snapshot.asOf())
+            .stream()
+            .noneMatch(patient ->
+                DeathReports.isStanding(patient)
+                    && patient.getCurrent().getDeceasedAt() == deceasedAt)) {
+      String subjectId =
+          members.reversed().stream()
+              .filter(member ->
+                  DeathReports.hasEqualDeaths(member.getDemographics(), survivor.getDemographics()))
+              .map(Member::getMemberId)
+              .findFirst()
+              .orElse(survivor.getMemberId());
+      Member.Builder subject = store.getMember(subjectId).toBuilder();
+      subject
+          .getDeathStatementsBuilder()
+          .setStated(
+              DeathStatement.newBuilder()
+                  .setDeceasedAt(deceasedAt)
+                  .setSystemTime(new EarlierDeaths(snapshot, subjectId).findWriteTime()));
+      store.putMember(subject.build());
+    }
+  }
+
+  /**
+   * Lists the deaths that left the member without a merge, a split or a recorded reversal, and that
+   * neither it nor its survivor has now.
+   */
+  private List<DeathStatement> listRemovals() {
+    List<MemberVersion> versions = streamVersions().toList();
+    var removals = new ArrayList<DeathStatement>();
+    Demographics survivor =
+        snapshot
+            .getMember(getDirectory().resolveMerges(memberId, snapshot.asOf()))
+            .getDemographics();
+    for (int index = versions.size() - 2; index >= 0; index--) {
+      Member before = versions.get(index + 1).member();
+      Member after = versions.get(index).member();
+      long time = versions.get(index).systemTime();
+      if (!before.getDemographics().hasDeceasedAt()
+          || after.getDemographics().hasDeceasedAt()
+          || before.getIdentityVersion() != after.getIdentityVersion()) {
+        continue;
+      }
+      List<SourcePatient> patients =
+          getDirectory().getSourcePatients().listStored(before.getIdentifiersList(), time);
+      if (patients.stream()
+          .noneMatch(patient ->
+              patient.getChangedAt() == time
+                  && !patient.getCurrent().hasDeceasedAt()
+                  && getDirectory()
+                      .getSourcePatients()
+                      .getVersion(patient.getIdentifier(), time - 1)
+                      .getCurrent()
+                      .hasDeceasedAt())) {
+        Stream.concat(
+                Stream.of(before.getDemographics()),
+                patients.stream().map(SourcePatient::getCurrent))
+            .filter(removed ->
+                removed.hasDeceasedAt()
+                    && !(survivor.hasDeceasedAt()
+                        && LifeDates.isSameDeath(removed.getDeceasedAt(), survivor.getDeceasedAt()))
+                    && !DeathReports.hasEqualDeaths(
+                        removed, versions.getFirst().member().getDemographics()))
+            .map(removed ->
+                DeathStatement.newBuilder()
+                    .setDeceasedAt(removed.getDeceasedAt())
+                    .setSystemTime(time)
+                    .build())
+            .distinct()
+            .forEach(removals::add);
+      }
+    }
+    return removals;
+  }
+
+  /** Returns the last system time before the member got its present death. */
+  private long findWriteTime() {
+    Demographics current = snapshot.getMember(memberId).getDemographics();
+    return new MemberHistory(snapshot, memberId)
+            .findStartTime(member -> DeathReports.hasEqualDeaths(member.getDemographics(), current))
+        - 1;
+  }
+
+  /** Returns whether the member that this one is merged into has had a death ever since. */
+  boolean isParentDeceasedThroughout() {
+    String parentId = snapshot.getMember(memberId).getMergedInto();
+    long joinTime =
+        new MemberHistory(snapshot, memberId)
+            .findStartTime(member -> member.getMergedInto().equals(parentId));
+    return new EarlierDeaths(snapshot, parentId)
+        .streamVersions()
+        .takeWhile(version -> version.systemTime() >= joinTime)
+        .allMatch(version -> version.member().getDemographics().hasDeceasedAt());
+  }
+
+  /** Returns the member's death, unless a source, a merge or a split gave it that. */
+  OptionalLong findStewardDeath() {
+    Demographics current = snapshot.getMember(memberId).getDemographics();
+    if (!current.hasDeceasedAt()) {
+      return OptionalLong.empty();
+    }
+    long writtenAt =
+        new MemberHistory(snapshot, memberId)
+            .findStartTime(
+                member -> DeathReports.hasEqualDeaths(member.getDemographics(), current));
+    Member written = snapshot.rewindTo(writtenAt).getMember(memberId);
+    Snapshot before = snapshot.rewindTo(writtenAt - 1);
+    Member previous = before.findMember(memberId);
+    OptionalLong death = OptionalLong.of(current.getDeceasedAt());
+    if (previous == null && !written.getOriginMemberId().isEmpty()) {
+      var origin = new EarlierDeaths(before, written.getOriginMemberId());
+      return origin.findStewardDeath().equals(death) ? death : OptionalLong.empty();
+    }
+    boolean isStewardDeath =
+        (previous == null || previous.getIdentityVersion() == written.getIdentityVersion())
+            && !isReportedDeath(written, previous, writtenAt);
+    return isStewardDeath ? death : OptionalLong.empty();
+  }
+
+  private boolean isReportedDeath(Member written, @Nullable Member previous, long writtenAt) {
+    SourcePatients patients = getDirectory().getSourcePatients();
+    Predicate<SourcePatient> statesDeath =
+        patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), written.getDemographics());
+    if (writtenAt >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+      List<SourcePatient> linked = patients.listStored(written.getIdentifiersList(), writtenAt);
+      List<SourcePatient> changed =
+          linked.stream().filter(patient -> patient.getChangedAt() == writtenAt).toList();
+      boolean isEnrolment =
+          previous == null || previous.getIdentifiersCount() < written.getIdentifiersCount();
+      boolean isReversal =
+          !isEnrolment
+              && changed.stream()
+                  .anyMatch(patient ->
+                      !patient.getCurrent().hasDeceasedAt()
+                          && patients
+                              .getVersion(patient.getIdentifier(), writtenAt - 1)
+                              .getCurrent()
+                              .hasDeceasedAt());
+      // A steward's edit makes every report redundant, also one of the same date.
+      return isReversal
+          || ((isEnrolment || !changed.isEmpty())
+              && linked.stream().anyMatch(statesDeath.and(DeathReports::isEffective)));
+    }
+    return UnversionedDeaths.isReported(
+        patients.listStored(written.getIdentifiersList(), snapshot.asOf()),
+        written.getDemographics(),
+        writtenAt);
+  }
+
+  boolean hasRemovedDeath() {
+    return streamMergeTree()
+        .anyMatch(history ->
+            history
+                .streamVersions()
+                .map(version -> version.member().getDemographics())
+                .dropWhile(Demographics::hasDeceasedAt)
+                .anyMatch(Demographics::hasDeceasedAt));
+  }
+
+  /** Returns whether a steward recorded this death, for the member or one merged into it. */
+  boolean hasStewardWrite(long deceasedAt) {
+    return streamMergeTree()
+        .anyMatch(earlier -> earlier.findStewardDeath().equals(OptionalLong.of(deceasedAt)));
+  }
+
+  private Stream<EarlierDeaths> streamMergeTree() {
+    return Streams.stream(
+            getDirectory().iterateMergeTree(snapshot.getMember(memberId), snapshot.asOf()))
+        .map(member -> new EarlierDeaths(snapshot, member.getMemberId()));
+  }
+
+  private Stream<MemberVersion> streamVersions() {
+    return getDirectory().streamVersions(memberId, snapshot.asOf());
+  }
+
+  private Directory getDirectory() {
+    return snapshot.catalog().getDirectory();
+  }
+}

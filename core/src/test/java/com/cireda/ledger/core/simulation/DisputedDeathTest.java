@@ -1,0 +1,318 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.patient.PatientOutcome;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.view.Advice;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Member "m" has a critical alert while it lives. */
+class DisputedDeathTest {
+  private static final String RULE_ID = "metformin-renal";
+  private static final long DEATH_TIME = FactNotation.NOW - 2 * FactNotation.DAY + 1000;
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final MatchLedger match = new MatchLedger(scenario);
+
+  @BeforeEach
+  void enrollMembers() {
+    List.of("m", "other").forEach(scenario::enrollMember);
+    scenario.ingestFacts("m", "d order rx:860975 9; r lab loinc:33914-3 1 value=24 source=lab");
+  }
+
+  @Test
+  void aDenialKeepsTheRulesOnUntilItsItemIsResolved() {
+    reportDeath("claims", "m", DEATH_TIME);
+    assertDeceased();
+
+    assertThat(denyDeath().status()).isEqualTo(PatientOutcome.Status.DEATH_DISPUTED);
+    assertDisputed();
+
+    saveItems("clinic", List.of(), List.of(listItems("clinic").getFirst().getQuarantineId()));
+    denyDeath();
+    assertDeceased();
+  }
+
+  @Test
+  void theItemOfADenyingRecordReplacesTheLedgers() {
+    reportDeath("claims", "m", DEATH_TIME);
+
+    saveItems(
+        "clinic",
+        List.of(
+            QuarantineItem.newBuilder()
+                .setQuarantineId("record")
+                .addPatientIds("m")
+                .setCause(denyDeath().cause())
+                .build()),
+        List.of());
+
+    assertThat(listItems("clinic")).map(QuarantineItem::getQuarantineId).containsExactly("record");
+    assertDisputed();
+  }
+
+  @Test
+  void anotherItemLeavesTheRulesOff() {
+    reportDeath("claims", "m", DEATH_TIME);
+
+    saveItems(
+        "lab",
+        List.of(
+            QuarantineItem.newBuilder()
+                .setQuarantineId("row")
+                .addPatientIds("m")
+                .setCause("unreadable")
+                .build()),
+        List.of());
+
+    assertDeceased();
+  }
+
+  @Test
+  void aDeathFromADoubtedLinkKeepsTheRulesOn() {
+    match.putMember("m", "John Ray; 1941-11-23; male; 4HX2KM7WP19");
+    match.sendPatient("p", "Jack Ray; 1941-11-23; male; 4HX2KM7WP19");
+    match.runMatcher();
+    reportDeath("lab", "p", DEATH_TIME);
+    assertDeceased();
+
+    match.putMember("twin", "Jack Ray; 1941-11-23; male");
+    match.runMatcher();
+
+    assertDisputed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "link", "merge", "date"})
+  void aRemovedDeathDoesNotReturn(String path) {
+    reportDeath("clinic", "m", DEATH_TIME);
+    editMember("m", null);
+
+    switch (path) {
+      case "source" -> reportDeath("claims", "m", DEATH_TIME);
+      case "date" -> reportDeath("claims", "m", DEATH_TIME - DEATH_TIME % FactNotation.DAY);
+      case "link" -> {
+        reportDeath("lab", "p", DEATH_TIME);
+        match
+            .ledger
+            .getMatches(null)
+            .linkPatients(ROOT, List.of(MatchLedger.toLink("m", "p")), false, "crosswalk");
+      }
+      default -> {
+        reportDeath("claims", "other", DEATH_TIME);
+        mergeMember("other", "m");
+      }
+    }
+
+    assertAlive("m");
+  }
+
+  @Test
+  void aDeathBeforeTheBirthNeverReachesTheMember() {
+    reportDeath("lab", "p", -5000 * FactNotation.DAY);
+    match
+        .ledger
+        .getMatches(null)
+        .linkPatients(ROOT, List.of(MatchLedger.toLink("m", "p")), false, "crosswalk");
+    assertAlive("m");
+
+    reportDeath("clinic", "m", DEATH_TIME);
+
+    assertThat(denyDeath().status()).isEqualTo(PatientOutcome.Status.LINKED);
+    assertAlive("m");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditOfAMergedMembersDeathLeavesWithThatMember(boolean isRemoval) {
+    editMember("other", DEATH_TIME);
+    mergeMember("other", "m");
+    Long edited = isRemoval ? null : (Long) (DEATH_TIME + FactNotation.DAY);
+
+    editMember("other", edited);
+    assertThat(readDeath("m")).isEqualTo(edited);
+    restoreMember("other", "m");
+
+    assertAlive("m");
+    assertThat(readDeath("other")).isEqualTo(edited);
+  }
+
+  @Test
+  void aliveForAMergedMemberDisputesTheSurvivorsOwnDeath() {
+    reportDeath("clinic", "m", DEATH_TIME);
+    mergeMember("other", "m");
+
+    editMember("other", null);
+
+    assertDisputed();
+  }
+
+  @Test
+  void anUndoneMergeDisputesTheDeathThatAStewardRemovedFromTheSurvivor() {
+    reportDeath("clinic", "m", DEATH_TIME);
+    mergeMember("m", "other");
+    editMember("other", null);
+
+    restoreMember("m", "other");
+
+    assertThat(readDeath("other")).isNull();
+    assertDisputed();
+  }
+
+  @Test
+  void anUndoneMergeDisputesTheDateThatAStewardCorrectedAtTheSurvivor() {
+    editMember("other", DEATH_TIME + FactNotation.DAY);
+    mergeMember("other", "m");
+    editMember("m", DEATH_TIME);
+
+    restoreMember("other", "m");
+
+    assertDisputed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theStatementsOfAnEarlierReleaseAreInferred(boolean isRemoved) {
+    reportDeath("clinic", "m", DEATH_TIME);
+    editMember("m", null);
+    editMember("other", isRemoved ? DEATH_TIME : DEATH_TIME + FactNotation.DAY);
+    var earlier = new Proposal();
+    for (String memberId : List.of("m", "other")) {
+      earlier
+          .editCatalog()
+          .addMembers(readSnapshot().getMember(memberId).toBuilder().clearDeathStatements());
+    }
+    scenario.cluster.getLog().appendProposal(earlier, 1);
+
+    reportDeath("claims", "m", DEATH_TIME);
+    assertAlive("m");
+    mergeMember("other", "m");
+    assertThat(readDeath("m")).isEqualTo(readDeath("other")).isNotNull();
+    restoreMember("other", "m");
+
+    assertAlive("m");
+    assertThat(readDeath("other")).isNotNull();
+  }
+
+  private void assertAlive(String memberId) {
+    assertThat(readDeath(memberId)).isNull();
+    assertThat(scenario.formatStanding(memberId, RULE_ID)).contains("critical");
+    assertThat(scenario.readAdvice(memberId).cannotAssess()).isEmpty();
+  }
+
+  private void assertDeceased() {
+    assertThat(scenario.formatStanding("m", RULE_ID)).isEqualTo("none");
+    assertThat(scenario.readAdvice("m").cannotAssess()).isEmpty();
+  }
+
+  private void assertDisputed() {
+    assertThat(readDeath("m")).isEqualTo(DEATH_TIME);
+    assertThat(scenario.formatStanding("m", RULE_ID)).contains("critical");
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .map(Advice.CannotAssess::ruleId)
+        .contains(RULE_ID);
+  }
+
+  private void reportDeath(String sourceId, String patientId, long deceasedAt) {
+    match.sendStatements(
+        sourceId,
+        false,
+        IdentityLedger.createUpdate(
+            patientId, Demographics.newBuilder().setDeceasedAt(deceasedAt).build()));
+  }
+
+  private PatientOutcome denyDeath() {
+    return match
+        .sendStatements(
+            "clinic", false, IdentityLedger.createUpdate("m", Demographics.getDefaultInstance()))
+        .getFirst();
+  }
+
+  /** Without {@code deceasedAt}, states that the member is alive. */
+  private void editMember(String memberId, @Nullable Long deceasedAt) {
+    var member = Member.newBuilder().setMemberId(memberId);
+    if (deceasedAt != null) {
+      member.getDemographicsBuilder().setDeceasedAt(deceasedAt);
+    }
+    scenario
+        .ledger
+        .getSetup()
+        .applyEnrolments(
+            ROOT, List.of(new MemberPatch(member.build(), false, deceasedAt == null, false)));
+  }
+
+  private void mergeMember(String fromId, String intoId) {
+    scenario
+        .ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("merge")
+                .setFromMemberId(fromId)
+                .setIntoMemberId(intoId)
+                .build());
+  }
+
+  private void restoreMember(String memberId, String survivorId) {
+    scenario
+        .ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("split")
+                .setKind(IdentityChange.Kind.SPLIT)
+                .setFromMemberId(survivorId)
+                .setIntoMemberId(memberId)
+                .addAllIdentifiers(
+                    Iterables.filter(
+                        readSnapshot().getMember(survivorId).getIdentifiersList(),
+                        id -> id.getPatientId().equals(memberId)))
+                .build());
+  }
+
+  private void saveItems(String sourceId, List<QuarantineItem> opened, List<String> resolvedIds) {
+    scenario
+        .ledger
+        .getIngestion()
+        .ingestBatch(
+            ROOT,
+            sourceId,
+            _ ->
+                new IngestionService.Batch(
+                    sourceId, List.of(), OptionalLong.empty(), opened, resolvedIds));
+  }
+
+  private List<QuarantineItem> listItems(String sourceId) {
+    return IdentityLedger.listOpenItems(readSnapshot(), sourceId);
+  }
+
+  private @Nullable Long readDeath(String memberId) {
+    Demographics person = readSnapshot().getMember(memberId).getDemographics();
+    return person.hasDeceasedAt() ? (Long) person.getDeceasedAt() : null;
+  }
+
+  private Snapshot readSnapshot() {
+    return new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+        .beginRead(ROOT, OptionalLong.empty());
+  }
+}
