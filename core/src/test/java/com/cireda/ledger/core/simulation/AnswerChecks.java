@@ -77,7 +77,9 @@ record AnswerChecks(Coverage coverage) {
           .as("demographics of %s at %d", member.memberId, time)
           .isEqualTo(member.computeDemographics());
     }
-    if (model.patients.isDeceased(member.identifiers)) {
+    boolean isDeathDisputed =
+        model.facts.disputes.streamMarkers(member.identifiers).anyMatch(Fact::getDisputesDeath);
+    if (model.patients.isDeceased(member.identifiers) && !isDeathDisputed) {
       coverage.recordSituation("deceased member");
       assertThat(advice.recommendations()).isEmpty();
     }

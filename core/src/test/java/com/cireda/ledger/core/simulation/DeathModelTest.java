@@ -117,8 +117,10 @@ class DeathModelTest {
     Set<Long> dates =
         family.stream().flatMap(person -> person.listDates().stream()).collect(Collectors.toSet());
     if (actual.hasDeceasedAt()) {
-      if (family.size() > 1) { family.forEach(person -> dates.addAll(person.listReportedDates())); }
-assertThat(dates)
+      if (family.size() > 1) {
+        family.forEach(person -> dates.addAll(person.listReportedDates()));
+      }
+      assertThat(dates)
           .as("dates of %s after %s", survivor.id, steps)
           .contains(actual.getDeceasedAt());
     } else if (family.size() == 1) {

@@ -17,9 +17,11 @@ import java.util.stream.Stream;
 final class DisputeModel {
   private record Item(String sourceId, String recordId, long revision, Set<Identifier> patients) {}
 
+  private static final String DEATH_RECORD_ID = "date of death";
+
   private final Map<Item, Boolean> isOpenByItem = new LinkedHashMap<>();
   private final List<Item> batchItems = new ArrayList<>();
-  private final List<Item> visitItems = new ArrayList<>();
+  private final List<Item> stewardItems = new ArrayList<>();
   private final Map<List<String>, List<Fact>> rowsByRecord = new HashMap<>();
 
   /** The highest revision is disputed if it is active for two members, also if they are merged. */
@@ -94,20 +96,28 @@ final class DisputeModel {
 
   /** Opens an item, which no row closes, for visits that a split could not assign. */
   void disputeVisits(String memberId, Identifier flagged) {
-    visitItems.add(
+    stewardItems.add(
         new Item(
-            flagged.getSourceId(), "visits of " + memberId, visitItems.size(), Set.of(flagged)));
+            flagged.getSourceId(), "visits of " + memberId, stewardItems.size(), Set.of(flagged)));
+  }
+
+  /** Opens an item, once per patient, for a death that {@code denying} cannot reverse. */
+  void disputeDeath(Identifier denying) {
+    var item = new Item(denying.getSourceId(), DEATH_RECORD_ID, 0, Set.of(denying));
+    if (!stewardItems.contains(item)) {
+      stewardItems.add(item);
+    }
   }
 
   boolean hasOpenItem(String sourceId) {
-    return visitItems.stream().anyMatch(item -> item.sourceId.equals(sourceId))
+    return stewardItems.stream().anyMatch(item -> item.sourceId.equals(sourceId))
         || isOpenByItem.entrySet().stream()
             .anyMatch(item -> item.getValue() && item.getKey().sourceId.equals(sourceId));
   }
 
   /** The marker of a closed item is retracted. */
   Stream<Fact> streamMarkers(Collection<Identifier> identifiers) {
-    return Stream.concat(isOpenByItem.keySet().stream(), visitItems.stream())
+    return Stream.concat(isOpenByItem.keySet().stream(), stewardItems.stream())
         .flatMap(item ->
             identifiers.stream()
                 .filter(item.patients::contains)
@@ -117,6 +127,7 @@ final class DisputeModel {
                         .setPatientId(patient.getPatientId())
                         .setQuarantineId("item" + item.hashCode())
                         .addDisputedRecordIds(item.recordId)
+                        .setDisputesDeath(item.recordId.equals(DEATH_RECORD_ID))
                         .setStatus(
                             isOpenByItem.getOrDefault(item, true)
                                 ? Fact.Status.ACTIVE

@@ -99,6 +99,9 @@ final class PatientWriters {
       model.patients.deceasedIdentifiers.add(identifier);
     } else {
       model.patients.reverseDeath(identifier, linked);
+      if (model.patients.isDeceased(linked)) {
+        model.facts.disputes.disputeDeath(identifier);
+      }
     }
     if (wasDeceased != model.patients.isDeceased(linked)) {
       member.evaluateMember(model.bundle, time);

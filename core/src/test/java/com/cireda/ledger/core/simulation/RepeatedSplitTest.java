@@ -11,14 +11,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +39,7 @@ class RepeatedSplitTest {
     Demographics stated = MARY;
     Demographics expected = MARY;
     boolean hasStewardDeath;
-final Set<Long> removedDeaths = new HashSet<>();
+    final Set<Long> removedDeaths = new HashSet<>();
 
     Person(String patientId) {
       this.patientId = patientId;
@@ -279,7 +282,10 @@ final Set<Long> removedDeaths = new HashSet<>();
       person.stated = person.stated.toBuilder().clearDeceasedAt().build();
     } else if (!person.expected.hasDeceasedAt()) {
       person.stated = person.stated.toBuilder().setDeceasedAt(deceasedAt).build();
-      if (person.removedDeaths.stream().noneMatch(date -> LifeDates.isSameDeath(date, deceasedAt))) { person.expected = person.expected.toBuilder().setDeceasedAt(deceasedAt).build(); }
+      if (person.removedDeaths.stream()
+          .noneMatch(date -> LifeDates.isSameDeath(date, deceasedAt))) {
+        person.expected = person.expected.toBuilder().setDeceasedAt(deceasedAt).build();
+      }
     }
     steps.add("report " + person.patientId + " deceased=" + person.stated.hasDeceasedAt());
     ledger.sendUpdate("ehr", person.patientId, person.stated);
@@ -289,8 +295,10 @@ final Set<Long> removedDeaths = new HashSet<>();
   private void editMember(Person person, Random random, int step) {
     if (person.isAlone() && person.expected.hasDeceasedAt() && random.nextBoolean()) {
       steps.add("remove the death of " + person.patientId);
-person.removedDeaths.add(person.expected.getDeceasedAt());
-if (person.stated.hasDeceasedAt()) { person.removedDeaths.add(person.stated.getDeceasedAt()); }
+      person.removedDeaths.add(person.expected.getDeceasedAt());
+      if (person.stated.hasDeceasedAt()) {
+        person.removedDeaths.add(person.stated.getDeceasedAt());
+      }
       person.expected = person.expected.toBuilder().clearDeceasedAt().build();
       person.hasStewardDeath = false;
       ledger.removeDeath(person.readHolder());

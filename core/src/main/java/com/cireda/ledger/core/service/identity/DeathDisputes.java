@@ -66,9 +66,16 @@ public final class DeathDisputes {
           .matcher(item.getCause())
           .results()
           .map(reference -> reference.group(1))
-// An item that the snapshot lacks voids the entry, because its resolution claims it.
-.filter(id -> findStored.apply(id).stream().allMatch(replaced -> replaced.getResolution().isEmpty() && item.getPatientIdsList().containsAll(replaced.getPatientIdsList())))
-.filter(id -> findStored.apply(item.getQuarantineId()).isEmpty() && !progress.getResolvedIdsList().contains(id))
-.forEach(progress::addResolvedIds); }
+          // An item that the snapshot lacks voids the entry, because its resolution claims it.
+          .filter(id ->
+              findStored.apply(id).stream()
+                  .allMatch(replaced ->
+                      replaced.getResolution().isEmpty()
+                          && item.getPatientIdsList().containsAll(replaced.getPatientIdsList())))
+          .filter(id ->
+              findStored.apply(item.getQuarantineId()).isEmpty()
+                  && !progress.getResolvedIdsList().contains(id))
+          .forEach(progress::addResolvedIds);
+    }
   }
 }
