@@ -29,6 +29,7 @@ export class TestCluster {
   readonly rootDirectory = mkdtempSync(join(tmpdir(), "cireda-web-"));
   readonly basePort = Number(getVariable("CIREDA_BASE_PORT"));
   directory = join(this.rootDirectory, "cluster");
+  command: [string, ...string[]] = JSON.parse(getVariable("CIREDA_COMMAND"));
   #balancer?: ChildProcess;
   #backupPath = "";
   #backupCount = 0;
@@ -36,7 +37,7 @@ export class TestCluster {
 
   /** Runs `cireda cluster` with `args` on this cluster. */
   async runCommand(...args: string[]): Promise<string> {
-    const [program, ...options] = JSON.parse(getVariable("CIREDA_COMMAND"));
+    const [program, ...options] = this.command;
     return (await runProgram(program, [...options, "cluster", ...args, "--dir", this.directory]))
       .stdout;
   }

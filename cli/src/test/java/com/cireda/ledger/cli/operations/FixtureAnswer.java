@@ -1,5 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,12 +18,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * A request and the part of its reply that never changes.
  *
  * @param token null for the admin token
- * @param body null for a GET
+ * @param body null for a GET; a JSON string is sent as plain text
  * @param pointer the JSON pointer of {@code expected} in the reply
  */
 record FixtureAnswer(
@@ -51,7 +54,38 @@ record FixtureAnswer(
     return HttpClient.newBuilder().sslContext(context.context()).build();
   }
 
+  /** Reports the paths of the answers that differ, and the first difference in full. */
+  static void assertUnchanged(List<FixtureAnswer> answers, ClusterFile cluster) throws IOException {
+    assertThat(answers).isNotEmpty();
+    try (HttpClient http = createHttpClient(cluster)) {
+      List<FixtureAnswer> changed =
+          answers.parallelStream()
+              .filter(answer -> !answer.fetchActual(http, cluster).equals(answer.expected()))
+              .toList();
+      if (!changed.isEmpty()) {
+        FixtureAnswer first = changed.getFirst();
+        throw new AssertionFailedError(
+            "%d answers differ: %s%nexpected: %s%n  actual: %s"
+                .formatted(
+                    changed.size(),
+                    changed.stream().map(FixtureAnswer::path).limit(20).toList(),
+                    first.expected(),
+                    first.fetchActual(http, cluster)));
+      }
+    }
+  }
+
   JsonNode fetchActual(HttpClient http, ClusterFile cluster) {
+    HttpResponse<byte[]> reply = sendRequest(http, cluster);
+    JsonNode actual = Json.decode(reply.body(), JsonNode.class);
+    if (reply.statusCode() != status) {
+      throw new AssertionError(
+          "%s has status %d instead of %d: %s".formatted(path, reply.statusCode(), status, actual));
+    }
+    return actual.requiredAt(pointer);
+  }
+
+  HttpResponse<byte[]> sendRequest(HttpClient http, ClusterFile cluster) {
     var request =
         HttpRequest.newBuilder(cluster.nodes().getFirst().url().resolve(path))
             .timeout(Duration.ofMinutes(1))
@@ -59,18 +93,13 @@ record FixtureAnswer(
     if (body != null) {
       request
           .header("Idempotency-Key", "fixture")
-          .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+          .POST(
+              HttpRequest.BodyPublishers.ofString(
+                  body.isTextual() ? body.asText() : body.toString()));
     }
-    HttpResponse<byte[]> reply =
-        EmbeddedCluster.POLLING.waitForValue(
-            path + " has a final reply",
-            () -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join(),
-            attempt -> !RESEND_STATUSES.contains(attempt.statusCode()));
-    JsonNode actual = Json.decode(reply.body(), JsonNode.class);
-    if (reply.statusCode() != status) {
-      throw new AssertionError(
-          "%s has status %d instead of %d: %s".formatted(path, reply.statusCode(), status, actual));
-    }
-    return actual.requiredAt(pointer);
+    return EmbeddedCluster.POLLING.waitForValue(
+        path + " has a final reply",
+        () -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join(),
+        attempt -> !RESEND_STATUSES.contains(attempt.statusCode()));
   }
 }

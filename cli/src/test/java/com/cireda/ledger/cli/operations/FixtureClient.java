@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
@@ -23,6 +24,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -148,6 +150,18 @@ final class FixtureClient {
     JsonNode reply =
         new FixtureAnswer(path, token, json, status, pointer, null).fetchActual(http, cluster);
     answers.add(new FixtureAnswer(path, token, json, status, pointer, reply));
+  }
+
+  /** Records the admin's request unless it is refused with a 4xx status. */
+  void recordIfAccepted(String path, Object body) {
+    JsonNode json = body == null ? null : Json.MAPPER.valueToTree(body);
+    HttpResponse<byte[]> reply =
+        new FixtureAnswer(path, null, json, 200, "", null).sendRequest(http, cluster);
+    if (reply.statusCode() / 100 != 4) {
+      assertThat(reply.statusCode()).as(path).isEqualTo(200);
+      answers.add(
+          new FixtureAnswer(path, null, json, 200, "", Json.decode(reply.body(), JsonNode.class)));
+    }
   }
 
   List<FixtureAnswer> drainAnswers() {

@@ -7,13 +7,11 @@ import com.cireda.ledger.cli.feed.RecordHistoryCase;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Source;
-import com.cireda.ledger.client.transport.Request;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,17 +24,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes one release's archive for {@link ReleasedCasesTest}; docs/development.md has the command.
- * The release continues an earlier one's case under load, flushes its stores, evaluates every
- * member again, imports files, and gets SIGKILL with requests in flight.
+ * The release continues each case under load, and gets SIGKILL with requests in flight. In the case
+ * of an earlier release, it also flushes its stores, evaluates every member again and imports
+ * files.
  */
 class KilledCaseGenerator {
   private static final String CASE_PATTERN = System.getProperty("killed.cases", "0.2.0-C10-.*");
-  private static final String RELEASE = requireProperty("killed.release");
-  private static final String COMMAND = requireProperty("killed.command");
   private static final int WRITER_COUNT = 4;
 
   /** Each member has a review, and 0.1.0 listed more than the 200 of a later page. */
   private static final int MIN_MEMBER_COUNT = 201;
+
+  private final String release = requireProperty("killed.release");
+  private final String command = requireProperty("killed.command");
 
   @TempDir Path directory;
 
@@ -46,20 +46,28 @@ class KilledCaseGenerator {
     for (ReleasedCase original :
         ReleasedCase.extractAll(ReleasedCase.LOG_ARCHIVE, directory.resolve("input"))) {
       if (original.getName().matches(CASE_PATTERN)) {
-        Path caseDirectory =
-            outputDirectory.resolve(RELEASE + "-killed-after-" + original.getName());
-        try (var cluster = new EmbeddedCluster(directory.resolve(original.getName()))) {
-          recordCase(original, new ReleasedCase(Files.createDirectory(caseDirectory)), cluster);
-        }
+        recordCase(
+            original, outputDirectory.resolve(release + "-killed-after-" + original.getName()));
       }
     }
-    ReleasedCase.archiveAll(
-        outputDirectory,
-        Fixture.ROOT.resolve(ReleasedCase.KILLED_PREFIX + "-" + RELEASE + ".zip.zst"));
+    String ownCasesDirectory = System.getProperty("killed.ownCases");
+    if (ownCasesDirectory != null) {
+      for (ReleasedCase original : ReleasedCase.listAll(Path.of(ownCasesDirectory))) {
+        recordCase(original, outputDirectory.resolve(original.getName()));
+      }
+    }
+    ReleasedCase.archiveAll(outputDirectory, ReleasedCase.getKilledArchive(release));
   }
 
-  private static void recordCase(
-      ReleasedCase original, ReleasedCase killed, EmbeddedCluster cluster) throws Exception {
+  private void recordCase(ReleasedCase original, Path caseDirectory) throws Exception {
+    try (var cluster = new EmbeddedCluster(directory.resolve(original.getName()))) {
+      recordCase(original, new ReleasedCase(Files.createDirectory(caseDirectory)), cluster);
+    }
+  }
+
+  private void recordCase(ReleasedCase original, ReleasedCase killed, EmbeddedCluster cluster)
+      throws Exception {
+    boolean isEarlierRelease = !original.getName().startsWith(release);
     Path dataDirectory = original.configureNode(cluster);
     ClusterFile clusterFile = ClusterFile.read(cluster.getDirectory());
     var client = new FixtureClient(cluster.getTransport(), clusterFile);
@@ -67,6 +75,7 @@ class KilledCaseGenerator {
     Process node = startNode(cluster);
     try {
       Instant start = client.readSystemTime();
+      Instant earlierTime = start;
       String sourceToken = admin.putSource(ReleasedLoad.SOURCE_ID, Source.of("clinic"));
       try (var load = new ReleasedLoad(clusterFile, sourceToken, start)) {
         List<CompletableFuture<Void>> writers =
@@ -75,13 +84,15 @@ class KilledCaseGenerator {
                 .limit(WRITER_COUNT)
                 .toList();
         waitForProgress(load, writers);
-        // Compaction flushes the stores.
-        admin.post("/v1/admin/compact", Map.of());
-        Instant activationTime = raiseRuleVersions(admin);
-        importFiles(cluster, admin);
-        do {
-          waitForProgress(load, writers);
-        } while (load.getFinishedCount() < MIN_MEMBER_COUNT);
+        if (isEarlierRelease) {
+          // Compaction flushes the stores.
+          admin.post("/v1/admin/compact", Map.of());
+          earlierTime = activateRaisedRules(admin);
+          importFiles(cluster, admin);
+          do {
+            waitForProgress(load, writers);
+          } while (load.getFinishedCount() < MIN_MEMBER_COUNT);
+        }
         node.destroyForcibly().waitFor();
         writers.forEach(writer -> writer.exceptionally(_ -> null).join());
         for (String name : ReleasedCase.DATA_DIRECTORY_NAMES) {
@@ -89,13 +100,18 @@ class KilledCaseGenerator {
         }
 
         node = startNode(cluster);
-        var reads = new AsOfReads(client, readOpenApi(cluster));
-        reads.recordAll(start, activationTime, load::isRecentOrUnrelated);
-        assertThat(
-                reads.recordAll(start, load.getLastAcknowledgedTime(), load::isRecentOrUnrelated))
-            .as("routes that %s does not read", killed.getName())
-            .isEmpty();
-        var answers = new ArrayList<>(FixtureAnswer.readAll(original.getAnswerFile()));
+        var reads = AsOfReads.connect(client, cluster.getTransport());
+        Instant from = start.minus(Duration.ofDays(1));
+        reads.recordAll(from, earlierTime, load::isRecentOrUnrelated);
+        reads.recordMemberHistories(from, earlierTime, load::isRecentOrUnrelated);
+        reads.recordAll(
+            from,
+            load.getLastAcknowledgedTime(),
+            id -> load.isRecentOrUnrelated(id) && (isEarlierRelease || id.startsWith("load-")));
+        var answers = new ArrayList<FixtureAnswer>();
+        if (isEarlierRelease) {
+          answers.addAll(FixtureAnswer.readAll(original.getAnswerFile()));
+        }
         answers.addAll(load.listAnswers());
         answers.addAll(client.drainAnswers());
         FixtureAnswer.writeAll(killed.getAnswerFile(), answers);
@@ -106,8 +122,8 @@ class KilledCaseGenerator {
     }
   }
 
-  private static Process startNode(EmbeddedCluster cluster) throws IOException {
-    Process node = ImportUpgradeTest.startNode(cluster, RELEASE, COMMAND);
+  private Process startNode(EmbeddedCluster cluster) throws IOException {
+    Process node = ImportUpgradeTest.startNode(cluster, release, command);
     cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
     return node;
   }
@@ -128,14 +144,13 @@ class KilledCaseGenerator {
   }
 
   /** Returns the system time of the activation. */
-  private static Instant raiseRuleVersions(AdminClient admin) {
+  private static Instant activateRaisedRules(AdminClient admin) {
     String bundle = admin.get("/v1/rules").required("bundle").asText();
-    byte[] raised =
-        bundle.replaceAll("(id: \\S+\\s+version: )", "$11").getBytes(StandardCharsets.UTF_8);
+    byte[] raised = AsOfReads.raiseRuleVersions(bundle).getBytes(StandardCharsets.UTF_8);
     return Instant.parse(admin.post("/v1/rules/activate", raised).required("systemTime").asText());
   }
 
-  private static void importFiles(EmbeddedCluster cluster, AdminClient admin)
+  private void importFiles(EmbeddedCluster cluster, AdminClient admin)
       throws IOException, InterruptedException {
     var histories =
         new RecordHistories(
@@ -146,13 +161,8 @@ class KilledCaseGenerator {
                 .filter(history -> history.title().contains("across releases"))
                 .toList());
     assertThat(
-            ImportUpgradeTest.startRelease(COMMAND, histories.prepareImport(histories.listSteps()))
+            ImportUpgradeTest.startRelease(command, histories.prepareImport(histories.listSteps()))
                 .waitFor())
         .isZero();
-  }
-
-  private static JsonNode readOpenApi(EmbeddedCluster cluster) throws IOException {
-    return new YAMLMapper()
-        .readTree(cluster.getTransport().execute(Request.get("/openapi.yaml", null)).decodeBody());
   }
 }

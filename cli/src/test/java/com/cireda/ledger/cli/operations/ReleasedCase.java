@@ -25,6 +25,10 @@ record ReleasedCase(Path directory) {
 
   static final List<String> DATA_DIRECTORY_NAMES = List.of("log", "stores");
 
+  static Path getKilledArchive(String release) {
+    return Fixture.ROOT.resolve(KILLED_PREFIX + "-" + release + ".zip.zst");
+  }
+
   static List<ReleasedCase> extractAll(Path archiveFile, Path outputDirectory) throws IOException {
     try (var archive = new ZipInputStream(new ZstdInputStream(Files.newInputStream(archiveFile)))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
@@ -33,7 +37,11 @@ record ReleasedCase(Path directory) {
         Files.copy(archive, file);
       }
     }
-    try (Stream<Path> cases = Files.list(outputDirectory)) {
+    return listAll(outputDirectory);
+  }
+
+  static List<ReleasedCase> listAll(Path parentDirectory) throws IOException {
+    try (Stream<Path> cases = Files.list(parentDirectory)) {
       return cases.sorted().map(ReleasedCase::new).toList();
     }
   }

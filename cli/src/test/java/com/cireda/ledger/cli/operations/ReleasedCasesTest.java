@@ -9,7 +9,6 @@ import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +49,7 @@ class ReleasedCasesTest {
   private static Stream<Named<ReleasedCase>> extractCases(Path archiveFile) throws IOException {
     return ReleasedCase.extractAll(archiveFile, casesDirectory.resolve(archiveFile.getFileName()))
         .stream()
+        .filter(released -> released.getName().matches(System.getProperty("released.cases", ".*")))
         .map(released -> Named.of(released.getName(), released));
   }
 
@@ -67,7 +67,6 @@ class ReleasedCasesTest {
 
   private void checkAnswers(ReleasedCase released) throws IOException {
     List<FixtureAnswer> answers = FixtureAnswer.readAll(released.getAnswerFile());
-    assertThat(answers).isNotEmpty();
     try (var cluster = new EmbeddedCluster(directory)) {
       released.configureNode(cluster);
       cluster.startNodes(Fixture.NODE_ID);
@@ -84,13 +83,7 @@ class ReleasedCasesTest {
         cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("warnings").isEmpty());
       }
       ClusterFile clusterFile = ClusterFile.read(directory);
-      try (HttpClient http = FixtureAnswer.createHttpClient(clusterFile)) {
-        answers.parallelStream()
-            .forEach(answer ->
-                assertThat(answer.fetchActual(http, clusterFile))
-                    .as("%s: %s", caseName, answer.path())
-                    .isEqualTo(answer.expected()));
-      }
+      FixtureAnswer.assertUnchanged(answers, clusterFile);
       if (caseName.contains("snomed-drug-reads-as-no-medication")) {
         assertEvaluatedAgain(cluster, clusterFile);
       }
