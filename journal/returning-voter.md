@@ -24,7 +24,7 @@ All of these came from reasoning or from Ratis's source, not from failures.
 - A candidate may still hold a vote cast before the restart. Unless all voters reply, replies count only if
   requested an election timeout after the restart, when that round has ended.
 - "Vote only after catching up" deadlocks after a power cut, when logs differ and nobody leads. If all have
-  replied and no quorum has recovered, a voter may vote early, for the most complete log only.
+  replied and no quorum has recovered, a voter may vote early, for the most complete log only. (Any voter that catches up now does: [LOG2](bugs/LOG2-catching-up-voter-never-votes.md).)
 - If a majority of the disks is empty, the remaining log may lack acknowledged entries. That needs an operator.
 - A wiped node whose configuration names only itself as a voter would create a second log. Nodes pass the newest
   voter set along with their status requests, and creation waits one election timeout to hear it. If

@@ -13,6 +13,7 @@ public interface LogTail extends AutoCloseable {
    * unreachable voter is not an error: the tail continues from another.
    *
    * @throws LogTruncatedException if no voter retains the next index
+   * @throws LogForkedException if the log has lost the entry before the next index
    */
   List<CommittedEntry> poll(Duration timeout) throws InterruptedException, LogTruncatedException;
 

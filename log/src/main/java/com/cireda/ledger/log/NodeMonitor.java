@@ -23,6 +23,12 @@ public interface NodeMonitor {
    */
   void setLiveNodes(Set<String> nodeIds);
 
+  /** Makes every voter that does not avoid leadership a better leader than this node. */
+  void setAvoidsLeadership(boolean avoidsLeadership);
+
+  /** Returns the lowest index in the leader's copy of the log, or 0 without a leader. */
+  long getLeaderFirstRetainedIndex();
+
   /** Replaces what this node's replies carry. The array must not be modified. */
   void publishAttachment(byte[] attachment);
 

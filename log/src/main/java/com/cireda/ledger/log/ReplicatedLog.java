@@ -26,7 +26,16 @@ public interface ReplicatedLog extends AutoCloseable {
   CompletableFuture<Receipt> submitBarrier();
 
   /** Opens a tail whose first entry has {@code firstIndex}, which is at least 1. */
-  LogTail openTail(long firstIndex, Set<Integer> partitions);
+  default LogTail openTail(long firstIndex, Set<Integer> partitions) {
+    return openTail(firstIndex, 0, partitions);
+  }
+
+  /**
+   * Opens a tail that continues the state which the caller has derived from earlier entries.
+   *
+   * @param previousTimeMicros the system time of the entry before {@code firstIndex}; 0 if unknown
+   */
+  LogTail openTail(long firstIndex, long previousTimeMicros, Set<Integer> partitions);
 
   /**
    * Lets this node discard its copy of the entries up to and including {@code index}, in the

@@ -69,6 +69,7 @@ public final class ClusterView implements NodeMonitor {
   private volatile NodeStatus ownAttachment = NodeStatus.getDefaultInstance();
   private volatile boolean pollRequested;
   private volatile boolean areTicksSuspended;
+  private volatile boolean avoidsLeadership;
   private int roundCount;
   private long lastPollNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
@@ -157,6 +158,7 @@ public final class ClusterView implements NodeMonitor {
   @Override
   public void setMembers(List<Peer> members) {
     this.members = List.copyOf(members);
+    deadNodes.trackNodes(members);
   }
 
   @Override
@@ -164,6 +166,17 @@ public final class ClusterView implements NodeMonitor {
     var liveIds = new HashSet<>(nodeIds);
     liveIds.addAll(findNodeIds(_ -> true));
     deadNodes.markAllExcept(liveIds);
+  }
+
+  @Override
+  public void setAvoidsLeadership(boolean avoidsLeadership) {
+    this.avoidsLeadership = avoidsLeadership;
+  }
+
+  @Override
+  public long getLeaderFirstRetainedIndex() {
+    StatusReport current = leader;
+    return current == null ? 0 : current.status().getFirstRetainedIndex();
   }
 
   public DeadNodes getDeadNodes() {
@@ -293,6 +306,11 @@ public final class ClusterView implements NodeMonitor {
     committedIndex.accumulateAndGet(index, Math::max);
   }
 
+  /** Discards an index that the log has lost, as a commit at {@code index} has shown. */
+  public void resetCommittedIndex(long index) {
+    committedIndex.set(index);
+  }
+
   private Contact getContact(String nodeId) {
     return contacts.computeIfAbsent(nodeId, _ -> new Contact());
   }
@@ -303,6 +321,7 @@ public final class ClusterView implements NodeMonitor {
         ownStatus.toBuilder()
             .setIncarnation(incarnation)
             .setTicksSuspended(areTicksSuspended)
+            .setAvoidsLeadership(avoidsLeadership)
             .setInPreferredZone(layout.isInPreferredZone())
             .setMajorityDistanceNanos(computeMajorityDistanceNanos(ownStatus.getVoters()));
     for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {

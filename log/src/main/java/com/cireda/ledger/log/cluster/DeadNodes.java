@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The configured nodes that were dead or removed while the cluster ran, and have not replied since.
- * A restart of most voters does not need them. Persisted with the log; thread-safe.
+ * The configured nodes and members that were dead or removed while the cluster ran, and have not
+ * replied since. A restart of most voters does not need them. Persisted with the log; thread-safe.
  */
 public final class DeadNodes {
   private static final Logger LOG = LoggerFactory.getLogger(DeadNodes.class);
@@ -25,11 +25,16 @@ public final class DeadNodes {
   private final Path file;
   private final List<Peer> configuredNodes;
   private final Set<String> nodeIds = ConcurrentHashMap.newKeySet();
+
+  /** Includes the members that were added since this process read its configuration. */
+  private final Set<String> trackedIds = ConcurrentHashMap.newKeySet();
+
   private @Nullable String savedText;
 
   DeadNodes(LogConfig config) {
     file = config.directory().resolve("dead-nodes");
     configuredNodes = config.layout().nodes();
+    trackNodes(configuredNodes);
     try {
       ChecksummedFile stored = ChecksummedFile.readFile(file);
       if (stored.isVerified()) {
@@ -58,11 +63,12 @@ public final class DeadNodes {
     }
   }
 
+  void trackNodes(List<Peer> nodes) {
+    nodes.forEach(node -> trackedIds.add(node.nodeId()));
+  }
+
   void markAllExcept(Set<String> liveIds) {
-    configuredNodes.stream()
-        .map(Peer::nodeId)
-        .filter(id -> !liveIds.contains(id))
-        .forEach(nodeIds::add);
+    trackedIds.stream().filter(id -> !liveIds.contains(id)).forEach(nodeIds::add);
   }
 
   void recordReply(String nodeId) {

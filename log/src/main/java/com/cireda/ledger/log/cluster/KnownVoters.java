@@ -71,6 +71,11 @@ public final class KnownVoters {
     return record.listForgottenVoters(voters);
   }
 
+  /** Whether the record shows that this history has had a leader. */
+  public boolean hasRecordedTerm() {
+    return record.hasTerm();
+  }
+
   /** Discards a later record. A recovered voter calls this, since a vouch may have ended it. */
   public void resetRecord() {
     synchronized (fileLock) {

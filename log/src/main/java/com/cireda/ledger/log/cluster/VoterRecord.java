@@ -64,6 +64,10 @@ public final class VoterRecord {
     return members.toBuilder().setAnnouncement(announced.getAnnouncement()).build();
   }
 
+  boolean hasTerm() {
+    return recorded.getSeenAt().getTerm() > 0;
+  }
+
   synchronized void addVoters(VoterSet saved) {
     replaceVoters(mergeVoters(recorded, saved));
   }

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Conversions between the API's records and their Protocol Buffers messages. */
@@ -118,11 +119,14 @@ public final class Protos {
     return reply.build().toByteArray();
   }
 
-  /** The returned entries are views of {@code bytes}. */
-  public static List<CommittedEntry> decodeEntries(byte[] bytes) throws IOException {
+  /** Returns views of {@code bytes}, or empty if the reply reports a fork. */
+  public static Optional<List<CommittedEntry>> decodeEntries(byte[] bytes) throws IOException {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
     input.enableAliasing(true);
-    return ReadReply.parseFrom(input).getEntriesList().stream().map(Protos::toEntry).toList();
+    ReadReply reply = ReadReply.parseFrom(input);
+    return reply.getForked()
+        ? Optional.empty()
+        : Optional.of(reply.getEntriesList().stream().map(Protos::toEntry).toList());
   }
 
   /** Starts at position 0, like the parts that are read locally. */

@@ -27,6 +27,7 @@ final class FailoverTail implements LogTail {
   private final RemoteReader remoteReader;
   private final LagDetector localLag;
   private long nextIndex;
+  private long previousTimeMicros;
   private long lastBatchIndex;
 
   FailoverTail(
@@ -34,12 +35,14 @@ final class FailoverTail implements LogTail {
       ClusterView view,
       RemoteReader remoteReader,
       BitSet partitions,
-      long firstIndex) {
+      long firstIndex,
+      long previousTimeMicros) {
     this.voter = voter;
     this.remoteReader = remoteReader;
     this.partitions = partitions;
     this.localLag = new LagDetector(view);
     this.nextIndex = firstIndex;
+    this.previousTimeMicros = previousTimeMicros;
   }
 
   @Override
@@ -53,6 +56,7 @@ final class FailoverTail implements LogTail {
     if (!entries.isEmpty()) {
       lastBatchIndex = nextIndex;
       nextIndex += entries.size();
+      previousTimeMicros = entries.getLast().systemTimeMicros();
     }
     return entries;
   }
@@ -68,7 +72,9 @@ final class FailoverTail implements LogTail {
     if (session != null && isUsable(session.getCommittedLog())) {
       try {
         List<CommittedEntry> entries =
-            session.getCommittedLog().readEntries(nextIndex, partitions, timeoutNanos);
+            session
+                .getCommittedLog()
+                .readEntries(nextIndex, previousTimeMicros, partitions, timeoutNanos);
         if (entries.isEmpty()) {
           localLag.recordMiss(nextIndex);
         } else {
@@ -79,7 +85,7 @@ final class FailoverTail implements LogTail {
         LOG.debug("Reading index {} from another voter", nextIndex, e);
       }
     }
-    return remoteReader.readEntries(nextIndex, timeoutNanos);
+    return remoteReader.readEntries(nextIndex, previousTimeMicros, timeoutNanos);
   }
 
   private boolean isUsable(CommittedLog log) {

@@ -115,7 +115,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public LogTail openTail(long firstIndex, Set<Integer> partitions) {
+  public LogTail openTail(long firstIndex, long previousTimeMicros, Set<Integer> partitions) {
     if (firstIndex < 1) {
       throw new IllegalArgumentException("firstIndex must be at least 1: " + firstIndex);
     }
@@ -123,7 +123,8 @@ public final class RatisLog implements ReplicatedLog {
     partitions.forEach(partitionBits::set);
     RemoteReader remoteReader =
         new RemoteReader(config.self().nodeId(), view, transport, partitionBits);
-    return new FailoverTail(voter, view, remoteReader, partitionBits, firstIndex);
+    return new FailoverTail(
+        voter, view, remoteReader, partitionBits, firstIndex, previousTimeMicros);
   }
 
   @Override

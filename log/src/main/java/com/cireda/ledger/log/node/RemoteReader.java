@@ -5,6 +5,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.Health;
+import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +44,7 @@ final class RemoteReader implements AutoCloseable {
   private boolean isReplaceable = true;
 
   private record Request(
-      Peer peer, long firstIndex, CompletableFuture<List<CommittedEntry>> reply) {}
+      Peer peer, long firstIndex, CompletableFuture<Optional<List<CommittedEntry>>> reply) {}
 
   RemoteReader(String nodeId, ClusterView view, RpcTransport transport, BitSet partitions) {
     this.nodeId = nodeId;
@@ -53,12 +55,12 @@ final class RemoteReader implements AutoCloseable {
   }
 
   /** Returns nothing at or before the timeout; the request stays outstanding for the next call. */
-  List<CommittedEntry> readEntries(long firstIndex, long timeoutNanos)
+  List<CommittedEntry> readEntries(long firstIndex, long previousTimeMicros, long timeoutNanos)
       throws InterruptedException, LogTruncatedException {
     if (outstanding == null
         || outstanding.firstIndex() != firstIndex
         || shouldReplace(outstanding)) {
-      outstanding = sendRequest(firstIndex);
+      outstanding = sendRequest(firstIndex, previousTimeMicros);
     }
     Request request = outstanding;
     if (request == null) {
@@ -67,7 +69,11 @@ final class RemoteReader implements AutoCloseable {
     }
     List<CommittedEntry> entries = List.of();
     try {
-      entries = request.reply().get(timeoutNanos, TimeUnit.NANOSECONDS);
+      entries =
+          request
+              .reply()
+              .get(timeoutNanos, TimeUnit.NANOSECONDS)
+              .orElseThrow(() -> new LogForkedException(firstIndex - 1));
     } catch (TimeoutException _) {
       lag.recordMiss(firstIndex);
       return entries;
@@ -80,7 +86,7 @@ final class RemoteReader implements AutoCloseable {
     } else {
       // The next batch travels while the caller applies this one.
       isReplaceable = true;
-      outstanding = sendRequest(firstIndex + entries.size());
+      outstanding = sendRequest(firstIndex + entries.size(), entries.getLast().systemTimeMicros());
     }
     return entries;
   }
@@ -105,7 +111,8 @@ final class RemoteReader implements AutoCloseable {
     isReplaceable = false;
   }
 
-  private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
+  private @Nullable Request sendRequest(long firstIndex, long previousTimeMicros)
+      throws LogTruncatedException {
     Peer peer = chooseSource(firstIndex);
     if (peer == null) {
       return null;
@@ -114,6 +121,7 @@ final class RemoteReader implements AutoCloseable {
     byte[] body =
         ReadRequest.newBuilder()
             .setFirstIndex(firstIndex)
+            .setPreviousSystemTimeMicros(previousTimeMicros)
             .setPartitions(partitions)
             .build()
             .toByteArray();

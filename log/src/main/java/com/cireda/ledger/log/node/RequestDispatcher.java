@@ -2,12 +2,14 @@ package com.cireda.ledger.log.node;
 
 import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.io.rpc.RpcHandler;
+import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.ExportRequest;
+import com.cireda.ledger.log.format.proto.ReadReply;
 import com.cireda.ledger.log.format.proto.ReadRequest;
 import com.cireda.ledger.log.format.proto.SetVotersReply;
 import com.cireda.ledger.log.format.proto.StatusRequest;
@@ -76,11 +78,19 @@ final class RequestDispatcher implements RpcHandler {
   private byte[] handleRead(ReadRequest request)
       throws IOException, InterruptedException, LogTruncatedException {
     BitSet partitions = BitSet.valueOf(request.getPartitions().toByteArray());
-    return Protos.encodeEntries(
-        voter
-            .requireSession()
-            .getCommittedLog()
-            .readEntries(request.getFirstIndex(), partitions, READ_WAIT_NANOS));
+    try {
+      return Protos.encodeEntries(
+          voter
+              .requireSession()
+              .getCommittedLog()
+              .readEntries(
+                  request.getFirstIndex(),
+                  request.getPreviousSystemTimeMicros(),
+                  partitions,
+                  READ_WAIT_NANOS));
+    } catch (LogForkedException _) {
+      return ReadReply.newBuilder().setForked(true).build().toByteArray();
+    }
   }
 
   private byte[] setVoters(VoterSet voters) throws IOException {

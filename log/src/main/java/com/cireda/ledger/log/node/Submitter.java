@@ -225,7 +225,11 @@ final class Submitter {
       view.pollSoon();
     } else if (deactivateSubmission(submission)) {
       pendingBytes.addAndGet(-countBytes(submission));
-      view.raiseCommittedIndex(reply.getIndex());
+      if (reply.getIndex() > attempt.afterIndex()) {
+        view.raiseCommittedIndex(reply.getIndex());
+      } else {
+        view.resetCommittedIndex(reply.getIndex());
+      }
       submission
           .getResult()
           .complete(

@@ -10,13 +10,15 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Decides when a healthy leader hands over: to the preferred zone, and otherwise to a voter that is
- * much nearer to a majority. For one thread; journal/zones.md has the reasons.
+ * Decides when a healthy leader hands over: to a voter that does not avoid leadership, then to the
+ * preferred zone, and otherwise to a voter that is much nearer to a majority. For one thread;
+ * journal/zones.md has the reasons.
  */
 final class LeaderPlacement {
   /** Orders the voters from the best placed leader to the worst. */
   static final Comparator<NodeStatus> BEST_FIRST =
-      Comparator.comparing((NodeStatus status) -> !status.getInPreferredZone())
+      Comparator.comparing(NodeStatus::getAvoidsLeadership)
+          .thenComparing(status -> !status.getInPreferredZone())
           .thenComparingLong(
               status -> status.getMajorityDistanceNanos() / NodeMonitor.DISTANCE_STEP_NANOS);
 
@@ -46,7 +48,8 @@ final class LeaderPlacement {
     if (nowNanos - lastHandoverNanos > BACKOFF_LIFETIME.toNanos()) {
       handoverCount = 0;
     }
-    long delayNanos = MIN_DELAY.toNanos() << Math.min(handoverCount, MAX_DOUBLING_COUNT);
+    int doublingCount = own.getAvoidsLeadership() ? 0 : Math.min(handoverCount, MAX_DOUBLING_COUNT);
+    long delayNanos = MIN_DELAY.toNanos() << doublingCount;
     Optional<String> successorId =
         betterIds.stream()
             .filter(id -> nowNanos - betterSinceNanos.getOrDefault(id, nowNanos) >= delayNanos)
@@ -60,6 +63,9 @@ final class LeaderPlacement {
   }
 
   private static boolean isBetter(NodeStatus candidate, NodeStatus own) {
+    if (candidate.getAvoidsLeadership() != own.getAvoidsLeadership()) {
+      return own.getAvoidsLeadership();
+    }
     return candidate.getInPreferredZone() == own.getInPreferredZone()
         ? own.getMajorityDistanceNanos() - candidate.getMajorityDistanceNanos() > MIN_GAIN.toNanos()
         : candidate.getInPreferredZone();

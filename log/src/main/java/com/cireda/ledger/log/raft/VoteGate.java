@@ -37,8 +37,8 @@ public final class VoteGate {
             ? offered
             : new RecoveryTerms(
                 current.minTerm(),
-                Collections.min(List.of(current.target(), offered.target()), Protos.POSITION_ORDER),
-                offered.mayVoteEarly());
+                Collections.min(
+                    List.of(current.target(), offered.target()), Protos.POSITION_ORDER));
   }
 
   /** Ends recovery if {@code lastEntry} reaches the target. */
@@ -66,7 +66,7 @@ public final class VoteGate {
     RecoveryTerms current = terms;
     return current != null
         && (preVote || candidateTerm > current.minTerm())
-        && (recovered || (current.mayVoteEarly() && reachesTarget(current, candidateLastEntry)));
+        && (recovered || reachesTarget(current, candidateLastEntry));
   }
 
   private static boolean reachesTarget(RecoveryTerms terms, LogPosition lastEntry) {

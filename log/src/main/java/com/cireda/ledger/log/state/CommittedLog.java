@@ -52,10 +52,15 @@ public final class CommittedLog {
     return history.getLastIndex();
   }
 
-  /** Returns a bounded batch from {@code firstIndex} on, or nothing after the timeout. */
-  public List<CommittedEntry> readEntries(long firstIndex, BitSet partitions, long timeoutNanos)
+  /**
+   * Returns a bounded batch from {@code firstIndex} on, or nothing after the timeout. {@code
+   * previousTimeMicros} is as in {@link OutcomeHistory#awaitOutcomes}.
+   */
+  public List<CommittedEntry> readEntries(
+      long firstIndex, long previousTimeMicros, BitSet partitions, long timeoutNanos)
       throws IOException, InterruptedException, LogTruncatedException {
-    List<Outcome> outcomes = history.awaitOutcomes(firstIndex, MAX_BATCH_ENTRIES, timeoutNanos);
+    List<Outcome> outcomes =
+        history.awaitOutcomes(firstIndex, previousTimeMicros, MAX_BATCH_ENTRIES, timeoutNanos);
     List<CommittedEntry> entries = new ArrayList<>(outcomes.size());
     List<LogEntryProto> segment =
         getLastIndex() - firstIndex > MAX_CACHED_LAG
@@ -93,7 +98,7 @@ public final class CommittedLog {
   /** Returns the state after {@code index}, waiting for that entry to be applied. */
   public LogState awaitState(long index, boolean omitRegisters, long timeoutNanos)
       throws IOException, InterruptedException, LogTruncatedException {
-    if (index > getLastIndex() && history.awaitOutcomes(index, 1, timeoutNanos).isEmpty()) {
+    if (index > getLastIndex() && history.awaitOutcomes(index, 0, 1, timeoutNanos).isEmpty()) {
       throw new IOException("index " + index + " is not committed");
     }
     return omitRegisters ? history.getStateWithoutRegisters(index) : history.computeState(index);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.state;
 
+import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import java.util.ArrayList;
@@ -58,13 +59,19 @@ final class OutcomeHistory {
     }
   }
 
-  /** Returns up to {@code maxCount} outcomes from {@code index} on; none after the timeout. */
-  List<Outcome> awaitOutcomes(long index, int maxCount, long timeoutNanos)
+  /**
+   * Returns up to {@code maxCount} outcomes from {@code index} on; none after the timeout.
+   *
+   * @param previousTimeMicros the reader's system time of the entry before {@code index}, or 0
+   * @throws LogForkedException if this log has another entry there, or will have
+   */
+  List<Outcome> awaitOutcomes(long index, long previousTimeMicros, int maxCount, long timeoutNanos)
       throws InterruptedException, LogTruncatedException {
     lock.lock();
     try {
       long remainingNanos = timeoutNanos;
       while (lastIndex < index) {
+        requireEntry(index - 1, previousTimeMicros);
         if (remainingNanos <= 0) {
           return List.of();
         }
@@ -73,11 +80,27 @@ final class OutcomeHistory {
       if (index < firstIndex) {
         throw new LogTruncatedException(index, firstIndex);
       }
+      requireEntry(index - 1, previousTimeMicros);
       int offset = (int) (index - firstIndex);
       return new ArrayList<>(
           outcomes.subList(offset, Math.min(outcomes.size(), offset + maxCount)));
     } finally {
       lock.unlock();
+    }
+  }
+
+  /** System time strictly increases, so a log that ends before {@code index} can also refute it. */
+  private void requireEntry(long index, long systemTimeMicros) {
+    long comparedIndex = Math.min(index, lastIndex);
+    long loggedMicros =
+        comparedIndex < firstIndex
+            ? base.systemTimeMicros()
+            : outcomes.get((int) (comparedIndex - firstIndex)).systemTimeMicros();
+    if (systemTimeMicros != 0
+        && (comparedIndex == index
+            ? loggedMicros != systemTimeMicros
+            : loggedMicros >= systemTimeMicros)) {
+      throw new LogForkedException(index);
     }
   }
 

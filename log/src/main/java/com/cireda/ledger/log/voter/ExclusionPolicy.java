@@ -8,9 +8,12 @@ import com.cireda.ledger.log.format.proto.VoterSet;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Chooses whom a voter excludes, and with which lease. Every choice is safe; it decides only which
@@ -32,10 +35,17 @@ final class ExclusionPolicy {
   /** A stopping voter waits for the others, unless all have been silent for this long. */
   static final Duration MAX_ISOLATION = Duration.ofSeconds(5);
 
-  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private final Map<String, Long> silentSinceNanos = new ConcurrentHashMap<>();
+  private final Set<String> reachedIds = new HashSet<>();
   private int excludedCount;
   private boolean hasSeenRunningVoterLast;
   private boolean isBrieflyIsolated;
+
+  /** Returns for how long each unreachable voter has been silent. Any thread may call this. */
+  Map<String, Long> measureSilences(long nowNanos) {
+    return silentSinceNanos.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> nowNanos - entry.getValue()));
+  }
 
   /** Whether a voter was unreachable at the last proposal. */
   boolean hasSilentVoter() {
@@ -71,9 +81,7 @@ final class ExclusionPolicy {
         replies.stream()
             .filter(reply -> reply.getAvailable() && otherIds.contains(reply.getNodeId()))
             .toList();
-    silentSinceNanos.keySet().retainAll(otherIds);
-    otherIds.forEach(id -> silentSinceNanos.putIfAbsent(id, nowNanos));
-    reachable.forEach(reply -> silentSinceNanos.remove(reply.getNodeId()));
+    updateSilences(otherIds, reachable, nowNanos);
     int witnessCount = voters.getCurrentCount() / 2;
     boolean reachesRunningVoter = !reachable.stream().allMatch(NodeStatus::getStopping);
     if (!reachable.isEmpty()) {
@@ -120,6 +128,27 @@ final class ExclusionPolicy {
           .build();
     }
     return Exclusion.getDefaultInstance();
+  }
+
+  /** An outage that began before this run counts from when the reachable voters noticed it. */
+  private void updateSilences(List<String> otherIds, List<NodeStatus> reachable, long nowNanos) {
+    List<String> reachableIds = reachable.stream().map(NodeStatus::getNodeId).toList();
+    List<String> silentIds = otherIds.stream().filter(id -> !reachableIds.contains(id)).toList();
+    reachedIds.addAll(reachableIds);
+    silentSinceNanos.keySet().retainAll(silentIds);
+    for (String id : silentIds) {
+      long reportedNanos =
+          reachedIds.contains(id)
+              ? 0
+              : reachable.stream()
+                  .mapToLong(reply -> reply.getSilenceNanosOrDefault(id, 0))
+                  .max()
+                  .orElse(0);
+      silentSinceNanos.merge(
+          id,
+          nowNanos - reportedNanos,
+          (known, reported) -> reported - known < 0 ? reported : known);
+    }
   }
 
   private boolean isSilentFor(String nodeId, Duration duration, long nowNanos) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,8 +47,46 @@ final class Exclusions {
     this.store = store;
   }
 
-  @Nullable Exclusion getAdvertised() {
-    return advertised;
+  /** Returns the default instance while this run has advertised none. */
+  Exclusion getAdvertised() {
+    return Objects.requireNonNullElse(advertised, Exclusion.getDefaultInstance());
+  }
+
+  boolean isAdvertised(Exclusion proposal) {
+    return proposal.equals(
+        getAdvertised().toBuilder()
+            .clearRunId()
+            .clearSequence()
+            .clearTerm()
+            .clearLastEntry()
+            .build());
+  }
+
+  boolean excludesAnyReplier(List<NodeStatus> replies) {
+    return replies.stream()
+        .anyMatch(reply -> reply.getAvailable() && gate.isExcluded(reply.getNodeId()));
+  }
+
+  /** Starts, withdraws and releases exclusions, toward the {@link ExclusionPolicy}'s proposal. */
+  void applyProposal(
+      Exclusion proposal,
+      boolean hasSilentVoter,
+      List<NodeStatus> replies,
+      Supplier<NodeStatus> readOwnStatus,
+      long nowNanos)
+      throws IOException {
+    if (!gate.isRecovered()) {
+      if (excludesAnyReplier(replies)) {
+        withdrawExclusion(); // That voter may be the leader to catch up from.
+      }
+    } else if (proposal.getExcludedIdsCount() > 0) {
+      if (!isAdvertised(proposal)) {
+        startExclusion(proposal, readOwnStatus, nowNanos);
+      }
+    } else if (excludesAnyReplier(replies) || !hasSilentVoter || !isAdvertised(proposal)) {
+      withdrawExclusion();
+    }
+    releaseEnded(replies, nowNanos);
   }
 
   /** Returns the exclusion for the reply to a poll, and renews its lease for a witness. */

@@ -10,6 +10,7 @@ import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.PeerAddress;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RecoveryTerms;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,8 @@ final class RecoveryPolicy {
    */
   static List<String> listSilentNonVoters(
       List<Peer> nodes, VoterSet voters, Set<String> repliedIds) {
-    // A sole voter is never replaced within its history.
-    return voters.getCurrentCount() == 1
+    // A sole voter that has been elected is never replaced within its history.
+    return voters.getCurrentCount() == 1 && voters.getSeenAt().getTerm() > 0
         ? List.of()
         : nodes.stream()
             .map(Peer::nodeId)
@@ -94,10 +95,10 @@ final class RecoveryPolicy {
     boolean mayCreateSuccessor =
         history.isSuccessor() && isEmpty(own) && hasNeverCommitted(own, statuses, target);
     if (own.getVouched() && mayCreateSuccessor) {
-      return decideCreation(own, statuses, history, new RecoveryTerms(term, target, false));
+      return decideCreation(own, replies.values(), history, new RecoveryTerms(term, target));
     }
     if (own.getVouched() && !isEmpty(own)) {
-      return new Decision.Proceed(new RecoveryTerms(term, own.getLastEntry(), false));
+      return new Decision.Proceed(new RecoveryTerms(term, own.getLastEntry()));
     }
     boolean hasLeader =
         statuses.stream().anyMatch(status -> status.getLeader() && status.getTerm() == term);
@@ -114,17 +115,12 @@ final class RecoveryPolicy {
         && Protos.isMember(voters, own.getNodeId())) {
       long minTerm = Math.max(term, exclusion.map(Exclusion::getTerm).orElse(0L));
       return decideWithAllReplies(
-          own,
-          statuses,
-          hasLeader,
-          history,
-          new RecoveryTerms(
-              minTerm, target, !hasQuorum(voters, statuses, NodeStatus::getRecovered)));
+          own, statuses, replies.values(), hasLeader, history, new RecoveryTerms(minTerm, target));
     }
     // The leader's reply is needed because it may still count this voter's lost acknowledgements.
     // A majority without this voter shares another voter with every quorum that included it.
     if (hasLeader && earlierVotesExpired && hasQuorum(voters, statuses, NodeStatus::getRecovered)) {
-      return new Decision.Proceed(new RecoveryTerms(term, target, false));
+      return new Decision.Proceed(new RecoveryTerms(term, target));
     }
     return new Decision.Wait(
         "a reply from "
@@ -165,9 +161,11 @@ final class RecoveryPolicy {
                 .collect(Collectors.toSet()));
   }
 
+  /** {@code statuses} are the voters' among {@code replies}. */
   private static Decision decideWithAllReplies(
       NodeStatus own,
       List<NodeStatus> statuses,
+      Collection<NodeStatus> replies,
       boolean hasLeader,
       HistoryId history,
       RecoveryTerms terms) {
@@ -184,7 +182,7 @@ final class RecoveryPolicy {
     }
     if (hasNeverCommitted(own, statuses, terms.target())) {
       return isEmpty(own)
-          ? decideCreation(own, statuses, history, terms)
+          ? decideCreation(own, replies, history, terms)
           : new Decision.Proceed(terms);
     }
     boolean quorumLost =
@@ -224,22 +222,45 @@ final class RecoveryPolicy {
     return statuses.stream().map(listIds).flatMap(List::stream).distinct().sorted().toList();
   }
 
-  /** In a successor history, one voter has the initial state and the others copy it. */
+  /**
+   * Creates a log only if no node, voter or not, has a trace of an earlier one. In a successor
+   * history, one voter has the initial state and the others copy it.
+   */
   private static Decision decideCreation(
-      NodeStatus own, List<NodeStatus> statuses, HistoryId history, RecoveryTerms terms) {
-    var creation =
-        new Decision.CreateCluster(new RecoveryTerms(terms.minTerm(), terms.target(), false));
+      NodeStatus own, Collection<NodeStatus> replies, HistoryId history, RecoveryTerms terms) {
+    List<String> recordingIds =
+        replies.stream()
+            .filter(NodeStatus::getHasRecordedTerm)
+            .map(NodeStatus::getNodeId)
+            .sorted()
+            .toList();
+    var creation = new Decision.CreateCluster(terms);
+    List<NodeStatus> empty = replies.stream().filter(RecoveryPolicy::isEmpty).toList();
+    if (!history.isSuccessor() && !empty.stream().allMatch(NodeStatus::hasInitialStateHash)) {
+      return new Decision.Wait(
+          "an operator: every copy of the log was lost, but stores remain; put the log back or restore a backup");
+    }
+    if (!recordingIds.isEmpty()) {
+      return new Decision.Wait(
+          "an operator: no voter has a log, but the voterRecordFile of the nodes "
+              + recordingIds
+              + " shows that history "
+              + history
+              + " had one; put the log back or restore a backup");
+    }
     if (history.isSuccessor()) {
       return own.hasInitialStateHash() || terms.target().getIndex() >= 0
           ? creation
           : new Decision.Wait("the voter that has the data of history " + history.getOriginal());
     }
-    List<NodeStatus> empty = statuses.stream().filter(RecoveryPolicy::isEmpty).toList();
-    if (!empty.stream().allMatch(NodeStatus::hasInitialStateHash)) {
+    if (own.getAwaitedNodeIdsCount() > 0) {
       return new Decision.Wait(
-          "an operator: every copy of the log was lost, but stores remain; put the log back or restore a backup");
+          "replies from the nodes "
+              + own.getAwaitedNodeIdsList()
+              + ", which may have this history's data; a log is created only while all of initialNodes run");
     }
     return empty.stream()
+            .filter(status -> Protos.isMember(own.getVoters(), status.getNodeId()))
             .allMatch(status -> status.getInitialStateHash() == own.getInitialStateHash())
         ? creation
         : new Decision.Wait("the log voters to be configured with the same initial state");

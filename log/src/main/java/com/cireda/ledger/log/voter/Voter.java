@@ -148,7 +148,7 @@ public final class Voter implements AutoCloseable {
       if (run.getGate().getTerms() == null) {
         status.addAllAwaitedNodeIds(
             RecoveryPolicy.listSilentNonVoters(
-                listAwaitedNodes(run, status.getLastEntry()), voters, repliedIds));
+                listAwaitedNodes(run, voters, status.getLastEntry()), voters, repliedIds));
       }
     }
     return status
@@ -159,6 +159,8 @@ public final class Voter implements AutoCloseable {
         .setStopping(stopRequestedNanos != null)
         .setSavedAnnouncement(view.getKnownVoters().getSavedAnnouncement())
         .setRunId(run.getId())
+        .setHasRecordedTerm(view.getKnownVoters().hasRecordedTerm())
+        .putAllSilenceNanos(run.measureSilences(nanoClock.getAsLong()))
         .setIncomplete(
             !status.getRecovered()
                 && (directory.isMarkedIncomplete()
@@ -167,9 +169,16 @@ public final class Voter implements AutoCloseable {
         .build();
   }
 
-  /** An empty disk does not know which nodes are dead, and leaves that to the other voters. */
-  private List<Peer> listAwaitedNodes(VoterRun run, LogPosition lastEntry) {
-    if (nanoClock.getAsLong() - run.getStartNanos() < DEAD_NODE_WAIT_NANOS) {
+  /**
+   * An empty disk does not know which nodes are dead, and leaves that to the other voters. If none
+   * of them knows of an election, only the remaining nodes can tell a lost log from a new cluster.
+   */
+  private List<Peer> listAwaitedNodes(VoterRun run, VoterSet voters, LogPosition lastEntry) {
+    boolean mayCreateEmptyLog =
+        lastEntry.getIndex() < 0
+            && voters.getSeenAt().getTerm() == 0
+            && LogState.INITIAL.equals(config.initialState());
+    if (mayCreateEmptyLog || nanoClock.getAsLong() - run.getStartNanos() < DEAD_NODE_WAIT_NANOS) {
       return config.layout().nodes();
     }
     return lastEntry.getIndex() < 0 ? List.of() : view.getDeadNodes().listLiveNodes();

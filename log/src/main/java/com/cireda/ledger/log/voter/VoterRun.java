@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +54,11 @@ final class VoterRun {
     return exclusions;
   }
 
+  /** Thread-safe. */
+  Map<String, Long> measureSilences(long nowNanos) {
+    return policy.measureSilences(nowNanos);
+  }
+
   boolean isVouched() {
     return isVouched;
   }
@@ -79,25 +84,16 @@ final class VoterRun {
    */
   boolean updateExclusions(
       NodeStatus own, List<NodeStatus> replies, RaftSession session, long nowNanos) {
-    Exclusion current =
-        Objects.requireNonNullElse(exclusions.getAdvertised(), Exclusion.getDefaultInstance());
+    Exclusion current = exclusions.getAdvertised();
     Exclusion proposal = policy.proposeExclusion(own, replies, current, nowNanos);
-    boolean isAdvertised =
-        proposal.equals(
-            current.toBuilder().clearRunId().clearSequence().clearTerm().clearLastEntry().build());
+    boolean isAdvertised = exclusions.isAdvertised(proposal);
     try {
-      if (!gate.isRecovered()) {
-        if (reachesExcludedVoter(replies)) {
-          exclusions.withdrawExclusion(); // That voter may be the leader to catch up from.
-        }
-      } else if (proposal.getExcludedIdsCount() > 0) {
-        if (!isAdvertised) {
-          exclusions.startExclusion(proposal, session::getStatusAfterPendingMessages, nowNanos);
-        }
-      } else if (reachesExcludedVoter(replies) || !policy.hasSilentVoter() || !isAdvertised) {
-        exclusions.withdrawExclusion();
-      }
-      exclusions.releaseEnded(replies, nowNanos);
+      exclusions.applyProposal(
+          proposal,
+          policy.hasSilentVoter(),
+          replies,
+          session::getStatusAfterPendingMessages,
+          nowNanos);
       isSaveFailing = false;
     } catch (IOException e) {
       // Ending the session now would stop the cluster, which has no voter to spare.
@@ -106,7 +102,7 @@ final class VoterRun {
       }
       isSaveFailing = true;
     }
-    if (reachesExcludedVoter(replies)
+    if (exclusions.excludesAnyReplier(replies)
         && Files.notExists(exclusionFile.path())
         && exclusions.releaseIf(_ -> true)) {
       LOG.warn(
@@ -123,7 +119,7 @@ final class VoterRun {
 
   /** Returns why this voter exchanges no Raft messages with one that it reaches, if so. */
   @Nullable String findExclusionWaitReason(List<NodeStatus> replies) {
-    if (!reachesExcludedVoter(replies)) {
+    if (!exclusions.excludesAnyReplier(replies)) {
       return null;
     }
     List<Exclusion> binding = exclusions.listBinding();
@@ -134,10 +130,5 @@ final class VoterRun {
             binding.stream().allMatch(Exclusion::hasLeaseNanos)
                 ? "or for that exclusion's lease to end"
                 : "if their processes have ended, delete " + exclusionFile.path());
-  }
-
-  private boolean reachesExcludedVoter(List<NodeStatus> replies) {
-    return replies.stream()
-        .anyMatch(reply -> reply.getAvailable() && gate.isExcluded(reply.getNodeId()));
   }
 }

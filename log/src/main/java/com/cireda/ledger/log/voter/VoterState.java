@@ -20,7 +20,7 @@ sealed interface VoterState {
   /** Answers polls, but no Raft request, until {@link RecoveryPolicy} accepts the replies. */
   record AwaitingReplies(VoterRun run, RaftSession session) implements Open {}
 
-  /** Acknowledges entries. It votes only if no quorum can form otherwise, for a complete log. */
+  /** Acknowledges entries. It votes only for a log that reaches the target, and never stands. */
   record CatchingUp(VoterRun run, RaftSession session) implements Open {}
 
   /** Has every entry that an earlier run may have acknowledged. Votes and stands for election. */

@@ -109,6 +109,7 @@ class MembershipTest {
   void successorHistoryStopsTheSoleVoterAndStartsFromItsState(boolean hadTornEntry)
       throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
+      cluster.configuredNodeCount = 1;
       cluster.startNodes(0);
       if (hadTornEntry) {
         cluster.getLog(0).submitBarrier().join();
@@ -121,6 +122,7 @@ class MembershipTest {
 
       cluster.history = cluster.history.getSuccessor();
       cluster.voterCount = 3;
+      cluster.configuredNodeCount = 3;
       cluster.initialState = null;
       cluster.startNodes(1, 2);
       cluster.waitUntilWaitingFor(0, "continues with historyId test.2");
@@ -170,6 +172,7 @@ class MembershipTest {
   @Test
   void nodeWithAnotherAuthoritysCertificateIsRefused() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 2, 1)) {
+      cluster.configuredNodeCount = 1;
       cluster.startNodes(0);
       cluster.waitUntilHealthy();
       TlsFiles other = TestCluster.toTlsFiles(TestCertificate.create(directory.resolve("other")));

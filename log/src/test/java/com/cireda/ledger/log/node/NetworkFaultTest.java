@@ -163,6 +163,7 @@ class NetworkFaultTest {
 
   private void startBehindProxies(TestCluster cluster) throws IOException {
     cluster.bindHost = PROXIED_HOST;
+    cluster.configuredNodeCount = 3; // A fourth node has no proxy, and so accepts no polls.
     for (Peer peer : cluster.getPeers(0, 1, 2)) {
       proxies.add(
           new LossyProxy(

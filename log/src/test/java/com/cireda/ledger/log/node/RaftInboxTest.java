@@ -308,7 +308,7 @@ class RaftInboxTest {
   private RaftSession startSession(LogConfig config, RpcTransport transport) throws Exception {
     var knownVoters = new KnownVoters(directory.resolve("voters"), config);
     var gate = new VoteGate();
-    gate.offerTerms(new RecoveryTerms(0, Protos.EMPTY_LOG, true));
+    gate.offerTerms(new RecoveryTerms(0, Protos.EMPTY_LOG));
     return new RaftSession(
         config,
         config.directory(),

@@ -64,6 +64,7 @@ class ReturningVoterTest {
   @Test
   void oldDiskOfAFormerSoleVoterNeitherLeadsNorRemovesTheOthers() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
+      cluster.configuredNodeCount = 1;
       // Each start raises the term, until it is beyond that of the three voters.
       for (int start = 0; start < 4; start++) {
         cluster.startNodes(0);
@@ -72,7 +73,9 @@ class ReturningVoterTest {
       }
       cluster.copyDisk(0);
       cluster.wipeDisk(0);
+      Files.delete(cluster.getVoterRecordFile(0));
       cluster.voterCount = 3;
+      cluster.configuredNodeCount = 3;
       Map<String, Receipt> expected = writeEntries(cluster.startAll().getLog(0), "entry", 50);
       cluster.crashNodes(0, 1, 2);
 
@@ -177,6 +180,25 @@ class ReturningVoterTest {
       cluster.startNodes(1);
 
       assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void voterThatCatchesUpElectsTheCompleteLogAfterTheLeadersLoss() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      int leader = cluster.findLeader();
+      int returning = (leader + 1) % 3;
+      cluster.crashNodes(returning);
+      LogEntry filler = Entries.createEntry(Entries.createFiller(1 << 20));
+      IntStream.range(0, 80).forEach(_ -> cluster.getLog(leader).submit(filler).join());
+      cluster.startNodes(returning);
+      cluster.waitUntilWaitingFor(returning, "log to catch up");
+      Receipt acknowledged = cluster.getLog(leader).submitBarrier().join();
+
+      cluster.crashNodes(leader);
+
+      assertThat(cluster.getLog(returning).submitBarrier().join().index())
+          .isGreaterThan(acknowledged.index());
     }
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.ClusterLayout;
@@ -12,6 +13,7 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.proto.Exclusion;
 import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.format.proto.RecordedVoters;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
@@ -35,6 +37,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Assertions;
 
 /** Real nodes in one process, with TLS and fsync. The first {@code voterCount} are the voters. */
 final class TestCluster implements AutoCloseable {
@@ -50,6 +53,10 @@ final class TestCluster implements AutoCloseable {
   HistoryId history = new HistoryId("test");
   LogState initialState = LogState.INITIAL;
   int voterCount;
+
+  /** How many of the nodes a starting node has in its configuration. */
+  int configuredNodeCount;
+
   Duration submitTimeout = TIMEOUT;
   String bindHost = HOST;
   TlsFiles tls;
@@ -57,6 +64,7 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int nodeCount, int voterCount) throws IOException {
     this.directory = directory;
     this.voterCount = voterCount;
+    configuredNodeCount = nodeCount;
     tls = toTlsFiles(TestCertificate.create(directory));
     for (int node = 0; node < nodeCount; node++) {
       ports.add(new ReservedPort());
@@ -90,7 +98,10 @@ final class TestCluster implements AutoCloseable {
         peers.get(node),
         bindHost,
         peers.subList(0, voterCount),
-        new ClusterLayout(peers, /* isInPreferredZone= */ false, getVoterRecordFile(node)),
+        new ClusterLayout(
+            peers.subList(0, configuredNodeCount),
+            /* isInPreferredZone= */ false,
+            getVoterRecordFile(node)),
         getDirectory(node),
         tls,
         initialState,
@@ -218,6 +229,20 @@ final class TestCluster implements AutoCloseable {
               .anyMatch(exclusion ->
                   Collections.frequency(held, exclusion) == exclusion.getWitnessIdsCount());
         });
+  }
+
+  /** Waits until the node's {@code voterRecordFile} has the voters of an elected leader. */
+  void waitUntilRecorded(int node) {
+    waitUntil(
+        "n" + node + " has recorded the voters",
+        () ->
+            Assertions.assertDoesNotThrow(() ->
+                    RecordedVoters.parseFrom(
+                        ChecksummedFile.readFile(getVoterRecordFile(node)).getContent()))
+                    .getVoters()
+                    .getSeenAt()
+                    .getTerm()
+                > 0);
   }
 
   void waitUntilWaitingFor(int node, String text) {

@@ -132,8 +132,8 @@ class TwoRolledBackDisksTest {
 
   @Test
   void coldStartNeedsNoReplyFromANodeWhoseAdditionFailed() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
-      cluster.startNodes(0, 1, 2);
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      cluster.crashNodes(3);
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
       assertThatThrownBy(() -> cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3)))
           .hasMessageContaining("n3");
@@ -174,6 +174,25 @@ class TwoRolledBackDisksTest {
       }
 
       assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void coldStartNeedsNoReplyFromADeadMemberThatWasAddedWhileTheVotersRan() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
+      cluster.configuredNodeCount = 3;
+      cluster.startNodes(0, 1, 2);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+      for (int node = 0; node < 3; node++) {
+        cluster.getLog(node).getMonitor().setMembers(cluster.getPeers(0, 1, 2, 3));
+      }
+      markDead(cluster, List.of(0, 1, 2), 3);
+      cluster.crashNodes(0, 1, 2);
+      cluster.configuredNodeCount = 4;
+
+      cluster.startNodes(0, 1, 2);
+
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
   }
 

@@ -39,6 +39,15 @@ class LeaderPlacementTest {
     assertThat(runFor(MIN_DELAY, FAR, NEAR)).contains("near");
   }
 
+  @Test
+  void voterThatAvoidsLeadershipHandsOverWithoutBackoffAndDoesNotGetItBack() {
+    NodeStatus avoiding = PREFERRED.toBuilder().setAvoidsLeadership(true).build();
+
+    assertThat(runFor(MIN_DELAY, avoiding, FAR)).contains("far");
+    assertThat(runFor(MIN_DELAY, avoiding, FAR)).contains("far");
+    assertThat(runFor(Duration.ofDays(1), FAR, avoiding)).isEmpty();
+  }
+
   private Optional<String> runFor(Duration duration, NodeStatus own, NodeStatus... candidates) {
     assertThat(placement.chooseSuccessor(own, List.of(candidates), nowNanos)).isEmpty();
     nowNanos += duration.toNanos();

@@ -13,12 +13,13 @@ class VoteGateTest {
   private final VoteGate gate = new VoteGate();
 
   @Test
-  void votesOnlyAfterCatchingUpAndOnlyInLaterTerms() {
+  void votesOnlyWithTermsAndOnlyInLaterTerms() {
     gate.checkCaughtUp(TARGET);
     assertThat(gate.mayVoteFor(TARGET, 9, false)).isFalse();
-    gate.offerTerms(new RecoveryTerms(5, TARGET, false));
+    gate.offerTerms(new RecoveryTerms(5, TARGET));
     gate.checkCaughtUp(BEHIND);
-    assertThat(gate.mayVoteFor(TARGET, 9, false)).isFalse();
+    assertThat(gate.mayVoteFor(BEHIND, 9, false)).isFalse();
+    assertThat(gate.mayVoteFor(TARGET, 5, false)).isFalse();
     gate.checkCaughtUp(TARGET);
     assertThat(gate.mayVoteFor(TARGET, 5, false)).isFalse();
     assertThat(gate.mayVoteFor(TARGET, 6, false)).isTrue();
@@ -26,7 +27,7 @@ class VoteGateTest {
 
   @Test
   void votesEarlyOnlyForTheMostCompleteLog() {
-    gate.offerTerms(new RecoveryTerms(5, TARGET, true));
+    gate.offerTerms(new RecoveryTerms(5, TARGET));
     assertThat(gate.mayVoteFor(BEHIND, 6, false)).isFalse();
     assertThat(gate.mayVoteFor(TARGET, 6, false)).isTrue();
     assertThat(gate.isRecovered()).isFalse();

@@ -71,6 +71,7 @@ final class ModelNode {
 
   final VoteGate gate = new VoteGate();
   final Exclusions exclusions;
+  final ExclusionPolicy exclusionPolicy = new ExclusionPolicy();
   final ExclusionWitness witness = new ExclusionWitness();
 
   /** The replies that are in flight to this node. */
@@ -136,7 +137,7 @@ final class ModelNode {
   }
 
   private List<String> listAwaitedNodeIds() {
-    return gate.getTerms() != null || log.index < 0
+    return gate.getTerms() != null || (log.index < 0 && knowledge.log().term > 0)
         ? List.of()
         : listSilentNonVoters(
             configuredPeers.stream()
@@ -178,6 +179,8 @@ final class ModelNode {
         .setNodeId(peer.nodeId())
         .setRunId(runId)
         .setAvailable(true)
+        .setInitialStateHash(0)
+        .setHasRecordedTerm(recordedVoters.getSeenAt().getTerm() > 0)
         .setTerm(getReportedTerm())
         .setLastEntry(log.position)
         .setRecovered(gate.isRecovered())

@@ -43,6 +43,7 @@ final class ModelSchedule {
     DECIDE(8, 30),
     CHECK_CAUGHT_UP(4, 30),
     // Only scripts and episodes use these.
+    WIPE_VOTERS(0, 0),
     SEND_POLL(0, 0),
     RECEIVE_REPLY(0, 0),
     EXCLUDE(0, 0),
@@ -256,6 +257,7 @@ final class ModelSchedule {
       case RESTART -> model.restartNode(node, node.getDisk());
       case ROLL_BACK -> model.restartNode(node, chooseElement(diskHistories.get(nodeIndex)));
       case WIPE -> model.restartNode(node, model.emptyDisk);
+      case WIPE_VOTERS -> model.wipeVoters();
       case START_ELECTION -> model.startElection(node);
       case STEP_DOWN -> node.stepDown();
       case ADOPT_TERM -> node.adoptTerm(peer.getReportedTerm());

@@ -63,7 +63,17 @@ final class ProtocolModel {
     /** Recovery ignores the voter record. */
     NO_VOTER_RECORD,
     /** Recovery needs no reply from a configured node, even if that was not dead. */
-    NO_CONFIGURED_WAIT
+    NO_CONFIGURED_WAIT,
+    /** A voter that catches up votes for a log that does not reach its target. */
+    VOTE_BELOW_TARGET,
+    /** Empty voters create a log although a voter record has a term. */
+    CREATION_IGNORES_RECORD,
+    /** Empty voters create a log before every configured node has replied. */
+    CREATION_IGNORES_NON_VOTERS,
+    /** Liveness: a voter that catches up never votes. */
+    NO_VOTE_DURING_CATCH_UP,
+    /** Liveness: each run measures an outage from its own start. */
+    OUTAGE_STARTS_WITH_RUN
   }
 
   /** Which disks may roll back. */
@@ -90,6 +100,7 @@ final class ProtocolModel {
 
   final List<Peer> peers;
   final Disk emptyDisk;
+  private final ModelEntry createdLog;
   private final Mutant mutant;
   private final Assumption assumption;
   private final List<ModelNode> nodes = new ArrayList<>();
@@ -115,6 +126,7 @@ final class ProtocolModel {
     ModelEntry emptyLog = ModelEntry.createEmptyLog(voters);
     var knowledge = new Knowledge(emptyLog, Announcement.getDefaultInstance());
     emptyDisk = new Disk(emptyLog, 0, null, knowledge);
+    createdLog = emptyLog.appendEntry(0, voters, List.of());
     committed = emptyLog.appendEntry(1, voters, List.of());
     var voterDisk = new Disk(committed, 1, peers.getFirst(), knowledge);
     peers.forEach(peer ->
@@ -189,6 +201,21 @@ final class ProtocolModel {
     runUnchecked(() -> node.exclusions.inheritExclusions(hidden, logicalTime));
   }
 
+  /** Lets the production {@link ExclusionPolicy} choose, instead of the schedule. */
+  void updateExclusions(ModelNode node) {
+    if (node.gate.getTerms() == null) {
+      return;
+    }
+    NodeStatus own = node.getStatus().toBuilder().setVoters(node.knowledge.toVoterSet()).build();
+    List<NodeStatus> replies = node.reports.values().stream().map(StatusReport::status).toList();
+    ExclusionPolicy policy = node.exclusionPolicy;
+    Exclusion proposal =
+        policy.proposeExclusion(own, replies, node.exclusions.getAdvertised(), logicalTime);
+    runUnchecked(() ->
+        node.exclusions.applyProposal(
+            proposal, policy.hasSilentVoter(), replies, () -> own, logicalTime));
+  }
+
   void withdrawExclusion(ModelNode node) {
     if (node.gate.getTerms() != null) {
       node.exclusions.withdrawExclusion();
@@ -209,7 +236,13 @@ final class ProtocolModel {
         || isExcluded(candidate, voter)
         || candidate.term < voter.term
         || !candidate.log.hasMember(voter.peer)
-        || !voter.gate.mayVoteFor(candidate.log.position, candidate.term, false)) {
+        || (mutant == Mutant.NO_VOTE_DURING_CATCH_UP && !voter.gate.isRecovered())
+        || !voter.gate.mayVoteFor(
+            mutant == Mutant.VOTE_BELOW_TARGET
+                ? Protos.toPosition(Long.MAX_VALUE, 0)
+                : candidate.log.position,
+            candidate.term,
+            false)) {
       return;
     }
     voter.adoptTerm(candidate.term);
@@ -395,6 +428,20 @@ final class ProtocolModel {
     }
   }
 
+  /** Empties every voter's disk at once. Only {@code WHOLE_VOLUME} loses their records too. */
+  void wipeVoters() {
+    for (Peer voter : committed.voters) {
+      int index = peers.indexOf(voter);
+      var wiped = new ModelNode(voter, ++logicalTime, emptyDisk);
+      if (assumption != Assumption.WHOLE_VOLUME && mutant != Mutant.CREATION_IGNORES_RECORD) {
+        wiped.recordedVoters = getNode(index).recordedVoters;
+      }
+      wiped.configuredPeers = mutant == Mutant.CREATION_IGNORES_NON_VOTERS ? List.of() : peers;
+      lostLogs.put(voter, List.of(getNode(index).log));
+      nodes.set(index, wiped);
+    }
+  }
+
   /** A removed voter discards its log and term, and keeps its known voters. */
   void discardRemovedLog(ModelNode node, ModelNode leader) {
     LeaderState state = leader.leaderState;
@@ -433,6 +480,9 @@ final class ProtocolModel {
               ? exclusion.toBuilder().clearLeaseNanos().build()
               : exclusion);
     }
+    if (mutant != Mutant.OUTAGE_STARTS_WITH_RUN) {
+      reply.putAllSilenceNanos(callee.exclusionPolicy.measureSilences(time));
+    }
     reply.setLeader(reply.getLeader() || mutant == Mutant.NO_LEADER_REPLY);
     boolean isEarly = nodes.stream().anyMatch(candidate -> candidate.votes.contains(caller.peer));
     caller.delayedReplies.put(callee.peer, new ModelNode.Reply(reply.build(), time, isEarly));
@@ -469,10 +519,15 @@ final class ProtocolModel {
     hasAwaitedForgottenVoter |= own.getForgottenVoterIdsCount() > 0;
     List<StatusReport> reports = List.copyOf(node.reports.values());
     List<NodeStatus> replies = reports.stream().map(StatusReport::status).toList();
-    if ((mutant == Mutant.STALE_REPLIES
-            || RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports))
-        && RecoveryPolicy.decideRecovery(own, replies, node.earlyReporters.isEmpty(), HISTORY)
-            instanceof RecoveryPolicy.Decision.Proceed(RecoveryTerms terms)) {
+    if (mutant != Mutant.STALE_REPLIES
+        && !RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports)) {
+      return;
+    }
+    RecoveryPolicy.Decision decision =
+        RecoveryPolicy.decideRecovery(own, replies, node.earlyReporters.isEmpty(), HISTORY);
+    if (decision instanceof RecoveryPolicy.Decision.CreateCluster) {
+      node.setLog(createdLog);
+    } else if (decision instanceof RecoveryPolicy.Decision.Proceed(RecoveryTerms terms)) {
       node.saveKnowledge();
       if (node.gate.getTerms() == null) {
         if (mutant != Mutant.NO_INHERITANCE) {
@@ -503,7 +558,7 @@ final class ProtocolModel {
     }
   }
 
-  private boolean isExcluded(ModelNode first, ModelNode second) {
+  boolean isExcluded(ModelNode first, ModelNode second) {
     return mutant != Mutant.UNENFORCED_EXCLUSION
         && (first.gate.isExcluded(second.peer.nodeId())
             || second.gate.isExcluded(first.peer.nodeId()));
@@ -514,7 +569,7 @@ final class ProtocolModel {
   }
 
   private static void trustDisk(ModelNode node) {
-    node.gate.offerTerms(new RecoveryTerms(0, Protos.EMPTY_LOG, true));
+    node.gate.offerTerms(new RecoveryTerms(0, Protos.EMPTY_LOG));
     node.gate.checkCaughtUp(node.log.position);
   }
 

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.log.voter.ProtocolModel.Assumption;
 import com.cireda.ledger.log.voter.ProtocolModel.Mutant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The system property {@code modelSeedCount} selects a longer run. */
 class ProtocolModelTest {
@@ -138,6 +140,35 @@ class ProtocolModelTest {
         RESTART B; POLL B AA; DECIDE B; APPEND A; REPLICATE A B; COMMIT A;
         ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
         START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    CATCHING_UP_VOTER_ELECTS_SHORT_LOG(
+        Mutant.VOTE_BELOW_TARGET,
+        3,
+        3,
+        Assumption.A2,
+        """
+        APPEND A; REPLICATE A B; COMMIT A; ROLL_BACK B; POLL B ACAC; DECIDE B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    EMPTY_VOTERS_WITH_A_RECORD_CREATE_A_LOG(
+        Mutant.CREATION_IGNORES_RECORD,
+        3,
+        3,
+        Assumption.A2,
+        """
+        SAVE_VOTERS C; WIPE_VOTERS A;
+        POLL A BCBC; DECIDE A; POLL B ACAC; DECIDE B; DECIDE B; DECIDE A; CHECK_CAUGHT_UP A;
+        START_ELECTION A; REQUEST_VOTE A B; BECOME_LEADER A; REPLICATE A B; COMMIT A
+        """),
+    EMPTY_VOTERS_CREATE_A_LOG_BEFORE_A_NON_VOTER_REPLIES(
+        Mutant.CREATION_IGNORES_NON_VOTERS,
+        4,
+        3,
+        Assumption.WHOLE_VOLUME,
+        """
+        POLL D A; SAVE_VOTERS D; WIPE_VOTERS A;
+        POLL A BCBC; DECIDE A; POLL B ACAC; DECIDE B; DECIDE B; DECIDE A; CHECK_CAUGHT_UP A;
+        START_ELECTION A; REQUEST_VOTE A B; BECOME_LEADER A; REPLICATE A B; COMMIT A
         """),
     OLD_DISKS_JOIN_REPLACED_VOTER(
         Mutant.NO_VOTER_RECORD,
@@ -307,6 +338,48 @@ class ProtocolModelTest {
                 .mapToObj(seed -> runPowerCuts(nodeCount, voterCount, Mutant.NONE, rollsBack, seed))
                 .anyMatch(ProtocolModel::hasAwaitedForgottenVoter))
         .isEqualTo(rollsBack);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void runningMajorityCommitsAfterEachToleratedSequence(int voterCount) {
+    assertThat(findLivenessFailure(voterCount, Mutant.NONE)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void votersCommitAfterAnyFaultsOnceAllHaveReturned(int voterCount) {
+    assertThat(
+            LongStream.range(0, SEED_COUNT)
+                .mapToObj(seed ->
+                    createLivenessSchedule(voterCount, Mutant.NONE, seed)
+                        .findFailureAfterAllVotersReturn(12))
+                .flatMap(Optional::stream)
+                .findFirst())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, NO_VOTE_DURING_CATCH_UP",
+    "5, NO_VOTE_DURING_CATCH_UP",
+    "3, OUTAGE_STARTS_WITH_RUN"
+  })
+  void toleratedSequencesFindEachLivenessMutant(int voterCount, Mutant mutant) {
+    assertThat(findLivenessFailure(voterCount, mutant)).isPresent();
+  }
+
+  private static Optional<List<String>> findLivenessFailure(int voterCount, Mutant mutant) {
+    return LongStream.range(0, SEED_COUNT / 4)
+        .mapToObj(seed ->
+            createLivenessSchedule(voterCount, mutant, seed).findFailureInToleratedSequences(20))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private static LivenessSchedule createLivenessSchedule(int voterCount, Mutant mutant, long seed) {
+    return new LivenessSchedule(
+        new ProtocolModel(voterCount, voterCount, Assumption.A2, mutant), seed);
   }
 
   private static ProtocolModel runPowerCuts(

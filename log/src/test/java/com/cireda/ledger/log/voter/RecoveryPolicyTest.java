@@ -27,13 +27,13 @@ class RecoveryPolicyTest {
     assertThat(decideRecovery(3, true, createLeader(1)))
         .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
     assertThat(decideRecovery(3, true, createLeader(1), createRecovered(2).setTerm(6)))
-        .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(6, LONG_LOG, false)));
+        .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(6, LONG_LOG)));
   }
 
   @Test
   void oneOfFiveNeedsThreeRecoveredVotersIncludingTheCurrentLeader() {
     assertThat(decideRecovery(5, true, createLeader(1), createRecovered(2), createRecovered(3)))
-        .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(4, LONG_LOG, false)));
+        .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(4, LONG_LOG)));
     assertThat(
             List.of(
                 decideRecovery(5, true, createLeader(1), createRecovered(2)),
@@ -54,7 +54,7 @@ class RecoveryPolicyTest {
                 false,
                 createRecovering(1).setLastEntry(LONG_LOG).setTerm(4),
                 createRecovering(2)))
-        .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(4, LONG_LOG, true)));
+        .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(4, LONG_LOG)));
     assertThat(
             decideRecovery(3, true, createRecovering(1), createRecovering(2).setAvailable(false)))
         .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
