@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.google.common.collect.Maps;
@@ -170,6 +171,14 @@ public final class Proposal {
 
   boolean changesMembers() {
     return catalogChange != null && catalogChange.getMembersCount() > 0;
+  }
+
+  /** Returns the holders whose facts the entry's merges, splits and links import. */
+  public Stream<String> streamImportHolders() {
+    return streamSlices()
+        .flatMap(slice -> slice.getMemberUpdatesList().stream())
+        .flatMap(update -> update.getImportsList().stream())
+        .map(MemberUpdate.Import::getHolder);
   }
 
   Stream<Slice.Builder> streamSlices() {

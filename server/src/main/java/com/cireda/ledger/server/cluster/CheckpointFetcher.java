@@ -4,6 +4,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.CheckpointSource;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartialCopy;
 import com.cireda.ledger.server.replica.Replica;
@@ -49,6 +50,7 @@ public final class CheckpointFetcher implements CheckpointSource {
   private final PeerTransport transport;
   private final Reports reports;
   private final BackgroundBudget budget;
+  private final DiskReserve disks;
   private final CopyPacer pacer;
 
   public CheckpointFetcher(
@@ -57,7 +59,9 @@ public final class CheckpointFetcher implements CheckpointSource {
       LocalReplicas replicas,
       PeerTransport transport,
       Reports reports,
-      BackgroundBudget budget) {
+      BackgroundBudget budget,
+      DiskReserve disks) {
+    this.disks = disks;
     this.config = config;
     this.log = log;
     this.replicas = replicas;
@@ -92,7 +96,7 @@ public final class CheckpointFetcher implements CheckpointSource {
         return;
       } catch (IOException | StoreException e) {
         failures.add(source.id() + ": " + e.getMessage());
-        if (target.isDiskNearlyFull()) {
+        if (target.isDiskNearlyFull() || !disks.listProblems().isEmpty()) {
           partial.deleteFiles();
         }
       }
@@ -151,7 +155,8 @@ public final class CheckpointFetcher implements CheckpointSource {
             CheckpointListing::parseFrom);
     PartialCopy partial = target.getPartialCopy(storeId);
     Path directory = partial.prepareDirectory(source.id(), listing.getFileSizesMap());
-    var chunks = new ChunkPipeline(source, listing.getCheckpointId());
+    var chunks =
+        new ChunkPipeline(source, listing.getCheckpointId(), disks.createCopyGuard(directory));
     var sizesByPath = new LinkedHashMap<Path, Long>();
     for (Map.Entry<String, Long> file : listing.getFileSizesMap().entrySet()) {
       Path path = directory.resolve(Path.of(file.getKey()).getFileName());
@@ -159,13 +164,18 @@ public final class CheckpointFetcher implements CheckpointSource {
       chunks.addRange(file.getKey(), Files.exists(path) ? Files.size(path) : 0, file.getValue());
     }
     long byteCount = 0;
-    for (Map.Entry<Path, Long> file : sizesByPath.entrySet()) {
-      byteCount += downloadFile(source, chunks, file.getValue(), file.getKey());
+    try {
+      for (Map.Entry<Path, Long> file : sizesByPath.entrySet()) {
+        byteCount += downloadFile(source, chunks, file.getValue(), file.getKey());
+      }
+    } finally {
+      // If this is lost, the source closes the checkpoint after its idle timeout.
+      var _ =
+          transport.sendRequest(
+              source,
+              PeerRequest.newBuilder().setCloseCheckpointId(listing.getCheckpointId()),
+              reply -> reply);
     }
-    transport.callBulk(
-        source,
-        PeerRequest.newBuilder().setCloseCheckpointId(listing.getCheckpointId()),
-        reply -> reply);
     try {
       target.installStore(storeId, directory);
     } finally {
@@ -209,19 +219,24 @@ public final class CheckpointFetcher implements CheckpointSource {
     private final ChunkRequest.Builder request;
     private final Queue<ChunkRequest> unsent = new ArrayDeque<>();
     private final Queue<CompletableFuture<byte[]>> inFlight = new ArrayDeque<>();
+    private final DiskReserve.CopyGuard guard;
+    private long missingBytes;
 
-    ChunkPipeline(NodeAddress source, String checkpointId) {
+    ChunkPipeline(NodeAddress source, String checkpointId, DiskReserve.CopyGuard guard) {
+      this.guard = guard;
       this.source = source;
       request = ChunkRequest.newBuilder().setCheckpointId(checkpointId);
     }
 
     void addRange(String fileName, long startOffset, long endOffset) {
+      missingBytes += endOffset - startOffset;
       for (long offset = startOffset; offset < endOffset; offset += CheckpointServer.CHUNK_BYTES) {
         unsent.add(request.setFileName(fileName).setOffset(offset).build());
       }
     }
 
     byte[] receiveChunk() throws IOException, InterruptedException {
+      guard.requireSpace(missingBytes);
       // Twice the bandwidth-delay product, at the rate that the load allows now.
       long chunkNanos =
           budget.scaleDuration(
@@ -238,7 +253,9 @@ public final class CheckpointFetcher implements CheckpointSource {
                 source, PeerRequest.newBuilder().setReadChunk(unsent.remove()), reply -> reply));
       }
       try {
-        return inFlight.remove().get();
+        byte[] chunk = inFlight.remove().get();
+        missingBytes -= chunk.length;
+        return chunk;
       } catch (ExecutionException e) {
         throw new IOException(String.valueOf(e.getCause()), e);
       }

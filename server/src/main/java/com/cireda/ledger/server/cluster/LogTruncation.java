@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.log.LogStatus;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.Topology;
@@ -29,6 +30,9 @@ public final class LogTruncation {
   /** Beyond this, a log that cannot be truncated takes no more requests. */
   static final long FULL_ENTRY_COUNT = 3 * MAX_ENTRY_COUNT;
 
+  /** Nor does it with less free space. A voter needs half of this to start, and so to truncate. */
+  static final long FULL_DISK_FREE_BYTES = 128 << 20;
+
   private LogTruncation() {}
 
   /** Whether a partition has too few open replicas for any entry to be discarded. */
@@ -52,6 +56,21 @@ public final class LogTruncation {
   /** One of two suffices, or the log would grow without bound while the other is down. */
   private static int countRequiredReplicas(Placement placement) {
     return placement.replicas().size() == 2 ? 1 : placement.countMajority();
+  }
+
+  /**
+   * Returns the {@code usedBytes} that decide what is kept for replicas. With less than the reserve
+   * in {@code freeBytes}, the log counts as over {@code budgetBytes}.
+   */
+  public static long raiseUsageForReplicas(long usedBytes, long budgetBytes, long freeBytes) {
+    return Math.max(
+        raiseUsageForArchive(usedBytes, freeBytes),
+        freeBytes < DiskReserve.RESERVED_BYTES ? budgetBytes + 1 : 0);
+  }
+
+  /** The archive and a backup keep their entries until syncs have used half of the reserve. */
+  public static long raiseUsageForArchive(long usedBytes, long freeBytes) {
+    return freeBytes < DiskReserve.RESERVED_BYTES / 2 ? Long.MAX_VALUE : usedBytes;
   }
 
   /** Returns how much of {@code budgetBytes} the log uses, by its size or its entry count. */

@@ -110,7 +110,7 @@ public final class LogWriter {
   /** As {@link com.cireda.ledger.core.service.Cluster#commitBarrier}. */
   public Position commitBarrier() {
     try {
-      return awaitCommit(log.submitBarrier()).position();
+      return awaitCommit(replicas.submitAfterApplied(log::submitBarrier)).position();
     } catch (LedgerException e) {
       // A barrier has no effect, so its outcome does not matter.
       throw new LedgerException(Code.UNAVAILABLE, String.valueOf(e.getMessage()));
@@ -138,7 +138,7 @@ public final class LogWriter {
 
   private CompletableFuture<Receipt> submitEntry(LogEntry entry) {
     try {
-      return log.submit(entry);
+      return replicas.submitAfterApplied(() -> log.submit(entry));
     } catch (IllegalArgumentException e) {
       throw new LedgerException(
           Code.REQUEST_TOO_LARGE,

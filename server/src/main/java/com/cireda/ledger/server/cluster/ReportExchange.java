@@ -56,7 +56,7 @@ public final class ReportExchange implements AutoCloseable {
     // A node that was paused or partitioned must not conclude that the others are dead.
     long nowNanos = System.nanoTime();
     if (!replicas.isReceivingEntries() || nowNanos - lastPassNanos > MAX_PASS_INTERVAL.toNanos()) {
-      reports.restartTimeouts();
+      reports.discountSilenceSince(lastPassNanos);
     }
     lastPassNanos = nowNanos;
     List<Member> members = replicas.getTopology().members();
@@ -65,15 +65,24 @@ public final class ReportExchange implements AutoCloseable {
     var knownIds = new HashSet<>(Set.of(nodeId));
     members.stream().map(Member::id).filter(knownIds::add).forEach(this::collectReport);
     reports.retainNodes(knownIds);
+    // Only a leader with a current catalog moves replicas and votes.
+    log.getMonitor().setAvoidsLeadership(!replicas.isCaughtUp());
     if (replicas.isCaughtUp() && replicas.isReceivingEntries() && !members.isEmpty()) {
       knownIds.removeIf(reports::isDead);
       log.getMonitor().setLiveNodes(knownIds);
     }
   }
 
-  /** Returns whether the log is full. No node is ready then, and ticks would exhaust the heap. */
-  public boolean suspendTicksIfFull(LogStatus status, boolean lacksReplicas) {
-    boolean isFull = lacksReplicas && LogTruncation.countEntries(status) > fullEntryCount;
+  /**
+   * Returns whether the log is full. No node is ready then, and ticks would exhaust the heap or the
+   * disk.
+   */
+  public boolean suspendTicksIfFull(LogStatus status, boolean lacksReplicas, long freeLogBytes) {
+    long entryCount = LogTruncation.countEntries(status);
+    boolean isFull =
+        lacksReplicas
+            && (entryCount > fullEntryCount
+                || (entryCount > 0 && freeLogBytes < LogTruncation.FULL_DISK_FREE_BYTES));
     log.setTicksSuspended(isFull);
     return isFull;
   }
@@ -121,8 +130,10 @@ public final class ReportExchange implements AutoCloseable {
 
   /** Returns for how long the catalog has been short of an index that was already committed. */
   public long measureDispatchLagNanos() {
-    if (replicas.getPosition().index() >= sampledIndex) {
-      sampledIndex = log.getStatus().committedIndex();
+    long committedIndex = log.getStatus().committedIndex();
+    // The committed index falls after a vouch for a shorter log.
+    if (replicas.getPosition().index() >= sampledIndex || committedIndex < sampledIndex) {
+      sampledIndex = committedIndex;
       sampledNanos = System.nanoTime();
     }
     return System.nanoTime() - sampledNanos;

@@ -20,6 +20,9 @@ public final class Reports implements Liveness {
   /** Above the time that an election, or the suspension of a member, takes. */
   private static final Duration MIN_HALT_DURATION = Duration.ofSeconds(3);
 
+  /** Above the time that a reconnection takes. */
+  private static final Duration MIN_DEAD_NODE_SILENCE = Duration.ofSeconds(5);
+
   /** Above the time that a restart takes. */
   private static final Duration URGENT_DEAD_NODE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -27,8 +30,10 @@ public final class Reports implements Liveness {
    * What is known of one node.
    *
    * @param silentSinceNanos when the report arrived, or when this node last could not have had one
+   * @param earlierSilenceNanos for how long this node had missed the report before that time
    */
-  private record Contact(NodeReport report, boolean connected, long silentSinceNanos) {}
+  private record Contact(
+      NodeReport report, boolean connected, long silentSinceNanos, long earlierSilenceNanos) {}
 
   private record ReplicaId(String nodeId, int partition) {}
 
@@ -53,7 +58,7 @@ public final class Reports implements Liveness {
     if (newCount > 0 && newCount != getLast(report.getNodeId()).getDivergenceCount()) {
       divergenceCount.incrementAndGet();
     }
-    contacts.put(report.getNodeId(), new Contact(report, true, nanoClock.getAsLong()));
+    contacts.put(report.getNodeId(), new Contact(report, true, nanoClock.getAsLong(), 0));
   }
 
   /** Returns how many reports have told of a replica that newly came into dispute. */
@@ -124,14 +129,19 @@ public final class Reports implements Liveness {
         nodeId,
         (_, last) ->
             last == null
-                ? new Contact(NodeReport.getDefaultInstance(), false, nanoClock.getAsLong())
-                : new Contact(last.report(), false, last.silentSinceNanos()));
+                ? new Contact(NodeReport.getDefaultInstance(), false, nanoClock.getAsLong(), 0)
+                : new Contact(
+                    last.report(), false, last.silentSinceNanos(), last.earlierSilenceNanos()));
   }
 
-  /** Restarts every dead-node timeout, after a time in which this node was the silent one. */
-  void restartTimeouts() {
-    contacts.replaceAll(
-        (_, last) -> new Contact(last.report(), isCurrent(last), nanoClock.getAsLong()));
+  /** Omits from every dead-node timeout a time in which this node was the silent one. */
+  void discountSilenceSince(long startNanos) {
+    contacts.replaceAll((_, last) ->
+        new Contact(
+            last.report(),
+            isCurrent(last),
+            nanoClock.getAsLong(),
+            last.earlierSilenceNanos() + Math.max(0, startNanos - last.silentSinceNanos())));
   }
 
   void retainNodes(Set<String> nodeIds) {
@@ -178,7 +188,13 @@ public final class Reports implements Liveness {
   @Override
   public boolean isDead(String nodeId) {
     Contact contact = contacts.get(nodeId);
-    long silenceNanos = contact == null ? 0 : getSilenceNanos(contact);
+    // A node that has returned during this one's pause needs time to report.
+    if (contact == null
+        || getSilenceNanos(contact)
+            < Math.min(MIN_DEAD_NODE_SILENCE.toNanos(), deadNodeTimeout.toNanos())) {
+      return false;
+    }
+    long silenceNanos = contact.earlierSilenceNanos() + getSilenceNanos(contact);
     return silenceNanos > deadNodeTimeout.toNanos()
         || (isRepairUrgent && silenceNanos > URGENT_DEAD_NODE_TIMEOUT.toNanos());
   }
@@ -186,6 +202,12 @@ public final class Reports implements Liveness {
   @Override
   public boolean isServing(String nodeId, int storeId) {
     return getStore(nodeId, storeId).getServing();
+  }
+
+  @Override
+  public boolean lacksStorage(String nodeId) {
+    NodeReport report = findCurrent(nodeId);
+    return report != null && report.getLacksStorage();
   }
 
   private boolean isCurrent(Contact contact) {

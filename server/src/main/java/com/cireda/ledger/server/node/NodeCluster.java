@@ -6,8 +6,10 @@ import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.ReadRouter;
 import com.cireda.ledger.server.gateway.admission.WorkingMemory;
@@ -54,8 +56,26 @@ public final class NodeCluster implements Cluster {
 
   @Override
   public Commit submitProposal(Proposal proposal) {
+    requireImportSources(proposal);
     return CommitScope.trackSubmission(
         () -> LogWriter.awaitCommit(bulkExecutor.runTask(() -> writer.submitProposal(proposal))));
+  }
+
+  /**
+   * A partition halts until its import's source answers. Reports show the loss of that source only
+   * after seconds, so it is read once now.
+   */
+  private void requireImportSources(Proposal proposal) {
+    List<Read.Get> reads =
+        proposal
+            .streamImportHolders()
+            .map(holder -> getCatalog().getPartition(holder))
+            .distinct()
+            .map(partition -> new Read.Get(partition, Table.AUDIT, Keys.FIRST))
+            .toList();
+    if (!reads.isEmpty()) {
+      var _ = router.readRows(proposal.getReadIndex(), reads);
+    }
   }
 
   @Override

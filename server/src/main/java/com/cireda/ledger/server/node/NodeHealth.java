@@ -48,6 +48,9 @@ final class NodeHealth {
   /** Three idle ticks. */
   private static final Duration CUT_OFF_SILENCE = Duration.ofMillis(300);
 
+  /** Above the time in which polls find a new leader whose entries have arrived. */
+  private static final Duration LEADER_POLL_TIMEOUT = Duration.ofMillis(500);
+
   private static final String STATUS_HINT = "This node is not ready; GET /v1/status says why";
 
   private final String nodeId;
@@ -62,6 +65,8 @@ final class NodeHealth {
   private volatile boolean started;
   private volatile boolean ready;
   private volatile boolean checksTokens;
+  private volatile boolean lacksLeader;
+  private long leaderExpectedNanos = System.nanoTime();
   private volatile boolean savesActionsOnly;
   private volatile String refusalDetail = STATUS_HINT;
 
@@ -125,11 +130,13 @@ final class NodeHealth {
 
   void updateReadiness(long dispatchLagNanos) {
     boolean wasReady = ready;
+    updateLeaderContact();
     checksTokens =
         dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
             && replicas.isCatalogServing()
             && replicas.isReceivingEntries()
             && !isCutOff()
+            && !lacksLeader
             && SecretAgreement.isInForce(secretFingerprint, replicas.getTopology(), reports);
     ready = acceptsOperations() && listClusterWaitReasons().isEmpty();
     // A ready node gives a tablet its verdicts and packages too, so it must not be sent here.
@@ -152,6 +159,20 @@ final class NodeHealth {
     if (ready != wasReady) {
       LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
     }
+  }
+
+  /** Whether the log advances under a leader that this node cannot reach, so cannot submit to. */
+  boolean lacksLeader() {
+    return lacksLeader;
+  }
+
+  private void updateLeaderContact() {
+    boolean hasLeader = log.getStatus().leaderId() != null;
+    boolean isElection = !lacksLeader && !replicas.hasReceivedEntryWithin(CUT_OFF_SILENCE);
+    if (hasLeader || isElection) {
+      leaderExpectedNanos = System.nanoTime();
+    }
+    lacksLeader = System.nanoTime() - leaderExpectedNanos > LEADER_POLL_TIMEOUT.toNanos();
   }
 
   private List<String> listClusterWaitReasons() {
@@ -203,7 +224,8 @@ final class NodeHealth {
                 .toList()),
         preferredLeaderZone,
         topology.suspensions(),
-        logStatus.voterRecordFailure());
+        logStatus.voterRecordFailure(),
+        topology.listSingleZonePartitions());
   }
 
   /** Without a catalog, this node knows only the voters. */
@@ -227,7 +249,7 @@ final class NodeHealth {
     if (!replicas.isReceivingEntries() || isCutOff()) {
       problems.add("entries from the log");
     }
-    if (started && !ready && problems.isEmpty()) {
+    if (started && !ready && !lacksLeader && problems.isEmpty()) {
       problems.add("this node to catch up with the log");
     }
     for (NodeStatus.Member member : members) {

@@ -40,6 +40,7 @@ import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
@@ -89,6 +90,7 @@ final class NodeServices implements NodeRuntime {
   private final Cluster cluster;
   private final Membership membership;
   private final ReplicaSupervisor supervisor;
+  private final DiskReserve disks;
   private final StorageMaintenance storage;
   private final Scrubber scrubber;
   private final DigestAudit audit;
@@ -150,10 +152,11 @@ final class NodeServices implements NodeRuntime {
             backgroundThreads,
             new SyncRowPublisher(nodeId, syncRows, replicas, transport),
             new ImportFetcher(router::readRows, router::readLargeRows));
-    var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget);
+    disks = new DiskReserve(data.getStoresPath(), data.getLogPath());
+    var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget, disks);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
-    storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
+    storage = new StorageMaintenance(replicas, disks, (long) config.flushIntervalMiB() << 20);
     scrubber =
         new Scrubber(
             () -> DigestAudit.listScrubTargets(nodeId, replicas),
@@ -270,10 +273,15 @@ final class NodeServices implements NodeRuntime {
     reports.trackServers(replicas.getTopology());
     LogStatus logStatus = log.getStatus();
     boolean lacksReplicas = LogTruncation.lacksReplicas(replicas.getTopology(), reports);
+    long freeLogBytes = disks.measureFreeLogBytes();
     reports.setRepairUrgent(
         lacksReplicas
-            && LogTruncation.measureUsedBytes(logStatus, logBudgetBytes) > logBudgetBytes);
-    boolean isLogFull = exchange.suspendTicksIfFull(logStatus, lacksReplicas);
+            && LogTruncation.raiseUsageForReplicas(
+                    LogTruncation.measureUsedBytes(logStatus, logBudgetBytes),
+                    logBudgetBytes,
+                    freeLogBytes)
+                > logBudgetBytes);
+    boolean isLogFull = exchange.suspendTicksIfFull(logStatus, lacksReplicas, freeLogBytes);
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
@@ -284,6 +292,8 @@ final class NodeServices implements NodeRuntime {
             .setSecretFingerprint(secretFingerprint)
             .putAllEvaluationFailures(supervisor.getEvaluationFailures())
             .setLogFull(isLogFull)
+            .setLacksLeader(health.lacksLeader())
+            .setLacksStorage(!storage.listProblems().isEmpty() || supervisor.hasFailedCatalog())
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setPreparedRulesIndex(rulePreparation.getPreparedIndex())
             .setDivergenceCount(audit.getDivergenceCount())
@@ -350,16 +360,27 @@ final class NodeServices implements NodeRuntime {
   }
 
   private void truncateLog() {
+    long freeBytes = disks.measureFreeLogBytes();
+    long usedBytes = LogTruncation.measureUsedBytes(log.getStatus(), logBudgetBytes);
+    long replicaUsageBytes =
+        LogTruncation.raiseUsageForReplicas(usedBytes, logBudgetBytes, freeBytes);
     if (replicas.isCaughtUp()) {
-      long usedBytes = LogTruncation.measureUsedBytes(log.getStatus(), logBudgetBytes);
       long index =
           LogTruncation.findTruncationIndex(
               replicas.getTopology(),
               log.getStatus().voters().stream().map(Peer::nodeId).toList(),
               reports,
-              usedBytes,
+              replicaUsageBytes,
               logBudgetBytes);
-      log.truncateThrough(archive.limitTruncationIndex(index, usedBytes, logBudgetBytes));
+      log.truncateThrough(
+          archive.limitTruncationIndex(
+              index, LogTruncation.raiseUsageForArchive(usedBytes, freeBytes), logBudgetBytes));
+    } else {
+      // Without a catalog this node cannot decide, and its log would grow without bound.
+      log.truncateThrough(
+          replicaUsageBytes > logBudgetBytes
+              ? log.getMonitor().getLeaderFirstRetainedIndex() - 1
+              : 0);
     }
   }
 

@@ -155,7 +155,7 @@ public final class RecomputeDriver {
   /** A partition's driver is one of its replicas that keep up, chosen so as to spread the work. */
   private Map<Integer, PartitionReplica> findDrivenReplicas() {
     List<List<String>> rankings = replicas.getTopology().rankReplicas();
-    // A node with a replaced secret can commit nothing.
+    // A node with a replaced secret, or without a route to the leader, can commit nothing.
     List<Long> replacedSecrets = replicas.getTopology().replacedFingerprints();
     var driven = new HashMap<Integer, PartitionReplica>();
     for (PartitionReplica replica : replicas.listPartitions()) {
@@ -165,6 +165,7 @@ public final class RecomputeDriver {
               .filter(id ->
                   reports.isServing(id, partition) && !budget.isStraggler(reports.getLast(id)))
               .filter(id -> !replacedSecrets.contains(reports.getLast(id).getSecretFingerprint()))
+              .filter(id -> !reports.getLast(id).getLacksLeader())
               .findFirst();
       if (replica.isServing() && driverId.equals(Optional.of(nodeId))) {
         driven.put(partition, replica);

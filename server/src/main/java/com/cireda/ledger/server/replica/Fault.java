@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.core.partition.MemberException;
+import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
@@ -62,7 +63,8 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
             case FOREIGN_HISTORY -> RecoveryAction.SET_ASIDE;
             case INCOMPATIBLE -> RecoveryAction.HALT;
           };
-      case IOException _, OutOfMemoryError _ -> RecoveryAction.REOPEN;
+      // Opening a store checks its last entry, and sets it aside if the log has lost that.
+      case IOException _, OutOfMemoryError _, LogForkedException _ -> RecoveryAction.REOPEN;
       // A truncated log, or an exception in apply, which a damaged value can cause.
       default -> RecoveryAction.COPY;
     };
@@ -71,7 +73,11 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
   /** Omits the message of an exception in apply, which could quote patient data. */
   private static String describeCause(Throwable cause) {
     return switch (cause) {
-      case StoreException _, ReplicaException _, LogTruncatedException _, IOException _ ->
+      case StoreException _,
+          ReplicaException _,
+          LogTruncatedException _,
+          LogForkedException _,
+          IOException _ ->
           String.valueOf(cause.getMessage());
       default -> {
         StackTraceElement[] frames = cause.getStackTrace();

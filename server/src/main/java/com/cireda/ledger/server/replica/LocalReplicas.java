@@ -2,11 +2,15 @@ package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.log.LogForkedException;
+import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.server.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's open replicas. {@link ReplicaSupervisor} changes them; any thread may look. */
@@ -62,6 +66,26 @@ public final class LocalReplicas {
     }
     throw new LedgerException(
         LedgerException.Code.UNAVAILABLE, "this node has not reached index " + index);
+  }
+
+  /**
+   * Submits an entry. If it commits at an index that this node had applied before, the log has lost
+   * entries: the replicas stop, and the result fails, since they would answer for that index.
+   */
+  public CompletableFuture<Receipt> submitAfterApplied(
+      Supplier<CompletableFuture<Receipt>> submission) {
+    ApplyLoop current = applyLoop;
+    long appliedIndex = current == null ? 0 : current.getRouter().getPosition().index();
+    return submission
+        .get()
+        .thenApply(receipt -> {
+          if (current != null && receipt.index() <= appliedIndex) {
+            var fork = new LogForkedException(appliedIndex);
+            current.getCatalog().fail(fork);
+            throw fork;
+          }
+          return receipt;
+        });
   }
 
   /** Returns the latest topology that this process has seen. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.core.Position;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
@@ -11,7 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the entries of one tail to a catalog, if there is one, and then to a router. */
@@ -32,23 +33,28 @@ final class LogFollower implements AutoCloseable {
       @Nullable CatalogReplica catalog,
       SliceRouter router,
       String responderId) {
-    this(firstIndex -> log.openTail(firstIndex, partitions), catalog, router, responderId);
+    this(
+        last -> log.openTail(last.index() + 1, last.systemTime(), partitions),
+        catalog,
+        router,
+        responderId);
   }
 
-  /** {@code openTail} may return a tail that starts before the requested index. */
+  /** {@code openTail} gets the last applied position, and may return a tail that starts earlier. */
   LogFollower(
-      LongFunction<LogTail> openTail,
+      Function<Position, LogTail> openTail,
       @Nullable CatalogReplica catalog,
       SliceRouter router,
       String responderId) {
     this.responderId = responderId;
     this.catalog = catalog;
     this.router = router;
-    index =
-        Math.min(
-            router.getPosition().index(),
-            catalog == null ? Long.MAX_VALUE : catalog.getProgress().index());
-    tail = openTail.apply(index + 1);
+    Position last =
+        catalog != null && catalog.getProgress().index() < router.getPosition().index()
+            ? catalog.getProgress()
+            : router.getPosition();
+    index = last.index();
+    tail = openTail.apply(last);
   }
 
   /** Returns the index of the last entry that was passed on. */

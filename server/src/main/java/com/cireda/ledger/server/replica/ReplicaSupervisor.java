@@ -221,11 +221,21 @@ public final class ReplicaSupervisor implements AutoCloseable {
     closeReplica(applyLoop.getCatalog());
   }
 
-  /** Whether every replica of this node serves, apart from those that fail persistently. */
+  /**
+   * Whether every replica of this node serves, apart from those that fail persistently. A partition
+   * that it is only receiving has its replicas on other nodes.
+   */
   public boolean hasStartedReplicas() {
+    Topology topology = replicas.getTopology();
     return replicas.isCatalogServing()
-        && listUnservedPartitions().stream()
+        && listUnservedPartitions(topology).stream()
+            .filter(id -> topology.getPlacement(id).replicas().contains(nodeId))
             .allMatch(id -> recovery.hasPersistentFault(id) || isDisputed(id));
+  }
+
+  /** Whether the catalog has failed so often that no partition is expected to open soon. */
+  public boolean hasFailedCatalog() {
+    return recovery.hasPersistentFault(Replica.CATALOG_ID);
   }
 
   /** Whether a store is being copied from another node. */
@@ -264,7 +274,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     if (!replicas.isCatalogServing()) {
       return List.of("the catalog waits for " + describeWait(Replica.CATALOG_ID));
     }
-    return listUnservedPartitions().stream()
+    return listUnservedPartitions(replicas.getTopology()).stream()
         .collect(groupingBy(this::describeWait, TreeMap::new, toList()))
         .entrySet()
         .stream()
@@ -272,8 +282,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         .toList();
   }
 
-  private List<Integer> listUnservedPartitions() {
-    return replicas.getTopology().findPartitions(nodeId).stream()
+  private List<Integer> listUnservedPartitions(Topology topology) {
+    return topology.findPartitions(nodeId).stream()
         .filter(partition -> {
           PartitionReplica replica = replicas.findPartition(partition);
           return replica == null || !replica.isServing();

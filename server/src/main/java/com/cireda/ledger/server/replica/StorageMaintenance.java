@@ -1,25 +1,22 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.store.StoreException;
-import java.io.IOException;
 import java.util.List;
 
 /** Flushes replicas as the log grows, and watches compaction backlog and free disk space. */
 public final class StorageMaintenance {
-  /** Below this, bulk requests are refused so that the remaining space goes to syncs. */
-  static final long MIN_FREE_BYTES = 512 << 20;
 
   private final LocalReplicas replicas;
-  private final StoreDirectory directory;
+  private final DiskReserve disks;
   private final FlushClock flushClock;
   private final FlushSchedule<Replica> flushSchedule;
   private volatile double compactionDebt;
   private volatile boolean diskNearlyFull;
+  private volatile List<String> problems = List.of();
 
-  public StorageMaintenance(
-      LocalReplicas replicas, StoreDirectory directory, long flushIntervalBytes) {
+  public StorageMaintenance(LocalReplicas replicas, DiskReserve disks, long flushIntervalBytes) {
     this.replicas = replicas;
-    this.directory = directory;
+    this.disks = disks;
     flushSchedule = new FlushSchedule<>(flushIntervalBytes);
     flushClock = new FlushClock(flushIntervalBytes, System.nanoTime());
   }
@@ -38,8 +35,9 @@ public final class StorageMaintenance {
     }
   }
 
-  public void measurePressure() throws IOException {
-    diskNearlyFull = directory.isDiskNearlyFull();
+  public void measurePressure() {
+    diskNearlyFull = disks.isNearlyFull();
+    problems = disks.listProblems();
     compactionDebt =
         replicas.listReplicas().stream()
             .mapToDouble(replica -> replica.getStore().getCompactionDebt())
@@ -53,8 +51,6 @@ public final class StorageMaintenance {
   }
 
   public List<String> listProblems() {
-    return diskNearlyFull
-        ? List.of("disk space: less than " + (MIN_FREE_BYTES >> 20) + " MiB is free")
-        : List.of();
+    return problems;
   }
 }

@@ -132,7 +132,7 @@ public final class StoreDirectory {
   }
 
   private static boolean isDiskNearlyFull(Path root) throws IOException {
-    return Files.getFileStore(root).getUsableSpace() < StorageMaintenance.MIN_FREE_BYTES;
+    return Files.getFileStore(root).getUsableSpace() < DiskReserve.RESERVED_BYTES;
   }
 
   private Path getPath(int storeId) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.runtime;
 
 import com.cireda.ledger.core.catalog.Suspensions.Suspension;
+import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Zones;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkewMillis how far this node's clock and each reachable voter's are ahead of the
  *     majority's
  * @param voterRecordFailure why this node's record of the voters is out of date
+ * @param singleZonePartitions those that have yet to get a replica in a second zone
  */
 public record NodeStatus(
     String nodeId,
@@ -36,7 +38,8 @@ public record NodeStatus(
     List<ZoneStatus> zones,
     @Nullable String preferredLeaderZone,
     List<Suspension> suspensions,
-    @Nullable String voterRecordFailure) {
+    @Nullable String voterRecordFailure,
+    List<Integer> singleZonePartitions) {
   /** Starts the item of {@code waitingFor} that names the partitions which no node serves. */
   public static final String UNSERVED_PREFIX = "a serving replica of ";
 
@@ -53,6 +56,7 @@ public record NodeStatus(
             Optional.ofNullable(voterRecordFailure).stream(),
             listClockWarnings().stream(),
             findZoneWarning().stream(),
+            findPlacementWarning().stream(),
             findPreferenceWarning().stream(),
             streamSuspensionWarnings())
         .flatMap(warnings -> warnings)
@@ -68,6 +72,14 @@ public record NodeStatus(
         .map(
             "zone %s has a majority of the voters, so losing it can lose acknowledged writes; start the nodes of the other zones"
                 ::formatted);
+  }
+
+  private Optional<String> findPlacementWarning() {
+    return singleZonePartitions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "every replica of %s is in one zone, so losing that zone can lose acknowledged writes; wait until the replicas have moved"
+                .formatted(PartitionNames.formatRanges(singleZonePartitions)));
   }
 
   private Stream<String> streamSuspensionWarnings() {

@@ -9,4 +9,9 @@ public interface Liveness {
 
   /** Whether the node is reachable and its replica of {@code partition} answers queries. */
   boolean isServing(String nodeId, int partition);
+
+  /** Whether the node is reachable, but its disk is too full or has failed. */
+  default boolean lacksStorage(String nodeId) {
+    return false;
+  }
 }

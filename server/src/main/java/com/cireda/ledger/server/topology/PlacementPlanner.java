@@ -48,7 +48,7 @@ public final class PlacementPlanner {
     targets =
         topology.members().stream()
             .map(Member::id)
-            .filter(id -> isEligible(id) && liveness.isReachable(id))
+            .filter(id -> isEligible(id) && liveness.isReachable(id) && !liveness.lacksStorage(id))
             .toList();
     targetZoneCount = countZones(targets);
     int voterLoad = computeVoterLoad(topology);
@@ -104,6 +104,7 @@ public final class PlacementPlanner {
     var planner = new PlacementPlanner(topology, voterIds, liveness);
     planner.finishMoves();
     planner.startMoves(planner::planRepair);
+    planner.startMoves(planner::planSecondZone);
     planner.startMoves(planner::planImprovement);
     return topology.withPlacements(planner.placements);
   }
@@ -116,6 +117,8 @@ public final class PlacementPlanner {
         setPlacement(partition, Placement.of(placement.replicas()));
       } else if (incoming != null && liveness.isServing(incoming, partition)) {
         setPlacement(partition, Placement.of(placement.listFinalReplicas()));
+      } else if (incoming != null && liveness.lacksStorage(incoming)) {
+        setPlacement(partition, Placement.of(placement.replicas()));
       }
     }
   }
@@ -148,6 +151,13 @@ public final class PlacementPlanner {
       return Optional.empty();
     }
     return listMoves(replicas, outgoing).min(orderByBenefit()).filter(this::hasFreeCopySlot);
+  }
+
+  /** A partition in one zone is lost with that zone, so it gets the free copy slots first. */
+  private Optional<Placement> planSecondZone(int partition) {
+    return targetZoneCount > 1 && countZones(placements.get(partition).replicas()) == 1
+        ? planImprovement(partition)
+        : Optional.empty();
   }
 
   /** Moves a replica if that adds a zone, or keeps the zones and narrows a load difference. */

@@ -184,6 +184,17 @@ public record Topology(
     return members.stream().filter(member -> nodeIds.contains(member.id())).map(Member::zone);
   }
 
+  /** Returns the partitions whose replicas are all in one zone, although two are required. */
+  public List<Integer> listSingleZonePartitions() {
+    return requiresTwoZones()
+        ? IntStream.range(0, placements.size())
+            .filter(partition ->
+                listZones(placements.get(partition).replicas()).distinct().count() == 1)
+            .boxed()
+            .toList()
+        : List.of();
+  }
+
   public boolean hasMoves() {
     return placements.stream().anyMatch(placement -> placement.incoming() != null);
   }

@@ -52,7 +52,9 @@ public final class VoterPlanner {
         topology.members().stream()
             .filter(member ->
                 voterIds.contains(member.id())
-                    || (isActive(member) && reachableIds.contains(member.id())))
+                    || (isActive(member)
+                        && reachableIds.contains(member.id())
+                        && !liveness.lacksStorage(member.id())))
             .toList();
   }
 

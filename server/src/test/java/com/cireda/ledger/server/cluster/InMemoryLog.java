@@ -32,6 +32,11 @@ final class InMemoryLog {
     return new Receipt(entries.size(), entries.size() * ENTRY_INTERVAL_MICROS, true);
   }
 
+  /** Loses the entries after {@code index}. Tails do not notice, as if its clock were behind. */
+  synchronized void discardEntriesAfter(long index) {
+    entries.subList(Math.toIntExact(index), entries.size()).clear();
+  }
+
   synchronized long getLastIndex() {
     return entries.size();
   }
@@ -73,7 +78,7 @@ final class InMemoryLog {
     if (entries.size() < firstIndex) {
       TimeUnit.NANOSECONDS.timedWait(this, timeout.toNanos());
     }
-    return List.copyOf(entries.subList(firstIndex - 1, entries.size()));
+    return List.copyOf(entries.subList(Math.min(firstIndex - 1, entries.size()), entries.size()));
   }
 
   private final class Tail implements LogTail {

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a node concludes from the reports of three nodes that each store both partitions. */
 class ReportDecisionsTest {
@@ -283,9 +285,42 @@ class ReportDecisionsTest {
     nowNanos++;
     assertThat(reports.isDead("n2")).isTrue();
 
-    reports.restartTimeouts();
+    reports.discountSilenceSince(0);
     assertThat(reports.isDead("n2")).isFalse();
     assertThat(reports.isReachable("n2")).isFalse();
+    nowNanos += DEAD_NODE_TIMEOUT.toNanos();
+    assertThat(reports.isDead("n2")).isFalse();
+  }
+
+  @Test
+  void nodeBecomesDeadAlthoughThisNodePausesEveryMinute() {
+    reports.recordFailure("n2");
+
+    for (int minute = 0; minute < DEAD_NODE_TIMEOUT.toMinutes(); minute++) {
+      nowNanos += Duration.ofMinutes(1).toNanos();
+      long pauseStartNanos = nowNanos;
+      nowNanos += Duration.ofSeconds(2).toNanos();
+      reports.discountSilenceSince(pauseStartNanos);
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      assertThat(reports.isDead("n2")).isFalse();
+    }
+    nowNanos += Duration.ofSeconds(10).toNanos();
+
+    assertThat(reports.isDead("n2")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512, false, 100", "511, false, 200", "256, true, 0", "255, true, 200"})
+  void fillingLogDiskEndsTheRetentionForReplicasAndThenForABackup(
+      long freeMiB, boolean hasBackup, long expectedIndex) {
+    reports.recordReport(createReport("n1", 300).setPinsLog(hasBackup).build());
+    reports.recordReport(createReport("n2", 200).build());
+    reports.recordReport(createReport("n3", 100).build());
+
+    assertThat(
+            findTruncationIndex(
+                LogTruncation.raiseUsageForReplicas(1, BUDGET_BYTES, freeMiB << 20)))
+        .isEqualTo(expectedIndex);
   }
 
   @Test

@@ -16,6 +16,7 @@ import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.TestNodes;
+import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ConfigOptions;
 import org.rocksdb.DBOptions;
@@ -254,6 +256,45 @@ class SupervisionSimulationTest {
     assertThatThrownBy(cluster::commitBarrier).hasMessageContaining("clusterSecret");
     assertThatThrownBy(() -> writer.submitProposal(new Proposal()))
         .hasMessageContaining("clusterSecret");
+  }
+
+  @Test
+  void barrierAtAnIndexThatTheNodeHasAppliedStopsItsReplicas() throws Exception {
+    createTopology(1);
+    IntStream.range(0, 10).forEach(_ -> writeEntry());
+    assertThat(restartAndReadActors()).contains(expectedActors);
+    SupervisedNode node = nodes.get("n1");
+    var writer =
+        new LogWriter(log.connectNode(slice -> slice), node.replicas, /* secretFingerprint= */ 1);
+    log.discardEntriesAfter(1);
+
+    assertThatThrownBy(writer::commitBarrier).hasMessageContaining("no longer in the log");
+
+    node.supervisor.reconcileReplicas();
+    assertThat(node.replicas.listReplicas()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeStartsWithoutAPartitionOnlyIfItIsMerelyReceivingIt(boolean isIncoming) throws Exception {
+    createTopology(NODE_IDS.size());
+    Topology initial = PlacementPlanner.planInitial(TestNodes.createAddresses(3, 3), Set.of(), 1);
+    var placement =
+        isIncoming
+            ? new Topology.Placement(List.of("n2", "n3"), "n1", null)
+            : initial.getPlacement(0);
+    log.appendEntry(
+        new byte[0],
+        EntryControls.encode(
+            new Topology(2, initial.members(), List.of(placement), null, List.of(), List.of())));
+    SupervisedNode node = startNode("n1");
+
+    node.supervisor.reconcileReplicas();
+    POLLING.waitUntil("the catalog has caught up", node.replicas::isCaughtUp);
+    exchangeReports("n1");
+
+    assertThat(node.replicas.isCatalogServing()).isTrue();
+    assertThat(node.supervisor.hasStartedReplicas()).isEqualTo(isIncoming);
   }
 
   private RocksDB openWithRocksDb() throws RocksDBException {

@@ -14,11 +14,15 @@ import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.log.LogEntry;
+import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -121,18 +125,69 @@ class HaltedSyncTest {
 
   @Test
   void mergeThatWouldStallAnotherPartitionIsRefusedUntilTheHaltedOneReturns() throws Exception {
-    String body =
-        "{'changeId': 'merge', 'fromMemberId': '%s', 'intoMemberId': '%s', 'reason': 'duplicate'}"
-            .formatted(halted.memberId, served.memberId);
     haltPartition();
 
-    assertThat(node.tryPost("/v1/identity/merges", ADMIN, body).status()).isEqualTo(503);
+    assertThat(mergeHaltedMember().status()).isEqualTo(503);
     assertPartial(sendActions(), 0);
 
     resumePartition();
-    POLLING.waitUntil(
-        "the merge applies",
-        () -> node.tryPost("/v1/identity/merges", ADMIN, body).status() == 200);
+    POLLING.waitUntil("the merge applies", () -> mergeHaltedMember().status() == 200);
+  }
+
+  @Test
+  void mergeIsRefusedBeforeTheHaltOfItsSourceIsKnown() throws Exception {
+    failPartition();
+
+    assertThat(mergeHaltedMember().status()).isEqualTo(503);
+
+    node.get("/v1/members/" + served.memberId + "/recommendations", ADMIN);
+  }
+
+  @Test
+  @KnownIssue(value = "RC33", failure = "an unrelated member of the receiving partition")
+  void sourceThatIsLostWhileItsMergeCommitsHaltsNoOtherMember() throws Exception {
+    String unrelatedId =
+        IntStream.range(0, 1000)
+            .mapToObj(number -> "unrelated" + number)
+            .filter(id ->
+                Keys.getPartition(id, node.config.partitionCount())
+                    == Keys.getPartition(served.memberId, node.config.partitionCount()))
+            .findFirst()
+            .orElseThrow();
+    var _ = new TestPatient(node, unrelatedId);
+    ReplicatedLog log = node.findComponent(ReplicatedLog.class);
+    Object writer =
+        readField(
+            node.findComponent(Gateway.class), "versionLoader", "runtime", "cluster", "writer");
+    TestNode.getField(writer, "log")
+        .set(
+            writer,
+            Reflection.newProxy(
+                ReplicatedLog.class,
+                (_, method, arguments) -> {
+                  if (method.getName().equals("submit")
+                      && ((LogEntry) arguments[0]).broadcast() != null
+                      && !Files.isDirectory(lockFile)) {
+                    failPartition();
+                  }
+                  return method.invoke(log, arguments);
+                }));
+
+    var _ = mergeHaltedMember();
+
+    assertThat(
+            node.send("GET", "/v1/members/" + unrelatedId + "/recommendations", ADMIN, null)
+                .status())
+        .as("the status for an unrelated member of the receiving partition")
+        .isEqualTo(200);
+  }
+
+  private Response mergeHaltedMember() {
+    return node.tryPost(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'merge', 'fromMemberId': '%s', 'intoMemberId': '%s', 'reason': 'duplicate'}"
+            .formatted(halted.memberId, served.memberId));
   }
 
   private boolean pollNews(TestTablet device, String afterTime) {
@@ -242,12 +297,16 @@ class HaltedSyncTest {
     return Keys.getPartition(id, node.config.partitionCount()) == HALTED_PARTITION;
   }
 
-  private void haltPartition() throws Exception {
+  private void failPartition() throws Exception {
     Files.delete(lockFile);
     Files.createDirectory(lockFile);
     var replicas =
         (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
     replicas.findPartition(HALTED_PARTITION).fail(new IOException("planted failure"));
+  }
+
+  private void haltPartition() throws Exception {
+    failPartition();
     POLLING.waitUntil(
         "reads of the partition fail at once",
         () -> readHaltedMember().http().body().contains("no replica of partition"));

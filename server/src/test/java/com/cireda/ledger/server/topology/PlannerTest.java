@@ -171,6 +171,49 @@ class PlannerTest {
         1);
   }
 
+  @Test
+  void repairAvoidsANodeWhoseDiskFillsDuringItsCopies() {
+    Topology initial = createTopology(6, 1);
+    nodes.deadIds.add("n1");
+    Topology started = PlacementPlanner.planNext(initial, voterIds, nodes);
+    assertThat(started.findPartitions("n4")).isNotEqualTo(initial.findPartitions("n4"));
+    nodes.copyingIds.add("n4");
+    nodes.fullDiskIds.add("n4");
+
+    Topology repaired = planUntilStable(started);
+
+    assertThat(repaired.hasMoves()).isFalse();
+    assertThat(repaired.findPartitions("n1")).isEmpty();
+    assertThat(initial.findPartitions("n4")).containsAll(repaired.findPartitions("n4"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n4, n5", "n5, n4"})
+  void deadVoterIsNotReplacedByANodeWithAFullDisk(String fullId, String expectedId) {
+    nodes.deadIds.add("n3");
+    nodes.fullDiskIds.add(fullId);
+
+    assertThat(planVoters(createTopology(5, 1), "n1", "n2", "n3"))
+        .containsExactlyInAnyOrder("n1", "n2", expectedId);
+  }
+
+  @Test
+  void growthToThreeZonesGivesEveryPartitionASecondZoneBeforeAnyGetsAThird() {
+    var added =
+        List.of(
+            new NodeAddress("n4", "z1", "host4", 1, 2, 3),
+            new NodeAddress("n5", "z2", "host5", 1, 2, 3));
+    Topology topology = withState(createTopology(3, 1), added, State.ACTIVE);
+    assertThat(topology.listSingleZonePartitions()).hasSize(PARTITION_COUNT);
+
+    // Each step starts four copies on each added node, and the next one finishes them.
+    for (int step = 0; step <= PARTITION_COUNT / 8; step++) {
+      topology = PlacementPlanner.planNext(topology, voterIds, nodes);
+    }
+
+    assertThat(topology.listSingleZonePartitions()).isEmpty();
+  }
+
   private Set<String> planVoters(Topology topology, String... voterIds) {
     return VoterPlanner.planVoters(topology, Set.of(voterIds), voterIds[0], nodes).targetIds();
   }

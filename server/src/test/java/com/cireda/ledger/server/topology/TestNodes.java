@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 public final class TestNodes implements Liveness {
   final Set<String> deadIds = new HashSet<>();
   final Set<String> unreachableIds = new HashSet<>();
+  final Set<String> fullDiskIds = new HashSet<>();
   final Set<String> copyingIds = new HashSet<>();
 
   /** Assigns the nodes to {@code zoneCount} zones in turn. */
@@ -32,5 +33,10 @@ public final class TestNodes implements Liveness {
   @Override
   public boolean isServing(String nodeId, int partition) {
     return isReachable(nodeId) && !copyingIds.contains(nodeId);
+  }
+
+  @Override
+  public boolean lacksStorage(String nodeId) {
+    return fullDiskIds.contains(nodeId);
   }
 }

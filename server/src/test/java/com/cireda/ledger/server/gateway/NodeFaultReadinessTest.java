@@ -1,0 +1,124 @@
+package com.cireda.ledger.server.gateway;
+
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static com.cireda.ledger.server.gateway.TestNode.getField;
+import static com.cireda.ledger.server.gateway.TestNode.readField;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.cireda.ledger.log.LogStatus;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.server.replica.CheckpointSource;
+import com.cireda.ledger.server.replica.DiskReserve;
+import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.ReplicaException;
+import com.cireda.ledger.server.replica.ReplicaSupervisor;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.testing.Polling;
+import com.google.common.reflect.Reflection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What a real node reports when it loses its route to the leader, its catalog or its disk space.
+ */
+class NodeFaultReadinessTest {
+  private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofSeconds(30));
+
+  @Test
+  void nodeThatReceivesEntriesButReachesNoLeaderIsNotReady() throws Exception {
+    try (var node = new TestNode()) {
+      ReplicatedLog log = node.findComponent(ReplicatedLog.class);
+      Object health = readField(findServices(node), "health");
+
+      getField(health, "log")
+          .set(
+              health,
+              Reflection.newProxy(
+                  ReplicatedLog.class,
+                  (_, method, arguments) ->
+                      method.getName().equals("getStatus")
+                          ? removeLeader(log.getStatus())
+                          : method.invoke(log, arguments)));
+
+      waitForReadiness(node, 503);
+      assertThat(node.send("GET", "/ready?role=gateway", null, null).status()).isEqualTo(503);
+      getField(health, "log").set(health, log);
+      waitForReadiness(node, 200);
+    }
+  }
+
+  @Test
+  void nodeWithoutACatalogAvoidsLeadership() throws Exception {
+    try (var node = new TestNode()) {
+      var view = (ClusterView) node.findComponent(ReplicatedLog.class).getMonitor();
+      var replicas =
+          (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
+      POLLING.waitUntil(
+          "the node accepts leadership", () -> !view.getLeader().status().getAvoidsLeadership());
+
+      replicas
+          .getCatalog()
+          .fail(new ReplicaException(ReplicaException.Reason.INCOMPATIBLE, "planted failure"));
+
+      POLLING.waitUntil(
+          "the node avoids leadership", () -> view.getLeader().status().getAvoidsLeadership());
+    }
+  }
+
+  @Test
+  void nearlyFullDiskRefusesCopiesAndIsNamedInTheStatus() throws Exception {
+    try (var node = new TestNode()) {
+      Object disks = readField(findServices(node), "disks");
+      ToLongFunction<Path> measureFreeBytes =
+          path -> DiskReserve.RESERVED_BYTES - (path.endsWith("log") ? 1 : 0);
+
+      getField(disks, "measureFreeBytes").set(disks, measureFreeBytes);
+
+      POLLING.waitUntil(
+          "the status names the log's disk",
+          () ->
+              node.get("/v1/status", ADMIN)
+                  .http()
+                  .body()
+                  .contains("MiB is free for " + node.config.dataDir().resolve("log")));
+      var fetcher =
+          (CheckpointSource)
+              readField(node.findComponent(ReplicaSupervisor.class), "recovery", "checkpoints");
+      var engine = node.findComponent(StorageEngine.class);
+      var target = new StoreDirectory(node.config.dataDir().resolve("copies"), engine);
+      assertThatIOException()
+          .isThrownBy(() -> fetcher.copyCheckpoint(0, target))
+          .withMessageContaining("would leave less than 512 MiB");
+    }
+  }
+
+  private static Object findServices(TestNode node) throws ReflectiveOperationException {
+    return readField(node.findComponent(Gateway.class), "versionLoader", "runtime");
+  }
+
+  private static void waitForReadiness(TestNode node, int expectedStatus) {
+    POLLING.waitUntil(
+        "/ready answers " + expectedStatus,
+        () -> node.send("GET", "/ready", null, null).status() == expectedStatus);
+  }
+
+  private static LogStatus removeLeader(LogStatus status) {
+    return new LogStatus(
+        LogStatus.Role.FOLLOWER,
+        null,
+        status.term(),
+        status.voters(),
+        status.committedVoters(),
+        status.committedIndex(),
+        status.firstRetainedIndex(),
+        status.retainedBytes(),
+        status.clockSkews(),
+        status.waitingFor(),
+        null);
+  }
+}
