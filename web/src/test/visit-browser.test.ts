@@ -98,7 +98,8 @@ describe("an offline visit", { concurrency: 2 }, () => {
 
     assert.deepEqual(await listFindings(id), ["308182", "not 860975", "29463-7", "7980"]);
     await waitForText(card, "Not taking Metformin");
-    await waitForText(card, "Last accepted");
+    // "Stopped" confirms nothing, so the later acceptance of the held version is a conflict.
+    await waitForText(tablet, "Conflict: your decision for Ruth Berger was not applied");
     const allergyCard = tablet.getByRole("article", { name: "drug-allergy" });
     await clickButton(allergyCard, "Dismiss");
     await clickButton(allergyCard, "The data is wrong");
@@ -158,6 +159,7 @@ describe("an offline visit", { concurrency: 2 }, () => {
 
     await waitForText(tablet, "Package recalled");
     await waitForText(tablet, "3 notices to read");
+    await waitForText(tablet, "Possibly allergic to Penicillin, which awaits review");
     assert.doesNotMatch(await dumpStorage(tablet), /Okafor|Codeine|101\.37/);
     await openTab("Vitals");
     assert.equal(await tablet.getByLabel("Temperature", { exact: true }).inputValue(), "");

@@ -2407,6 +2407,7 @@ components:
       properties:
         note: {type: string}
         fileUnder: {$ref: "#/components/schemas/Id", description: "The member whom the finding, or its retraction, is about."}
+        recordId: {type: string, description: "With fileUnder, for a retraction that fits several findings: the one that it withdraws."}
         discard: {type: boolean, description: The action is about no member.}
     Identifier:
       type: object
@@ -2824,10 +2825,12 @@ components:
     VisitObservation:
       description: >-
         A clinician's finding, with the fields of an observation that state content. Dates are in UTC. validFrom defaults to occurredAt, and is
-        stored as no later than the sync. A retraction repeats the finding, and withdraws its clinician's newest one with that type, code, value and time.
+        stored as no later than the sync. A retraction names its clinician's finding by recordId, type, system and code. Without recordId, it repeats
+        the value and must match every other field that it states.
       type: object
       required: [type, system, code]
       properties:
+        recordId: {type: string, description: "Only in a retraction: DEVICEID/SEQUENCE of the action that recorded the finding."}
         type: {enum: [vital, allergy, medicationStatement]}
         system: {type: string}
         code: {type: string}
@@ -2846,7 +2849,7 @@ components:
       required: [outcome, systemTime]
       properties:
         outcome: {enum: [applied, conflict, rejected]}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, memberSuspended, unknownPackage, unknownRecommendation, unknownObservation, invalid]}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, memberSuspended, observationInDoubt, unknownPackage, unknownRecommendation, unknownObservation, invalid]}
         detail: {type: string, description: "Why an action is invalid, or which of its fields are unknown."}
         replacement: {$ref: "#/components/schemas/Replacement"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
@@ -2899,7 +2902,7 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         packageId: {type: string}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, memberSuspended], description: "Why the action was not applied."}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, memberSuspended, observationInDoubt, unknownPackage], description: "Why the action was not applied."}
         sequence: {type: integer, description: "Of the device's last action on the version."}
         memberId: {$ref: "#/components/schemas/Id"}
         memberName: {type: string}
@@ -3390,6 +3393,7 @@ components:
       required: [actor, note, systemTime]
       properties:
         fileUnder: {$ref: "#/components/schemas/Id"}
+        recordId: {type: string}
         discard: {type: boolean}
         actor: {type: string}
         note: {type: string}

@@ -1,4 +1,9 @@
-import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
+import {
+  createDisputeTest,
+  FreshnessNotice,
+  RecommendationCard,
+  sortBySeverity,
+} from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { DecisionAuthor } from "./conflicts";
 
@@ -8,7 +13,12 @@ export function AdviceView({ advice }: { advice: Schemas["Advice"] }) {
       <FreshnessNotice advice={advice} />
       {advice.recommendations.length === 0 && <p class="panel">No standing recommendation.</p>}
       {sortBySeverity(advice.recommendations).map((item) => (
-        <RecommendationCard key={item.ruleId} recommendation={item} isStale={item.stale}>
+        <RecommendationCard
+          key={item.ruleId}
+          recommendation={item}
+          isStale={item.stale}
+          isDisputed={createDisputeTest(advice)}
+        >
           {item.decision && (
             <DecisionAuthor
               memberId={advice.memberId}

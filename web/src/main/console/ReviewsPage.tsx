@@ -27,10 +27,13 @@ function isFindingReview(review: Review): boolean {
   return "action" in review && !!review.action.observation && review.cause !== "sequenceReuse";
 }
 
-function FilingFields() {
+function FilingFields({ review }: { review: Review }) {
   return (
     <>
       <Field label="File under member" name="fileUnder" placeholder="Member id" />
+      {"action" in review && review.action.kind === "retract" && (
+        <Field label="Retracted finding, if several fit" name="recordId" placeholder="Record id" />
+      )}
       <label class="choice">
         <input type="checkbox" name="discard" />
         Discard instead
@@ -113,6 +116,7 @@ function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
       await sendWrite(encodePath`/v1/reviews/${reviewId}/resolution?asOf=${asOf}`, {
         note,
         fileUnder: getText("fileUnder") || undefined,
+        recordId: getText("recordId") || undefined,
         discard: !!getText("discard") || undefined,
       });
       updateRow({ ...row, isResolved: true });
@@ -160,7 +164,7 @@ function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
               isResolved={!!row.isResolved}
               onResolve={(note, values) => resolveReview(row, note, values)}
             >
-              {isFindingReview(row) && <FilingFields />}
+              {isFindingReview(row) && <FilingFields review={row} />}
             </ResolutionForm>
           ),
       }}

@@ -39,6 +39,19 @@ export function findSubject(group: ChartGroup): Schemas["ChartItem"] {
   return { ...subject, negated: false };
 }
 
+/** A clinician's later answer replaces their own earlier one. */
+export function hasDisagreement(group: ChartGroup): boolean {
+  const isDenial = (item: Schemas["ChartItem"]) =>
+    item.negated || item.qualifiers?.includes("stopped");
+  // A group lists its newest item first.
+  const current = group.filter(
+    (item) =>
+      !item.author ||
+      item === group.find(({ author, code }) => author === item.author && code === item.code),
+  );
+  return current.some(isDenial) && !current.every(isDenial);
+}
+
 /** Returns why the absence of an item proves nothing, or empty text. */
 export function explainGaps(section: Schemas["ChartSection"], aging?: string | null): string {
   return [
@@ -94,8 +107,6 @@ export function ChartPanel(props: {
   renderControls?(group: ChartGroup): ComponentChildren;
 }) {
   const gaps = explainGaps(props.section, props.aging);
-  const isDenial = (item: Schemas["ChartItem"]) =>
-    item.negated || item.qualifiers?.includes("stopped");
   // By name, so that a sync does not move a row while the clinician works down the list.
   const groups = listGroups(props.section)
     .map((group) => ({ group, name: formatFactName(findSubject(group)) }))
@@ -114,10 +125,7 @@ export function ChartPanel(props: {
         <section class="chart-group" key={`${name} ${findSubject(group).code}`} aria-label={name}>
           <div>
             <h3>
-              {name}{" "}
-              {group.some(isDenial) && !group.every(isDenial) && (
-                <Badge tone="warning">Sources disagree</Badge>
-              )}
+              {name} {hasDisagreement(group) && <Badge tone="warning">Sources disagree</Badge>}
             </h3>
             <ul class="facts">
               {group.map((item) => (

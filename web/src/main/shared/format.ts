@@ -196,8 +196,10 @@ export function explainVerdict(
       return "It was a conflict before the cluster was restored from a backup, and stays one.";
     case "memberSuspended":
       return "A software fault had suspended this member, so the finding is in review and not in the chart.";
+    case "observationInDoubt":
+      return "The retraction fits several findings, or one that awaits review, so a reviewer will apply it.";
     case "unknownPackage":
-      return "The cluster has no record of this package for this device. If a restore from a backup lost it, the decision is in review.";
+      return "The cluster has no record of this package for this device. If a restore from a backup lost it, the action is in review.";
     case "unknownRecommendation":
       return "The package does not contain this version of the recommendation.";
     case "unknownObservation":

@@ -20,7 +20,7 @@ export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
       <small>
         {fact.type && `${formatLabel(fact.type)} · `}
         {fact.validFrom && <Time value={fact.validFrom} />}
-        {fact.validTo && (
+        {fact.validTo && !(fact.author && isClinicianReading()) && (
           <>
             {" "}
             to <Time value={fact.validTo} />
@@ -33,7 +33,30 @@ export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
   );
 }
 
-function EvidenceList(props: { title: string; facts: Schemas["Fact"][]; omittedCount?: number }) {
+type DisputeTest = (fact: Schemas["Fact"]) => boolean;
+
+/** A version is immutable, so only the chart and the unassessed rules say what is disputed now. */
+export function createDisputeTest({
+  cannotAssess,
+  chart,
+}: Pick<Schemas["Advice"], "cannotAssess"> & { chart?: Schemas["Chart"] }): DisputeTest {
+  const disputed = [
+    ...cannotAssess.flatMap(({ records = [] }) => records.filter((record) => record.quarantineId)),
+    ...Object.values(chart ?? {}).flatMap(({ items }) => items.filter((item) => item.disputed)),
+  ];
+  return (fact) =>
+    disputed.some(
+      ({ sourceId, patientId, recordId }) =>
+        sourceId === fact.sourceId && patientId === fact.patientId && recordId === fact.recordId,
+    );
+}
+
+function EvidenceList(props: {
+  title: string;
+  facts: Schemas["Fact"][];
+  omittedCount?: number;
+  isDisputed?: DisputeTest;
+}) {
   return (
     <div>
       <h4>{props.title}</h4>
@@ -41,6 +64,7 @@ function EvidenceList(props: { title: string; facts: Schemas["Fact"][]; omittedC
       <ul class="facts">
         {props.facts.map((fact) => (
           <li key={fact}>
+            {props.isDisputed?.(fact) && <Badge tone="warning">Disputed</Badge>}{" "}
             <FactLine fact={fact} />
           </li>
         ))}
@@ -50,7 +74,13 @@ function EvidenceList(props: { title: string; facts: Schemas["Fact"][]; omittedC
   );
 }
 
-export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
+export function Evidence({
+  evidence,
+  isDisputed,
+}: {
+  evidence: Schemas["Evidence"];
+  isDisputed?: DisputeTest;
+}) {
   const watermarks = Object.entries(evidence.watermarks);
   return (
     <>
@@ -59,11 +89,13 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
           title="Supporting"
           facts={evidence.supporting}
           omittedCount={evidence.supportingOmitted}
+          isDisputed={isDisputed}
         />
         <EvidenceList
           title="Contradicting"
           facts={evidence.contradicting}
           omittedCount={evidence.contradictingOmitted}
+          isDisputed={isDisputed}
         />
       </div>
       <details>
@@ -89,6 +121,7 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
 export function RecommendationCard(props: {
   recommendation: Schemas["Recommendation"];
   isStale: boolean;
+  isDisputed: DisputeTest;
   children?: ComponentChildren;
 }) {
   const { severity, summary, ruleId, version, disposition, decision, previousDecision } =
@@ -110,7 +143,7 @@ export function RecommendationCard(props: {
           Version {previousDecision.version} was {formatDecision(previousDecision)}
         </p>
       )}
-      <Evidence evidence={props.recommendation} />
+      <Evidence evidence={props.recommendation} isDisputed={props.isDisputed} />
       {props.children}
     </article>
   );

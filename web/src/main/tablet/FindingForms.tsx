@@ -224,9 +224,13 @@ export function OwnFindings({ type, recorder }: { type: Observation["type"]; rec
                 <Time value={finding.observation.validFrom ?? ""} />
               </small>
             </span>
-            <Badge tone={finding.isUnsent ? "info" : "success"}>
-              {finding.isUnsent ? "Waiting to sync" : "Saved"}
-            </Badge>
+            {finding.isInReview ? (
+              <Badge tone="warning">Awaits review</Badge>
+            ) : (
+              <Badge tone={finding.isUnsent ? "info" : "success"}>
+                {finding.isUnsent ? "Waiting to sync" : "Saved"}
+              </Badge>
+            )}
             <Form
               onSubmit={() =>
                 confirm(`Retract “${formatFinding(finding.observation)}” as a mistake?`) &&

@@ -1,6 +1,11 @@
 import { ActionNotes, Badge, Notice, Time, VerdictText } from "../shared/components";
 import { DISPOSITIONS, formatDemographics, formatLabel, isDecisionKind } from "../shared/format";
-import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
+import {
+  createDisputeTest,
+  FreshnessNotice,
+  RecommendationCard,
+  sortBySeverity,
+} from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
 import { type Decision, DecisionForm } from "./DecisionForm";
@@ -120,6 +125,7 @@ export function PackageView({
                 key={recommendationId}
                 recommendation={recommendation}
                 isStale={stale || explainAging(recommendation, payload, clock) !== null}
+                isDisputed={createDisputeTest(payload)}
               >
                 {laterEntry && <LaterDecision entry={laterEntry} />}
                 <DecisionForm

@@ -52,7 +52,9 @@ function groupUnread(state: ActiveState) {
 function FindingsText({ notices }: { notices: DecisionNotice[] }) {
   return (
     <>
-      <strong>Not confirmed: your findings for {notices[0]?.memberName}</strong>
+      <strong>
+        Not confirmed: your findings for {notices[0]?.memberName || notices[0]?.action.memberId}
+      </strong>
       {notices.some(({ verdict }) => verdict?.outcome !== "rejected") && (
         <p>A reviewer will file them under the right person.</p>
       )}

@@ -1,18 +1,11 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import {
-  ChartPanel,
-  explainGaps,
-  findSubject,
-  listGroups,
-  type SectionName,
-} from "../shared/chart";
+import { ChartPanel, explainGaps, type SectionName } from "../shared/chart";
 import { Notice } from "../shared/components";
-import { formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
 import { AllergyForm, DrugAnswer, DrugForm, OwnFindings, VitalsForm } from "./FindingForms";
-import type { OwnFinding } from "./findings";
+import { listAllergens, type OwnFinding } from "./findings";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 import { useRecorder } from "./recorder";
@@ -43,16 +36,15 @@ function AllergyLine({
   aging: string | null;
   findings: OwnFinding[];
 }) {
-  const recorded = findings
-    .map(({ observation }) => observation)
-    .filter(({ type, negated }) => type === "allergy" && !negated);
-  const names = [
-    ...new Set([...listGroups(section).map(findSubject), ...recorded].map(formatFactName)),
-  ];
+  const { certain, inReview } = listAllergens(section, findings);
   const hasGaps = !!explainGaps(section, aging);
-  return names.length > 0 ? (
+  return certain.length + inReview.length > 0 ? (
     <p class="allergy-line critical">
-      <strong>Allergic to {names.join("; ")}</strong>
+      {certain.length > 0 && <strong>Allergic to {certain.join("; ")}</strong>}
+      {certain.length > 0 && inReview.length > 0 && ". "}
+      {inReview.length > 0 && (
+        <strong>Possibly allergic to {inReview.join("; ")}, which awaits review</strong>
+      )}
       {hasGaps && " (there may be more)"}
     </p>
   ) : (
@@ -90,7 +82,8 @@ export function VisitTabs({
     aging: explainAging(chart[name], payload, clock),
   });
   const answers = recorder.findings.filter(
-    ({ observation }) =>
+    ({ observation, isInReview }) =>
+      !isInReview &&
       Date.parse(observation.validFrom ?? "") > clock.systemTimeMs - VISIT_DURATION_MS,
   );
   return (

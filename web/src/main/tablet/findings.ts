@@ -1,4 +1,6 @@
 import VITAL_SIGNS from "../../../../protocol/src/main/resources/vital-signs.json";
+import { findSubject, listGroups } from "../shared/chart";
+import { formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
@@ -13,6 +15,8 @@ export interface OwnFinding {
   /** The package that a retraction must cite. */
   packageId: string;
   isUnsent: boolean;
+  /** Whether a reviewer has yet to confirm that it belongs in this chart. */
+  isInReview: boolean;
 }
 
 /** What the forms of one member's visit need. */
@@ -41,6 +45,12 @@ export const INGREDIENTS = new Map([
   ["Penicillin", "7980"],
   ["Sulfamethoxazole", "10180"],
 ]);
+
+const SECTIONS_BY_TYPE = {
+  vital: "vitals",
+  allergy: "allergies",
+  medicationStatement: "medications",
+} as const;
 
 const SYSTOLIC_CODE = "8480-6";
 const DIASTOLIC_CODE = "8462-4";
@@ -92,24 +102,37 @@ export function parseVitals(getText: (name: string) => string): Observation[] {
   return vitals;
 }
 
-/** Keeps the fields by which the cluster finds a retracted finding, and its name. */
-function toReference({
-  type,
-  system,
-  code,
-  display,
-  value,
-  unit,
-  negated,
-  validFrom,
-}: Observation): Observation {
-  return { type, system, code, display, value, unit, negated, validFrom };
+/** Keeps the id by which the cluster finds a retracted finding, and what describes it. */
+function toReference(item: Observation): Observation {
+  const { recordId, type, system, code, display, value, unit, negated, validFrom } = item;
+  return { recordId, type, system, code, display, value, unit, negated, validFrom };
 }
 
+/** An action's observation has no id, because its sequence can change until it is saved. */
 function isSameFinding(first: Observation, second: Observation): boolean {
-  const formatKey = ({ type, code, value, negated, validFrom }: Observation) =>
-    JSON.stringify([type, code, value, !!negated, Date.parse(validFrom ?? "")]);
-  return formatKey(first) === formatKey(second);
+  const formatKey = ({
+    type,
+    system,
+    code,
+    display,
+    value,
+    unit,
+    negated,
+    validFrom,
+  }: Observation) =>
+    JSON.stringify([
+      type,
+      system,
+      code,
+      display,
+      value,
+      unit,
+      !!negated,
+      Date.parse(validFrom ?? ""),
+    ]);
+  return first.recordId && second.recordId
+    ? first.recordId === second.recordId
+    : formatKey(first) === formatKey(second);
 }
 
 /** Joins the chart with the actions that the package does not reflect. Oldest first. */
@@ -118,7 +141,7 @@ export function listOwnFindings(
   ownEntries: OutboxEntry[],
   clinicianId: string,
 ): OwnFinding[] {
-  const findings = Object.values(payload.chart ?? {})
+  const findings: OwnFinding[] = Object.values(payload.chart ?? {})
     .flatMap(({ items }) => items)
     .filter(({ author }) => author === clinicianId)
     .sort((a, b) => Date.parse(a.validFrom ?? "") - Date.parse(b.validFrom ?? ""))
@@ -126,24 +149,50 @@ export function listOwnFindings(
       observation: toReference(item as Observation),
       packageId: payload.packageId,
       isUnsent: false,
+      isInReview: !!item.disputed,
     }));
-  for (const {
-    action: { memberId, packageId = "", kind, observation },
-    result,
-  } of ownEntries) {
-    const isLater =
-      !result || (result.outcome === "applied" && result.systemTime > payload.systemTime);
-    if (!observation || memberId !== payload.memberId || !isLater) {
+  for (const { deviceId, action, result } of ownEntries) {
+    const { memberId, packageId = "", kind, observation } = action;
+    if (!observation || memberId !== payload.memberId) {
       continue;
     }
+    const isLater = !result || result.systemTime > payload.systemTime;
+    // The section stays flagged until the action's review is resolved.
+    const isInReview =
+      (result?.outcome === "conflict" || result?.reason === "unknownPackage") &&
+      (isLater || !!payload.chart?.[SECTIONS_BY_TYPE[observation.type]].incomplete);
+    if (!isInReview && !(isLater && result?.outcome !== "rejected")) {
+      continue;
+    }
+    const recordId = result && `${deviceId}/${action.sequence}`;
+    const reference = kind === "observe" ? { ...observation, recordId } : observation;
     const index = findings.findLastIndex((finding) =>
-      isSameFinding(finding.observation, observation),
+      isSameFinding(finding.observation, reference),
     );
-    if (kind === "observe") {
-      findings.push({ observation, packageId, isUnsent: !result });
-    } else if (index >= 0) {
+    if (kind === "observe" && !(result && index >= 0)) {
+      findings.push({ observation: reference, packageId, isUnsent: !result, isInReview });
+    } else if (kind === "retract" && index >= 0) {
       findings.splice(index, 1);
     }
   }
   return findings;
+}
+
+/** Names the allergens, apart from those that may be another person's or mistaken. */
+export function listAllergens(
+  section: Schemas["ChartSection"],
+  findings: OwnFinding[],
+): { certain: string[]; inReview: string[] } {
+  const allergens = [
+    ...listGroups(section).map((group) => ({
+      name: formatFactName(findSubject(group)),
+      isInReview: group.every(({ disputed, negated }) => disputed || negated),
+    })),
+    ...findings
+      .filter(({ observation: { type, negated } }) => type === "allergy" && !negated)
+      .map(({ observation, isInReview }) => ({ name: formatFactName(observation), isInReview })),
+  ];
+  const certain = new Set(allergens.filter((item) => !item.isInReview).map(({ name }) => name));
+  const inReview = new Set(allergens.map(({ name }) => name).filter((name) => !certain.has(name)));
+  return { certain: [...certain], inReview: [...inReview] };
 }

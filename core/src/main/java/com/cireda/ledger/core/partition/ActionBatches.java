@@ -244,6 +244,7 @@ public final class ActionBatches {
           Action.OBSERVATION_FIELD_NUMBER,
           ByteSpan.of(action.original().getObservation().toByteArray()));
     }
+    output.putText(Action.AUTHOR_FIELD_NUMBER, action.original().getAuthor());
     output.endField(start);
   }
 }

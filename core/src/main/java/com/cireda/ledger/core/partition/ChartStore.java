@@ -69,7 +69,7 @@ final class ChartStore {
             && slice.getFactsRulesActivatedAt() != context.environment().rulesActivatedAt();
     for (HolderFacts group : facts) {
       if (context.suspensions().isChartSuspended(group.getHolder(), context.systemTime())) {
-        appendUnchecked(group, context);
+        appendUnchecked(group, true, context);
         continue;
       }
       try {
@@ -221,16 +221,30 @@ final class ChartStore {
                     environment.engineVersion())));
   }
 
+  /** Appends to the chart of a member that is suspended or not enrolled. */
+  void appendMarkers(
+      String memberId, List<Fact> markers, boolean isEnrolled, ApplyContext context) {
+    if (!markers.isEmpty()) {
+      ChartBlock block = ChartBlock.newBuilder().addAllFacts(markers).build();
+      appendUnchecked(
+          RoutedFacts.encodeHolderFacts(memberId, block, context.environment()),
+          isEnrolled,
+          context);
+    }
+  }
+
   /** Reads and parses nothing. A later append compacts the chart and enforces its limits. */
-  private void appendUnchecked(HolderFacts group, ApplyContext context) {
+  private void appendUnchecked(HolderFacts group, boolean notifiesListener, ApplyContext context) {
     context
         .writer()
         .append(
             Table.CHARTS,
             Keys.encode(group.getHolder()),
             RoutedFacts.encodeChartSuffix(group, context.systemTime()));
-    appendListener.accept(
-        group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), context);
+    if (notifiesListener) {
+      appendListener.accept(
+          group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), context);
+    }
   }
 
   /** Returns the facts that the chart refused. */

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
@@ -63,30 +64,16 @@ final class FindingDisputes {
     var markers = new LinkedHashSet<Fact>();
     for (Fact fact : Iterables.limit(disputed, MAX_DISPUTE_COUNT)) {
       boolean isFinding = Timeline.isObservation(fact);
-      String disputeId =
-          isFinding ? Findings.formatDisputeId(fact.getRecordId()) : fact.getQuarantineId();
-      // No source can send a control character.
-      Fact.Builder marker =
-          Fact.newBuilder()
-              .setSourceId(Findings.SOURCE_ID)
-              .setRecordId('\u0001' + disputeId + '/' + context.systemTime())
-              .setRevision(1)
-              .setQuarantineId(disputeId)
-              .setSystemTime(context.systemTime());
       if (!getHolder(fact).equals(memberId)) {
-        markers.add(
-            marker
-                .setPatientId(memberId)
-                .setDisplay("A visit finding that may be this member's awaits review")
-                .addAllPossibleTypes(
-                    isFinding ? List.of(fact.getType()) : fact.getPossibleTypesList())
-                .build());
+        markers.add(markOtherSide(fact, memberId));
       } else if (isFinding) {
-        markers.add(
-            marker
-                .setPatientId(fact.getPatientId())
-                .addDisputedRecordIds(fact.getRecordId())
-                .build());
+        Fact.Builder marker =
+            FindingMarkers.createMarker(
+                    FindingMarkers.formatDisputeId(fact.getRecordId()),
+                    fact.getPatientId(),
+                    context.systemTime())
+                .addDisputedRecordIds(fact.getRecordId());
+        markers.add((isLegacy() ? marker : marker.addPossibleTypes(fact.getType())).build());
         context
             .reviews()
             .addItems(
@@ -99,7 +86,27 @@ final class FindingDisputes {
     return List.copyOf(markers);
   }
 
+  /** Returns the marker of a finding, or of a marker, that the other side holds. */
+  private Fact markOtherSide(Fact fact, String memberId) {
+    Fact finding = FindingMarkers.getFinding(fact);
+    if (!Timeline.isObservation(finding)) {
+      return FindingMarkers.createAbsenceMarker(
+              fact.getQuarantineId(), memberId, context.systemTime())
+          .addAllPossibleTypes(fact.getPossibleTypesList())
+          .build();
+    }
+    Fact marker = FindingMarkers.markPossible(finding, memberId, context.systemTime());
+    return isLegacy() ? marker.toBuilder().clearPossibleFinding().build() : marker;
+  }
+
+  private boolean isLegacy() {
+    return context.environment().engineVersion() < 5;
+  }
+
   private boolean mayConcernOtherSide(Fact fact) {
+    if (directory.getMember(fact.getPatientId(), fact.getSystemTime()) == null) {
+      return true; // A restore had lost the member.
+    }
     boolean stays = getHolder(fact).equals(sides.getFromMemberId());
     String otherId = stays ? sides.getIntoMemberId() : sides.getFromMemberId();
     return directory.resolveMerges(otherId, fact.getSystemTime()).equals(fact.getPatientId())

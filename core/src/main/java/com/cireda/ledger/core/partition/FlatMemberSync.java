@@ -1,17 +1,24 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.ActionBatch;
+import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.timeline.Findings;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link MemberSync}, with the components of {@link FlatEvent}.
  *
+ * @param referredFindings actions on other members that await review and may concern this one
  * @param released the message, if it has the form of 0.1.0, whose event must be a message too
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -22,17 +29,23 @@ record FlatMemberSync(
     List<FlatCitation> citations,
     ByteSpan packedActions,
     String offeredPackageId,
+    List<Action> referredFindings,
     @Nullable MemberSync released) {
   static FlatMemberSync of(ByteSpan serialized) {
     ByteSpan memberId = ByteSpan.EMPTY;
     ByteSpan packed = ByteSpan.EMPTY;
     String offeredPackageId = "";
+    List<Action> referredFindings = List.of();
     for (var fields = new WireReader(serialized); fields.nextField(); ) {
       switch (fields.getFieldNumber()) {
         case MemberSync.MEMBER_ID_FIELD_NUMBER -> memberId = fields.getBytes();
         case MemberSync.PACKED_FIELD_NUMBER -> packed = fields.getBytes();
         case MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER ->
             offeredPackageId = fields.getBytes().decodeText();
+        case MemberSync.REFERRED_FINDINGS_FIELD_NUMBER -> {
+          referredFindings = referredFindings.isEmpty() ? new ArrayList<>() : referredFindings;
+          referredFindings.add(fields.getBytes().parseMessage(Action.parser()));
+        }
         default -> {}
       }
     }
@@ -51,6 +64,7 @@ record FlatMemberSync(
         ActionBatches.unpackCitations(actions),
         actions,
         offeredPackageId,
+        referredFindings,
         null);
   }
 
@@ -60,7 +74,25 @@ record FlatMemberSync(
         return true;
       }
     }
-    return false;
+    return !referredFindings.isEmpty();
+  }
+
+  /** Lists the actions in sequence order. {@code verdicts} has one element per citation. */
+  List<DecidedAction> unpackActions(List<Verdict> verdicts) {
+    return ActionBatches.unpackActions(
+        Keys.decodeId(memberKey),
+        MemberEvent.newBuilder()
+            .addAllVerdicts(verdicts)
+            .setActions(ActionBatch.newBuilder().setPacked(packedActions.toByteString())));
+  }
+
+  /** As {@link #unpackActions}, for the valid findings and retractions. */
+  List<DecidedAction> unpackFindings(List<Verdict> verdicts) {
+    return unpackActions(verdicts).stream()
+        .filter(decided ->
+            Findings.isFinding(decided.getAction())
+                && decided.getAction().getInvalidCause().isEmpty())
+        .toList();
   }
 
   /** Returns the row that stores {@code event}, which is flat. */
@@ -87,6 +119,7 @@ record FlatMemberSync(
             .toList(),
         ByteSpan.EMPTY,
         "",
+        List.of(),
         sync);
   }
 }

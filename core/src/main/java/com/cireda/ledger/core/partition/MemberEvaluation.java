@@ -52,6 +52,13 @@ final class MemberEvaluation {
   private final Set<Identifier> truncatedIdentifiers = new HashSet<>();
   private final MemberState.Builder next;
   private final EvaluationResult.Builder result = EvaluationResult.newBuilder();
+
+  /** The standing versions that are not repeated, even if their content is unchanged. */
+  private final Set<String> supersededRuleIds = new HashSet<>();
+
+  /** Whether a standing version may cite facts that are newer than the last evaluation. */
+  private boolean comparesAllVersions;
+
   private long validUntil = Long.MAX_VALUE;
   private long readSetBits;
   private long citedRecordBits;
@@ -99,7 +106,19 @@ final class MemberEvaluation {
     next = previous.toBuilder().setIdentityVersion(member.getIdentityVersion());
   }
 
+  /** As {@link #run}, within an entry that may have evaluated some of its findings already. */
+  EvaluationResult runAfterFindings(List<Fact> loadedFacts, Set<String> supersededIds) {
+    supersededRuleIds.addAll(supersededIds);
+    comparesAllVersions = true;
+    return run(loadedFacts);
+  }
+
   EvaluationResult run(List<Fact> loadedFacts) {
+    if (environment.engineVersion() >= 5 && causes.contains(Cause.RULES)) {
+      previous.getRecommendationsList().stream()
+          .filter(this::hasOutgrownDecision)
+          .forEach(state -> supersededRuleIds.add(state.getRuleId()));
+    }
     List<Fact> unloadedFacts = listUnloadedEvidence();
     List<Fact> relevantFacts = StandingEvidence.putRecords(loadedFacts, unloadedFacts);
     RuleBundle bundle = environment.rules();
@@ -161,6 +180,18 @@ final class MemberEvaluation {
     return result.setState(next.setEvaluation(evaluation)).build();
   }
 
+  /** Engine version 4 kept a decision across any finding that left the summary unchanged. */
+  private boolean hasOutgrownDecision(RecommendationState state) {
+    int decidedVersion = state.getDecision().getVersion();
+    return !state.hasWithdrawal()
+        && state.hasDecision()
+        && decidedVersion != state.getVersion()
+        && Confirmations.hasNewSupport(
+            versionReader.apply(state.toBuilder().setVersion(decidedVersion).build()),
+            versionReader.apply(state),
+            environment.rules());
+  }
+
   /** A cited fact that is past the limits of a streamed chart has not been replaced. */
   private List<Fact> listUnloadedEvidence() {
     if (truncatedIdentifiers.isEmpty()) {
@@ -201,7 +232,8 @@ final class MemberEvaluation {
   /** Returns the bits of the new records if nothing else has changed, and otherwise all bits. */
   private long computeChangedSetBits(List<Fact> relevantFacts) {
     Evaluation last = previous.getEvaluation();
-    if (!causes.equals(Set.of(Cause.FACTS))
+    if (comparesAllVersions
+        || !causes.equals(Set.of(Cause.FACTS))
         || last.getReadSetBits() == 0
         || !truncatedIdentifiers.isEmpty()
         || last.getBehindKinds() != freshness.behindKindBits()
@@ -272,6 +304,7 @@ final class MemberEvaluation {
                   confirmed != null);
       recordDependencies(inHand);
       if (isSameRule
+          && !supersededRuleIds.contains(rule.id())
           && inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires
           && addUnreadVariants(fires).equals(stored)) {
         return true;
@@ -403,8 +436,10 @@ final class MemberEvaluation {
     List<Fact> contradicting = limitEvidence(fires.contradicting());
     int supportingOmittedCount = fires.supporting().size() - supporting.size();
     int contradictingOmittedCount = fires.contradicting().size() - contradicting.size();
-    RecommendationVersion standing =
-        hasNewFact(supporting) || hasNewFact(contradicting) ? null : findStandingVersion(rule.id());
+    boolean isReplaced =
+        supersededRuleIds.contains(rule.id())
+            || (!comparesAllVersions && (hasNewFact(supporting) || hasNewFact(contradicting)));
+    RecommendationVersion standing = isReplaced ? null : findStandingVersion(rule.id());
     if (standing != null
         && standing.getRuleVersion() == rule.version()
         && standing.getIdentityVersion() == member.getIdentityVersion()

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AppliedAction;
+import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.Member;
@@ -97,6 +98,13 @@ final class MemberStore {
       heads.addEarlierEvent(memberKey, event);
     }
     return event;
+  }
+
+  /** Lists the actions of the member's event at {@code systemTime}, which must exist. */
+  List<DecidedAction> readActions(String memberId, long systemTime) {
+    byte[] row = reader.get(Table.EVENTS, Keys.encode(memberId, systemTime));
+    return ActionBatches.unpackActions(
+        memberId, FlatEvent.parseActions(Objects.requireNonNull(row)));
   }
 
   /** Returns the device's last record, or the default instance. */

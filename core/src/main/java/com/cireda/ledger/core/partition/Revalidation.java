@@ -19,6 +19,8 @@ final class Revalidation {
 
   private final ByteSpan deviceId;
   private final long systemTime;
+  private final int engineVersion;
+  private final LongFunction<String> clinicianFinder;
   private final @Nullable FlatState state;
   private final LongFunction<@Nullable FlatEvent> eventFinder;
 
@@ -31,16 +33,20 @@ final class Revalidation {
   /**
    * @param state receives the decisions; null for a member that is not enrolled
    * @param eventFinder returns the member's event of a system time, or null
+   * @param clinicianFinder returns the device's clinician at a system time
    */
   Revalidation(
       ByteSpan deviceId,
-      long systemTime,
+      ApplyContext context,
       @Nullable FlatState state,
       FlatEvent latest,
-      LongFunction<@Nullable FlatEvent> eventFinder) {
+      LongFunction<@Nullable FlatEvent> eventFinder,
+      LongFunction<String> clinicianFinder) {
     cited = latest;
     this.deviceId = deviceId;
-    this.systemTime = systemTime;
+    systemTime = context.systemTime();
+    engineVersion = context.environment().engineVersion();
+    this.clinicianFinder = clinicianFinder;
     this.state = state;
     this.eventFinder = eventFinder;
   }
@@ -52,7 +58,8 @@ final class Revalidation {
           SUPERSEDED,
           ALREADY_DECIDED,
           CONFLICT_BEFORE_RESTORE,
-          MEMBER_SUSPENDED ->
+          MEMBER_SUSPENDED,
+          OBSERVATION_IN_DOUBT ->
           true;
       case APPLIED,
           UNKNOWN_PACKAGE,
@@ -138,7 +145,9 @@ final class Revalidation {
     Continuation continuation = current.findContinuation(standing);
     return continuation != null
         && continuation.getFirstVersion() <= citation.version()
-        && continuation.getDeviceId().equals(deviceId.decodeText());
+        && continuation.getDeviceId().equals(deviceId.decodeText())
+        && (engineVersion < 5
+            || continuation.getClinicianId().equals(clinicianFinder.apply(citation.packageTime())));
   }
 
   private boolean loadPackage(FlatCitation citation) {

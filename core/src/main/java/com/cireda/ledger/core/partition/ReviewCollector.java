@@ -215,7 +215,9 @@ final class ReviewCollector {
 
   boolean hasUndermined(String memberId) {
     return itemsByMember.getOrDefault(memberId, List.of()).stream()
-        .anyMatch(item -> item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);
+        .anyMatch(item ->
+            ActionReviews.isUndermined(item)
+                || item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);
   }
 
   boolean isEmpty() {

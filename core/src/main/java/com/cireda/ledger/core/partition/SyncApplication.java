@@ -1,8 +1,11 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ActionBatch;
+import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.Verdict;
@@ -12,7 +15,9 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +135,7 @@ final class SyncApplication {
     FlatState state = head.latest().state();
     if (state != null && context.isSuspended(sync.memberKey())) {
       state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
-      return recordOutcome(decideMember(sync, head, state, true));
+      return recordUnevaluated(decideMember(sync, head, state, true));
     }
     // Replicas agree on whether a member is outdated, but not on whether it may be.
     if (isRenewable(sync, head, true)
@@ -138,9 +143,16 @@ final class SyncApplication {
             && evaluator.isOutdated(Keys.decodeId(sync.memberKey()), context))) {
       return Outcome.ofRenewal(sync, head).event();
     }
-    if (state != null && sync.hasFinding()) {
-      var result =
-          new FindingApplication(store, evaluator, catalog, context, deviceId, sync).applyActions();
+    if (state == null) {
+      return recordUnevaluated(decideMember(sync, head, null, true));
+    }
+    if (sync.hasFinding()) {
+      String device = deviceId.decodeText();
+      FindingApplication application =
+          context.environment().engineVersion() >= 5
+              ? new StepwiseFindingApplication(store, evaluator, catalog, context, device, sync)
+              : new LegacyFindingApplication(store, evaluator, catalog, context, device, sync);
+      FindingApplication.Result result = application.applyActions();
       return recordOutcome(
           createOutcome(
               sync, head, result.state(), result.verdicts(), state.findLastDecisionTime()));
@@ -150,6 +162,37 @@ final class SyncApplication {
       state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
     }
     return recordOutcome(decideMember(sync, head, state, true));
+  }
+
+  /**
+   * Records the outcome of a member that is suspended or not enrolled. Its findings in review flag
+   * the chart, which is not read, for the member's next evaluation.
+   */
+  private byte[] recordUnevaluated(Outcome outcome) {
+    FlatMemberSync sync = outcome.sync();
+    String memberId = Keys.decodeId(sync.memberKey());
+    if (sync.hasFinding() && Keys.isMember(memberId)) {
+      String device = deviceId.decodeText();
+      var recorder =
+          new FindingRecorder(
+              DeviceAuthors.of(catalog, device, context.systemTime()),
+              context,
+              device,
+              memberId,
+              List.of());
+      MemberStore.Head head = store.getHead(memberId);
+      boolean isMerged = head != null && !head.member().getMergedInto().isEmpty();
+      Stream.concat(
+              sync.referredFindings().stream(),
+              sync.unpackFindings(outcome.verdicts()).stream()
+                  .filter(decided ->
+                      !isMerged && recorder.awaitsReview(decided.getAction(), decided.getVerdict()))
+                  .map(DecidedAction::getAction))
+          .sorted(Comparator.comparingLong(Action::getSequence))
+          .forEach(recorder::markAction);
+      evaluator.getCharts().appendMarkers(memberId, recorder.drainFacts(), head != null, context);
+    }
+    return recordOutcome(outcome);
   }
 
   /** The member was up to date at its latest event, so only a later recovery can matter. */
@@ -186,15 +229,23 @@ final class SyncApplication {
     List<Verdict> verdicts =
         new Revalidation(
                 deviceId,
-                context.systemTime(),
+                context,
                 state,
                 head.latest(),
-                time -> findEvent(sync.memberKey(), time, mayRead))
+                time -> findEvent(sync.memberKey(), time, mayRead),
+                this::findClinicianId)
             .decideAll(sync.citations());
     if (sync.hasFinding() && context.isSuspended(sync.memberKey())) {
       verdicts.replaceAll(Revalidation::refuseApplied);
     }
     return createOutcome(sync, head, state, verdicts, previousDecisionTime);
+  }
+
+  private String findClinicianId(long systemTime) {
+    return catalog
+        .getCredentials()
+        .getAssignments(deviceId.decodeText(), context.systemTime())
+        .getClinicianId(systemTime);
   }
 
   private Outcome createOutcome(

@@ -165,8 +165,9 @@ final class CompiledBundle implements RuleBundle {
           facts,
           selected -> evaluateRules(compiledRules, input.withFacts(selected), Set.of(), null));
     }
-    RuleInput indexed = input.withFacts(facts);
-    List<DisputedFacts.DisputedFact> disputed = DisputedFacts.findDisputed(facts);
+    FactIndex extended = DisputedFacts.addPossibleFindings(facts, this);
+    RuleInput indexed = input.withFacts(extended);
+    List<DisputedFacts.DisputedFact> disputed = DisputedFacts.findUncertain(extended, facts.size());
     if (disputed.isEmpty()) {
       return evaluateRules(compiledRules, indexed, Set.of(), null);
     }
@@ -175,7 +176,7 @@ final class CompiledBundle implements RuleBundle {
             .map(rule ->
                 DisputedFacts.evaluateSubsets(
                     rule,
-                    facts,
+                    extended,
                     disputed,
                     omitted -> evaluateRules(List.of(rule), indexed, omitted, null)))
             .toList());

@@ -2,20 +2,28 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Flags the rules whose outcome depends on a fact that an open quarantine item disputes. Such a
- * fact still fires a rule, but cannot clear one or lower its severity.
+ * fact still fires a rule, but cannot clear one or lower its severity. A possible finding, which a
+ * marker carries, fires no rule, but flags those that it would change.
  */
 final class DisputedFacts {
   // Each fact doubles the number of evaluations. Past any limit, the rule is flagged.
@@ -25,23 +33,78 @@ final class DisputedFacts {
   /** Bounds the number of evaluations times the number of facts that each reads. */
   private static final long MAX_TOTAL_READ_COUNT = 1 << 18;
 
-  record DisputedFact(IndexedFact indexed, String quarantineId) {
+  /** {@code marker} is null unless the fact is only the possible finding of that marker. */
+  record DisputedFact(IndexedFact indexed, String quarantineId, @Nullable Fact marker) {
     Fact fact() {
       return indexed.fact();
     }
 
+    boolean isCharted() {
+      return marker == null;
+    }
+
+    /** A possible finding may be another person's, so its marker stands for it. */
     UnknownRecords.Item toUnknownRecord() {
       return UnknownRecords.Item.newBuilder()
           .setReason(UnknownRecords.Item.Reason.QUARANTINED)
-          .setFact(fact().toBuilder().setQuarantineId(quarantineId))
+          .setFact(
+              marker == null
+                  ? fact().toBuilder().setQuarantineId(quarantineId)
+                  : marker.toBuilder().clearPossibleFinding())
           .build();
     }
   }
 
   private DisputedFacts() {}
 
+  /** Returns {@code input}, or an index of it that ends with its markers' possible findings. */
+  static FactIndex addPossibleFindings(FactIndex input, RuleBundle bundle) {
+    var findingsById = new LinkedHashMap<String, Fact>();
+    for (IndexedFact unknown : input.getUnknownFacts()) {
+      Fact finding = unknown.fact().getPossibleFinding();
+      if (unknown.fact().hasPossibleFinding() && bundle.isRelevant(finding)) {
+        findingsById.putIfAbsent(finding.getRecordId(), finding);
+      }
+    }
+    if (findingsById.isEmpty()) {
+      return input;
+    }
+    // A merge can join a finding with its marker.
+    input.stream()
+        .filter(fact -> fact.getSourceId().equals(Findings.SOURCE_ID))
+        .forEach(fact -> findingsById.remove(fact.getRecordId()));
+    return bundle.indexFacts(ImmutableList.copyOf(Iterables.concat(input, findingsById.values())));
+  }
+
+  /**
+   * Returns the possible findings, which follow the first {@code chartedCount} of {@code facts},
+   * and then the disputed facts, newest first.
+   */
+  static List<DisputedFact> findUncertain(FactIndex facts, int chartedCount) {
+    List<IndexedFact> indexed = facts.getIndexedFacts();
+    List<DisputedFact> disputed = findDisputed(facts, indexed.subList(0, chartedCount));
+    if (chartedCount == facts.size()) {
+      return disputed;
+    }
+    var markersByFinding = new HashMap<Fact, Fact>();
+    for (IndexedFact unknown : facts.getUnknownFacts()) {
+      markersByFinding.putIfAbsent(unknown.fact().getPossibleFinding(), unknown.fact());
+    }
+    var uncertain = new ArrayList<DisputedFact>();
+    for (IndexedFact finding : indexed.subList(chartedCount, facts.size()).reversed()) {
+      Fact marker = Objects.requireNonNull(markersByFinding.get(finding.fact()));
+      uncertain.add(new DisputedFact(finding, marker.getQuarantineId(), marker));
+    }
+    uncertain.addAll(disputed);
+    return uncertain;
+  }
+
   /** Returns the disputed facts, newest first. */
   static List<DisputedFact> findDisputed(FactIndex facts) {
+    return findDisputed(facts, facts.getIndexedFacts());
+  }
+
+  private static List<DisputedFact> findDisputed(FactIndex facts, List<IndexedFact> charted) {
     var quarantineIds = new HashMap<RecordKey, String>();
     for (IndexedFact unknown : facts.getUnknownFacts()) {
       Fact marker = unknown.fact();
@@ -55,7 +118,7 @@ final class DisputedFacts {
       return List.of();
     }
     var disputed = new ArrayList<DisputedFact>();
-    for (IndexedFact indexed : facts.getIndexedFacts()) {
+    for (IndexedFact indexed : charted) {
       Fact fact = indexed.fact();
       String id = fact.getRecordId();
       String quarantineId = null;
@@ -64,7 +127,7 @@ final class DisputedFacts {
         quarantineId = quarantineIds.getOrDefault(key, quarantineId);
       }
       if (quarantineId != null) {
-        disputed.add(new DisputedFact(indexed, quarantineId));
+        disputed.add(new DisputedFact(indexed, quarantineId, null));
       }
     }
     disputed.sort(
@@ -73,7 +136,8 @@ final class DisputedFacts {
   }
 
   /**
-   * Evaluates {@code rule} without each subset of the {@code disputed} facts that it reads.
+   * Evaluates {@code rule} with and without each subset of the {@code disputed} facts that it
+   * reads.
    *
    * @param evaluator evaluates the rule without the facts that have the given arrival orders
    */
@@ -83,13 +147,15 @@ final class DisputedFacts {
       List<DisputedFact> disputed,
       Function<Set<Long>, Assessment> evaluator) {
     var readFacts = new ArrayList<DisputedFact>();
-    // Bit n of an outcome's index is set if readFacts[n] was omitted.
+    // Bit n of an outcome's index is set if readFacts[n] was omitted although it is charted, or
+    // included although it is not.
     var outcomes = new ArrayList<RuleOutcome>();
     long readSetBits = 0;
     long readCount = 0;
     long nextChangeAt = Long.MAX_VALUE;
     while (isWithinLimits(readFacts, readCount) && outcomes.size() < 1 << readFacts.size()) {
-      Assessment alternative = evaluator.apply(selectArrivalOrders(readFacts, outcomes.size()));
+      Assessment alternative =
+          evaluator.apply(selectOmitted(disputed, selectFacts(readFacts, outcomes.size())));
       outcomes.add(alternative.outcomes().getFirst());
       nextChangeAt = Math.min(nextChangeAt, alternative.nextChangeAt());
       // An omission can make the rule read value sets that it skipped before.
@@ -109,7 +175,12 @@ final class DisputedFacts {
         Set.copyOf(
             isWithinLimits(readFacts, readCount) ? selectDecisive(readFacts, outcomes) : readFacts);
     RuleOutcome outcome =
-        selectMostSevere(outcomes)
+        selectMostSevere(
+                IntStream.range(0, outcomes.size())
+                    .filter(bits ->
+                        selectFacts(readFacts, bits).stream().allMatch(DisputedFact::isCharted))
+                    .mapToObj(outcomes::get)
+                    .toList())
             .addUnknownRecords(
                 disputed.stream()
                     .filter(decisive::contains)
@@ -133,22 +204,39 @@ final class DisputedFacts {
             <= MAX_RECORD_COUNT;
   }
 
-  private static Set<Long> selectArrivalOrders(List<DisputedFact> facts, int selectionBits) {
-    return IntStream.range(0, facts.size())
+  private static List<DisputedFact> selectFacts(List<DisputedFact> facts, int selectionBits) {
+    return IntStream.range(0, Math.min(facts.size(), MAX_FACT_COUNT))
         .filter(index -> (selectionBits & (1 << index)) != 0)
-        .mapToObj(index -> facts.get(index).indexed().arrivalOrder())
+        .mapToObj(facts::get)
+        .toList();
+  }
+
+  /** Returns the arrival orders of the facts that are absent once {@code inverted} are inverted. */
+  private static Set<Long> selectOmitted(List<DisputedFact> disputed, List<DisputedFact> inverted) {
+    return Stream.concat(
+            inverted.stream().filter(DisputedFact::isCharted),
+            disputed.stream()
+                .takeWhile(item -> !item.isCharted())
+                .filter(item -> !inverted.contains(item)))
+        .map(item -> item.indexed().arrivalOrder())
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns the facts whose omission changes the conclusion of at least one subset. */
+  /**
+   * Returns the facts whose omission changes the conclusion of at least one subset, and the
+   * possible findings that would support one.
+   */
   private static List<DisputedFact> selectDecisive(
       List<DisputedFact> facts, List<RuleOutcome> outcomes) {
     List<List<Object>> conclusions = outcomes.stream().map(DisputedFacts::toConclusion).toList();
     return IntStream.range(0, facts.size())
         .filter(index ->
             IntStream.range(0, outcomes.size())
-                .anyMatch(
-                    bits -> !conclusions.get(bits).equals(conclusions.get(bits ^ (1 << index)))))
+                .anyMatch(bits ->
+                    !conclusions.get(bits).equals(conclusions.get(bits ^ (1 << index)))
+                        || (!facts.get(index).isCharted()
+                            && outcomes.get(bits) instanceof RuleOutcome.Fires fires
+                            && fires.supporting().contains(facts.get(index).fact()))))
         .mapToObj(facts::get)
         .toList();
   }

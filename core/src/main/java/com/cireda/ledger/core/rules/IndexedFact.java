@@ -120,7 +120,7 @@ record IndexedFact(
   }
 
   boolean mayHaveType(Predicate<Fact.Type> typeFilter) {
-    if (fact.getDisputedRecordIdsCount() > 0) {
+    if (fact.getDisputedRecordIdsCount() > 0 || fact.hasPossibleFinding()) {
       return false;
     }
     return isMarker()

@@ -103,6 +103,7 @@ final class Selectors {
     if (readsGaps) {
       drugs = convertToCandidates(drugs, Reason.UNCONFIRMED_ORDER, CourseGaps::isUncertain);
     }
+    Predicate<IndexedFact> isEndedByAuthor = AuthorStops.createFilter(codes, shift);
     FactList current =
         selectFirstPerSourceAndCode(
             includesTopical ? drugs : separateContradictedRoutes(drugs),
@@ -117,8 +118,9 @@ final class Selectors {
                 return context.isRetainedFill(fact)
                     || context.isBefore(findSupplyEnd(fact, context).plus(grace + shift));
               }
-              return !fact.fact().hasValidTo()
-                  || context.isUnexpired(FactTime.ofEnd(fact).plus(shift));
+              return !isEndedByAuthor.test(fact)
+                  && (!fact.fact().hasValidTo()
+                      || context.isUnexpired(FactTime.ofEnd(fact).plus(shift)));
             });
     return addUndatedStops(separateUnconfirmedOrders(current, shift), codes, shift);
   }

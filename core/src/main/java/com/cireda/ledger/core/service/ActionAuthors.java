@@ -1,6 +1,8 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.catalog.DeviceAuthors;
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.view.ActionView;
@@ -17,26 +19,30 @@ public record ActionAuthors(Snapshot snapshot, Assignments assignments) {
 
   /**
    * Returns the clinician who received the action's package, since the device may be reassigned
-   * before it syncs. Without a valid package the result is empty, unless the device is known to
-   * have had one clinician from the cited time until the sync. A restore may have lost a
-   * reassignment.
+   * before it syncs. Without a valid or a lost package the result is empty, unless the device is
+   * known to have had one clinician from the cited time until the sync.
    */
   String findClinicianId(ActionView action) {
     long citedTime = PackageIds.parseSystemTime(action.action().getPackageId());
     Verdict.Reason reason = action.verdict().getReason();
+    if (!action.action().getAuthor().isEmpty()) {
+      return action.action().getAuthor();
+    }
     if (reason != Verdict.Reason.INVALID && reason != Verdict.Reason.UNKNOWN_PACKAGE) {
       return assignments.getClinicianId(citedTime);
     }
     long syncTime = action.systemTime();
+    LostIntervals lostIntervals = snapshot.catalog().getLostIntervals();
+    var authors = new DeviceAuthors(assignments, lostIntervals);
+    if (lostIntervals.findInterval(citedTime, syncTime) != null
+        && snapshot.catalog().getEnvironments().get(syncTime).engineVersion() >= 5) {
+      return authors.findAuthor(action.action(), citedTime, syncTime);
+    }
     long earliestTime = citedTime < syncTime ? Math.max(citedTime, 0) : 0;
     String uploaderId = assignments.getClinicianId(syncTime);
     boolean isCertain =
-        snapshot.catalog().getLostIntervals().findLastRestoreTime(syncTime) <= earliestTime
-            && assignments.history().stream()
-                .mapToLong(
-                    assignment -> Math.clamp(assignment.systemTime(), earliestTime, syncTime))
-                .mapToObj(assignments::getClinicianId)
-                .allMatch(uploaderId::equals);
+        lostIntervals.findLastRestoreTime(syncTime) <= earliestTime
+            && authors.listClinicianIds(earliestTime, syncTime).size() <= 1;
     return isCertain || snapshot.getEnvironment().engineVersion() < 4 ? uploaderId : "";
   }
 }

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** Reads the records of a device's syncs. */
 public final class DeviceSyncs {
@@ -39,9 +40,10 @@ public final class DeviceSyncs {
 
   /**
    * Returns the time of the last renewal of the package of {@code issue} whose reply was released,
-   * or zero.
+   * or zero. A renewal that fails {@code isReleasable} was not, even if no later sync says so.
    */
-  public static long findLastRenewal(Snapshot snapshot, String memberId, MemberEvent issue) {
+  public static long findLastRenewal(
+      Snapshot snapshot, String memberId, MemberEvent issue, LongPredicate isReleasable) {
     // A renewal needs the package's visits, so none follows their last sync window.
     long lastTime =
         Math.min(
@@ -72,9 +74,8 @@ public final class DeviceSyncs {
       if (index < 0
           || !sync.getHeldPackageIds(index).equals(issue.getIssuedPackage().getPackageId())) {
         unrelatedListsTime = stored.getListsTime() == 0 ? -1 : stored.getListsTime();
-      } else if (snapshot
-          .readRows(snapshot.planEventRead(memberId, sync.getSystemTime()))
-          .isEmpty()) {
+      } else if (snapshot.readRows(snapshot.planEventRead(memberId, sync.getSystemTime())).isEmpty()
+          && isReleasable.test(sync.getSystemTime())) {
         return sync.getSystemTime();
       }
     }

@@ -163,16 +163,23 @@ final class Explainer {
           default -> "the use of a drug";
         };
     String verb = finding.action().getKind() == Action.Kind.OBSERVE ? "recorded " : "retracted ";
-    long shownAt =
-        finding.verdict().getReason() == Verdict.Reason.APPLIED
-            ? finding.systemTime()
-            : PackageIds.parseSystemTime(finding.action().getPackageId());
+    Fact stored = finding.action().getObservation();
+    Member shown =
+        stored.hasOrigin()
+            ? snapshot.rewindTo(stored.getSystemTime()).getMember(stored.getPatientId())
+            : snapshot
+                .rewindTo(PackageIds.parseSystemTime(finding.action().getPackageId()))
+                .getMember(finding.getMemberId());
+    String task =
+        finding.verdict().getReason() == Verdict.Reason.OBSERVATION_IN_DOUBT
+            ? "finding"
+            : "patient";
     return new Explanation(
-        snapshot.rewindTo(shownAt).getMember(finding.getMemberId()).getDemographics(),
+        shown.getDemographics(),
         RecommendationVersion.newBuilder()
             .setSeverity(Severity.WARNING)
             .setSummary(
-                "The clinician " + verb + subject + ". A reviewer must confirm the patient.")
+                "The clinician " + verb + subject + ". A reviewer must confirm the " + task + ".")
             .build(),
         List.of(),
         0,

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,9 +53,32 @@ final class FactHolders {
     return holders;
   }
 
+  /**
+   * Lists the unmerged members that a finding may belong to, which was recorded for {@code
+   * memberId} after {@code issuedAt} and saved at {@code savedAt}. A restore may have lost the
+   * member, or the split that separated it from its survivor.
+   */
+  static Set<String> listSurvivors(
+      Snapshot snapshot, String memberId, long issuedAt, long savedAt) {
+    var holders = new FactHolders(snapshot, Math.min(issuedAt, savedAt));
+    Directory directory = holders.directory;
+    var survivorIds = new LinkedHashSet<String>();
+    for (String holderId :
+        Iterables.concat(
+            holders.listHolders(memberId, issuedAt, holders.asOf),
+            holders.listHolders(
+                directory.resolveMerges(memberId, savedAt), savedAt, holders.asOf))) {
+      survivorIds.add(directory.resolveMerges(holderId, holders.asOf));
+    }
+    return survivorIds;
+  }
+
   private List<Move> readMoves(String memberId) {
     var moves = new ArrayList<Move>();
     Iterator<MemberVersion> versions = directory.streamVersions(memberId, asOf).iterator();
+    if (!versions.hasNext()) {
+      return moves;
+    }
     MemberVersion newer = versions.next();
     while (newer.systemTime() > firstTime
         && newer.member().getIdentityVersion() > 1

@@ -1,39 +1,54 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.catalog.RoutedFacts;
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FindingOrigin;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.timeline.FindingMarkers;
+import com.cireda.ledger.core.timeline.FindingRetraction;
 import com.cireda.ledger.core.timeline.Findings;
-import com.cireda.ledger.core.timeline.RecordHistory;
-import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adds to the resolution of a finding's review the facts that put the finding in the right chart.
+ * Adds to the resolution of a finding's or a retraction's review the facts that carry it out. The
+ * reviews of a finding and of its retraction have the same result in either order.
  */
 final class FindingFiling {
   private final Snapshot snapshot;
-  private final Proposal proposal;
-  private final ActionView finding;
+  private final FindingCharts charts;
+  private final ActionView reviewed;
   private final ReviewResolution resolution;
-  private final ListMultimap<String, Fact> factsByHolder = LinkedListMultimap.create();
+  private final String targetId;
+  private final String recordId;
+  private final long issuedAt;
+
+  /** Whether the review concerns a finding that is in a chart, and that a split disputes. */
+  private final boolean isCharted;
 
   FindingFiling(
-      Snapshot snapshot, Proposal proposal, ActionView finding, ReviewResolution resolution) {
+      Snapshot snapshot, Proposal proposal, ReviewView review, ReviewResolution resolution) {
     this.snapshot = snapshot;
-    this.proposal = proposal;
-    this.finding = new ActionAuthors(snapshot, finding.deviceId()).addClinician(finding);
     this.resolution = resolution;
+    charts = new FindingCharts(snapshot, proposal);
+    reviewed = review.action();
+    isCharted = review.isUndermined();
+    targetId = resolution.getFileUnder();
+    recordId = Findings.formatRecordId(reviewed.deviceId(), reviewed.action().getSequence());
+    issuedAt = PackageIds.parseSystemTime(reviewed.action().getPackageId());
   }
 
   static boolean needsFiling(ReviewItem item) {
@@ -47,122 +62,218 @@ final class FindingFiling {
     boolean isFinding = needsFiling(item);
     if (choiceCount != (isFinding ? 1 : 0)) {
       throw new LedgerException(
-          LedgerException.Code.INVALID_REQUEST,
+          Code.INVALID_REQUEST,
           isFinding
               ? "the review of a finding requires either fileUnder or discard"
               : "fileUnder and discard apply only to the review of a finding");
     }
+    if (!resolution.getRecordId().isEmpty()
+        && (resolution.getFileUnder().isEmpty()
+            || item.getAction().getAction().getKind() != Action.Kind.RETRACT)) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "recordId applies only with fileUnder, to the review of a retraction");
+    }
   }
 
-  /** {@code holderIds} are the members whose charts may have the finding or a marker of it. */
-  void planFiling(Set<String> holderIds) {
-    String targetId = resolution.getFileUnder();
+  void planFiling() {
     if (!targetId.isEmpty() && !snapshot.getMember(targetId).getMergedInto().isEmpty()) {
       throw new LedgerException(
-          LedgerException.Code.MEMBER_MERGED,
+          Code.MEMBER_MERGED,
           "fileUnder '"
               + targetId
               + "' is merged into '"
               + snapshot.getMember(targetId).getMergedInto()
               + "'");
     }
-    checkTarget(targetId);
-    if (finding.verdict().getReason() == Verdict.Reason.APPLIED) {
-      endDispute(holderIds, targetId);
-    } else if (!targetId.isEmpty() && finding.action().getKind() == Action.Kind.OBSERVE) {
-      addFinding(
-          targetId,
-          Findings.createFact(
-              finding.action(), finding.deviceId(), finding.clinicianId(), finding.systemTime()));
-    } else if (!targetId.isEmpty()) {
-      Fact retracted =
-          Findings.findRetracted(
-              Findings.listEffective(readRecords(targetId)),
-              finding.action().getObservation(),
-              finding.clinicianId());
-      if (retracted == null) {
-        throw new LedgerException(
-            LedgerException.Code.NOT_FOUND,
-            "the chart of fileUnder '"
-                + targetId
-                + "' does not have the finding that this action retracts");
-      }
-      addRetraction(targetId, retracted);
+    charts.loadCharts(
+        FactHolders.listSurvivors(
+            snapshot, reviewed.getMemberId(), issuedAt, reviewed.systemTime()));
+    if (reviewed.action().getKind() == Action.Kind.OBSERVE) {
+      fileFinding();
+    } else {
+      fileRetraction();
     }
-    Environment environment = snapshot.getEnvironment();
-    factsByHolder
-        .asMap()
-        .forEach((holder, facts) ->
-            proposal
-                .editSlice(snapshot.catalog().getPartition(holder))
-                .setFactsRulesActivatedAt(environment.rulesActivatedAt())
-                .addFacts(
-                    RoutedFacts.encodeHolderFacts(
-                        holder, ChartBlock.newBuilder().addAllFacts(facts).build(), environment)));
+    charts.writeFacts();
+  }
+
+  private void fileFinding() {
+    if (isCharted) {
+      loadHolders(reviewed.action().getObservation());
+    }
+    boolean isRelated = loadTarget();
+    List<Fact> effective = charts.listEffective();
+    String disputeId = FindingMarkers.formatDisputeId(recordId);
+    Set<String> retractionIds =
+        effective.stream()
+            .filter(marker -> marker.getDisputedRecordIdsList().contains(recordId))
+            .map(Fact::getQuarantineId)
+            .filter(id -> !id.equals(disputeId))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    Fact.Builder finding = isCharted ? findChartedFinding(effective) : findPossibleFinding();
+    if (targetId.isEmpty()
+        || finding == null
+        || retractionIds.stream().anyMatch(id -> listMarkedIds(id).size() == 1)) {
+      withdrawFinding(recordId);
+    } else if (charts.listEffective(targetId).stream()
+        .anyMatch(fact -> fact.getRecordId().equals(recordId))) {
+      withdrawMarkers(disputeId);
+    } else if (!isRelated && !retractionIds.isEmpty()) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "a retraction that may concern this finding awaits review; resolve that first");
+    } else {
+      withdrawFinding(recordId);
+      finding
+          .getOriginBuilder()
+          .setActionTime(reviewed.systemTime())
+          .setMemberId(reviewed.getMemberId())
+          .setVerdict(reviewed.verdict().toByteString());
+      charts.addFact(targetId, finding);
+      for (String id : retractionIds) {
+        charts.addFact(
+            targetId,
+            FindingMarkers.markRetractable(finding.build(), id, snapshot.asOf() + 1).toBuilder());
+      }
+    }
+  }
+
+  private Fact.@Nullable Builder findChartedFinding(List<Fact> effective) {
+    return effective.stream()
+        .filter(fact -> fact.getRecordId().equals(recordId))
+        .findFirst()
+        .map(Fact::toBuilder)
+        .orElse(null);
   }
 
   /**
-   * A mistyped id must not put a finding in a stranger's chart. A lost package shows no lineage.
+   * Returns null if a retraction has withdrawn the finding's markers. Before engine version 5, a
+   * finding in review got none.
    */
-  private void checkTarget(String targetId) {
-    if (targetId.isEmpty() || finding.verdict().getReason() == Verdict.Reason.UNKNOWN_PACKAGE) {
-      return;
-    }
-    long issuedAt = PackageIds.parseSystemTime(finding.action().getPackageId());
-    Set<String> relatedIds =
-        new FactHolders(snapshot, issuedAt)
-            .listHolders(finding.getMemberId(), issuedAt, snapshot.asOf());
-    if (!relatedIds.contains(targetId)) {
-      throw new LedgerException(
-          LedgerException.Code.INVALID_REQUEST, "fileUnder must be one of " + relatedIds);
-    }
+  private Fact.@Nullable Builder findPossibleFinding() {
+    String disputeId = FindingMarkers.formatDisputeId(recordId);
+    Predicate<Fact> isMarker = fact -> fact.getQuarantineId().equals(disputeId);
+    return charts.streamRevisions().anyMatch(isMarker)
+            && charts.listEffective().stream().noneMatch(isMarker)
+        ? null
+        : Findings.createFact(
+            reviewed.action(),
+            reviewed.deviceId(),
+            findAuthor(),
+            issuedAt,
+            reviewed.systemTime(),
+            snapshot.getEnvironment().engineVersion());
   }
 
-  private void endDispute(Set<String> holderIds, String targetId) {
-    String recordId = Findings.formatRecordId(finding.deviceId(), finding.action().getSequence());
-    for (String holder : holderIds) {
-      for (Fact fact : Findings.listEffective(readRecords(holder))) {
-        boolean isMisfiled = fact.getRecordId().equals(recordId) && !holder.equals(targetId);
-        if (isMisfiled || fact.getQuarantineId().equals(Findings.formatDisputeId(recordId))) {
-          addRetraction(holder, fact);
-        }
-        if (isMisfiled && !targetId.isEmpty()) {
-          addFinding(targetId, fact.toBuilder().clearSystemTime());
-        }
+  private void fileRetraction() {
+    var retraction = new FindingRetraction(reviewed.action(), reviewed.deviceId(), findAuthor());
+    Set<String> markedIds = listMarkedIds(retraction.formatDisputeId());
+    loadHolders(markedIds);
+    if (!targetId.isEmpty()) {
+      // The finding may have been unreadable or unsent when the retraction arrived.
+      if (markedIds.isEmpty() && hasLostPackage()) {
+        var _ = loadTarget();
       }
+      Set<String> candidateIds =
+          markedIds.isEmpty()
+              ? retraction.listCarriers(charts.listEffective()).stream()
+                  .map(carrier -> FindingMarkers.getFinding(carrier).getRecordId())
+                  .collect(Collectors.toCollection(TreeSet::new))
+              : markedIds;
+      loadHolders(candidateIds);
+      var _ = loadTarget();
+      withdrawFinding(selectRetracted(candidateIds));
+    }
+    withdrawMarkers(retraction.formatDisputeId());
+  }
+
+  private String selectRetracted(Set<String> candidateIds) {
+    if (candidateIds.isEmpty()) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          "the chart of fileUnder '"
+              + targetId
+              + "' does not have the finding that this action retracts");
+    }
+    if (candidateIds.contains(resolution.getRecordId())) {
+      return resolution.getRecordId();
+    }
+    if (candidateIds.size() > 1 || !resolution.getRecordId().isEmpty()) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "recordId must name the retracted finding, one of " + Iterables.limit(candidateIds, 100));
+    }
+    return Iterables.getOnlyElement(candidateIds);
+  }
+
+  /** Lists the findings that fitted the retraction with {@code disputeId} when it arrived. */
+  private Set<String> listMarkedIds(String disputeId) {
+    return charts
+        .streamRevisions()
+        .filter(marker -> marker.getQuarantineId().equals(disputeId))
+        .flatMap(marker -> marker.getDisputedRecordIdsList().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Loads every chart that the findings with {@code recordIds}, or their markers, have reached. */
+  private void loadHolders(Set<String> recordIds) {
+    for (int holderCount = 0; holderCount < charts.getHolderIds().size(); ) {
+      holderCount = charts.getHolderIds().size();
+      charts
+          .streamRevisions()
+          .map(FindingMarkers::getFinding)
+          .filter(fact -> fact.hasOrigin() && recordIds.contains(fact.getRecordId()))
+          .toList()
+          .forEach(this::loadHolders);
     }
   }
 
-  /** An earlier filing may have retracted the record from this member. */
-  private void addFinding(String memberId, Fact.Builder fact) {
-    long highestRevision =
-        readRecords(memberId).stream()
-            .map(record -> record.getRevisions().getLast())
-            .filter(last -> last.getRecordId().equals(fact.getRecordId()))
-            .mapToLong(Fact::getRevision)
-            .max()
-            .orElse(0);
-    factsByHolder.put(
-        memberId, fact.setPatientId(memberId).setRevision(highestRevision + 1).build());
+  private void loadHolders(Fact finding) {
+    FindingOrigin origin = finding.getOrigin();
+    long packageTime = PackageIds.parseSystemTime(origin.getPackageId());
+    boolean isFiled = origin.getActionTime() != 0;
+    long savedAt = finding.getSystemTime();
+    charts.loadCharts(
+        FactHolders.listSurvivors(
+            snapshot, finding.getPatientId(), isFiled ? savedAt : packageTime, savedAt));
+    if (isFiled) {
+      charts.loadCharts(
+          FactHolders.listSurvivors(
+              snapshot, origin.getMemberId(), packageTime, origin.getActionTime()));
+    }
   }
 
-  private void addRetraction(String holder, Fact fact) {
-    factsByHolder.put(
-        holder, Findings.createRetraction(fact).setAuthor(resolution.getUserId()).build());
+  /**
+   * Returns whether merges and splits relate the target to the action. Only a lost package, which
+   * shows no lineage, allows another: a mistyped id must not put a finding in a stranger's chart.
+   */
+  private boolean loadTarget() {
+    if (targetId.isEmpty() || charts.getHolderIds().contains(targetId)) {
+      return true;
+    }
+    if (!hasLostPackage()) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST, "fileUnder must be one of " + charts.getHolderIds());
+    }
+    charts.loadCharts(List.of(targetId));
+    return false;
   }
 
-  /** Voids the entry if a change of identity or another filing concerns the member meanwhile. */
-  private List<RecordHistory> readRecords(String memberId) {
-    proposal.claimExclusive(ClaimKeys.hashMember(memberId));
-    return snapshot.readChart(
-        memberId,
-        chart ->
-            List.copyOf(
-                Timeline.ofBlocks(
-                        chart.parseBlocks(snapshot.asOf()),
-                        fact -> fact.getSourceId().equals(Findings.SOURCE_ID),
-                        snapshot.getEnvironment().engineVersion())
-                    .getRecords()
-                    .values()));
+  private boolean hasLostPackage() {
+    return !isCharted && reviewed.verdict().getReason() == Verdict.Reason.UNKNOWN_PACKAGE;
+  }
+
+  private String findAuthor() {
+    return DeviceAuthors.of(snapshot.catalog(), reviewed.deviceId(), snapshot.asOf())
+        .findAuthor(reviewed.action(), issuedAt, reviewed.systemTime());
+  }
+
+  private void withdrawFinding(String findingId) {
+    charts.withdrawFacts(
+        fact -> FindingMarkers.concernsFinding(fact, findingId), resolution.getUserId());
+  }
+
+  private void withdrawMarkers(String disputeId) {
+    charts.withdrawFacts(fact -> fact.getQuarantineId().equals(disputeId), resolution.getUserId());
   }
 }

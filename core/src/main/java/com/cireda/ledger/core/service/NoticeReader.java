@@ -172,7 +172,8 @@ final class NoticeReader {
             IntStream.range(0, row.getItemsCount())
                 .filter(index ->
                     ActionReviews.isUndermined(row.getItems(index))
-                        || row.getItems(index).getCause() == ReviewItem.Cause.CONFLICT)
+                        || row.getItems(index).getCause() == ReviewItem.Cause.CONFLICT
+                        || row.getItems(index).getCause() == ReviewItem.Cause.RESTORE)
                 .mapToObj(index -> ReviewView.of(row, index, null)),
             row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
         .map(view ->

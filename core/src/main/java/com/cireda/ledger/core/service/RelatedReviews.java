@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.partition.ActionReviews;
@@ -185,10 +186,15 @@ final class RelatedReviews {
 
   private Set<String> listHolders(StoredReview review, long lastTime) {
     ReviewItem item = review.getItem();
-    return ActionReviews.isUndermined(item) && lastTime >= indexStartTime
-        ? holders.listHolders(
-            review.toView().action().getMemberId(), item.getActionTime(), lastTime)
-        : Set.of();
+    if (!ActionReviews.isUndermined(item) || lastTime < indexStartTime) {
+      return Set.of();
+    }
+    // A reviewer may have filed the finding under another member than its action names.
+    Fact finding = item.getAction().getAction().getObservation();
+    return finding.hasOrigin()
+        ? holders.listHolders(finding.getPatientId(), finding.getSystemTime(), lastTime)
+        : holders.listHolders(
+            review.toView().action().getMemberId(), item.getActionTime(), lastTime);
   }
 
   /** Returns for each item the rows of all its reads. Only undermined actions need any. */

@@ -48,6 +48,11 @@ final class RepeatedActions {
   }
 
   private static Action getContent(Action action) {
-    return action.toBuilder().clearSequence().clearExtraFields().clearWasConflict().build();
+    return action.toBuilder()
+        .clearSequence()
+        .clearExtraFields()
+        .clearAuthor()
+        .clearWasConflict()
+        .build();
   }
 }

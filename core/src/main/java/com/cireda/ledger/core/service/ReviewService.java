@@ -134,10 +134,7 @@ public final class ReviewService {
             Proposal proposal = planResolution(snapshot, review, requested);
             excludeUnseenCauses(proposal, snapshot, review, seenTime);
             if (FindingFiling.needsFiling(review.getItem())) {
-              new FindingFiling(snapshot, proposal, review.toView().action(), requested)
-                  .planFiling(
-                      new RelatedReviews(snapshot, List.of(review))
-                          .listCauseHolders(review, snapshot.asOf()));
+              new FindingFiling(snapshot, proposal, review.toView(), requested).planFiling();
             }
             return proposal;
           }

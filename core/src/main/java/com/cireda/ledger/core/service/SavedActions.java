@@ -142,9 +142,10 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     // Release 0.1.0 saved no extra fields.
     return saved.action().toBuilder()
         .clearExtraFields()
+        .clearAuthor()
         .setMemberId(saved.getMemberId())
         .build()
-        .equals(resent.toBuilder().clearExtraFields().clearWasConflict().build());
+        .equals(resent.toBuilder().clearExtraFields().clearAuthor().clearWasConflict().build());
   }
 
   /** Returns a view that takes little memory beyond {@code resent}, whatever was saved with it. */

@@ -2,8 +2,11 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.ChartWatches;
 import com.cireda.ledger.core.partition.FlatEvent;
@@ -16,6 +19,8 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.ReviewView;
@@ -222,11 +227,35 @@ final class SyncAssembly {
         outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults),
         packages,
         recalls.readRecalls(),
-        notices.isEmpty() ? List.of() : explainer.explainReviews(notices),
+        notices.isEmpty()
+            ? List.of()
+            : Lists.transform(explainer.explainReviews(notices), this::toNotice),
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration(),
         visitsOmittedFrom,
         isUploadOnly,
         unavailableCount);
+  }
+
+  /**
+   * Presents an action on a lost package as a conflict. Nothing proves that the package was issued,
+   * so only a member of this sync's caseload is named.
+   */
+  private ExplainedReview toNotice(ExplainedReview explained) {
+    ReviewView review = explained.review();
+    if (review.cause() != ReviewItem.Cause.RESTORE) {
+      return explained;
+    }
+    FlatEvent event = events.get(review.action().eventMemberId());
+    return new ExplainedReview(
+        review.withUpdate(ReviewItem.Cause.CONFLICT, review.systemTime()),
+        new Explanation(
+            event != null && event.hasPackage()
+                ? explained.explanation().member()
+                : Demographics.getDefaultInstance(),
+            explained.explanation().cited().toBuilder().setSeverity(Severity.WARNING).build(),
+            List.of(),
+            0,
+            /* areChangesUnknown= */ false));
   }
 
   /** Assembles the packages that fit the reply. {@code versions} has the unread versions. */

@@ -11,6 +11,8 @@ import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.HeldPackage;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -98,6 +100,15 @@ final class SyncPlan {
    * entry or a refusal, which is always planned again, are the saved syncs read.
    */
   Proposal createProposal(Snapshot snapshot) {
+    return createProposal(snapshot, /* mayBlock= */ true);
+  }
+
+  /** Creates the first proposal, or fails with {@code UNAVAILABLE} if that needs a read. */
+  Proposal createLocalProposal(Snapshot snapshot) {
+    return createProposal(snapshot, /* mayBlock= */ false);
+  }
+
+  private Proposal createProposal(Snapshot snapshot, boolean mayBlock) {
     String clinicianId = authenticateDevice(snapshot).getClinicianId();
     if (proposed && !request.actions().isEmpty()) {
       matchSavedActions(snapshot);
@@ -111,8 +122,9 @@ final class SyncPlan {
         && !(mayRead && new SavedActions(snapshot, device.id()).holdsPackages())) {
       throw createReassignedException();
     }
-    List<FlatAction> actions =
-        isBlocked ? List.of() : sentActions.subList(savedResults.size(), sentActions.size());
+    var proposal = new Proposal();
+    ListMultimap<String, Action> referrals = planReferrals(snapshot, proposal, mayBlock);
+    List<FlatAction> actions = listNewActions();
     var actionsByMember = new LinkedHashMap<String, List<FlatAction>>();
     for (FlatAction action : actions) {
       actionsByMember
@@ -120,7 +132,6 @@ final class SyncPlan {
           .add(action);
     }
 
-    var proposal = new Proposal();
     var record =
         DeviceSync.newBuilder()
             .setDeviceId(device.id())
@@ -140,20 +151,26 @@ final class SyncPlan {
       SplitGuard.declareActions(snapshot, actionsByMember.keySet(), proposal);
     }
 
+    referrals.keySet().forEach(memberId -> actionsByMember.putIfAbsent(memberId, List.of()));
     var slices = new SyncSlices(snapshot.catalog(), device.id(), request.includeCharts());
     members = new ArrayList<>();
     listCaseload(snapshot, clinicianId, proposal)
         .forEach((memberId, visits) -> {
           List<FlatAction> filed =
               Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of());
-          String offeredId = filed.isEmpty() ? offeredIds.getOrDefault(memberId, "") : "";
+          List<Action> referred = referrals.get(memberId);
+          String offeredId =
+              filed.isEmpty() && referred.isEmpty() ? offeredIds.getOrDefault(memberId, "") : "";
           if (!offeredId.isEmpty()) {
             record.addOfferedMemberIds(memberId).addHeldPackageIds(offeredId);
           }
-          members.add(slices.addMember(memberId, members.size(), visits, filed, offeredId));
+          members.add(
+              slices.addMember(memberId, members.size(), visits, filed, referred, offeredId));
         });
     actionsByMember.forEach((memberId, filed) ->
-        members.add(slices.addMember(memberId, members.size(), List.of(), filed, "")));
+        members.add(
+            slices.addMember(
+                memberId, members.size(), List.of(), filed, referrals.get(memberId), "")));
     Set<String> listedIds = Set.copyOf(record.getHeldPackageIdsList());
     for (HeldPackage held : request.held()) {
       if (!listedIds.contains(held.packageId())) {
@@ -166,23 +183,55 @@ final class SyncPlan {
     return proposal;
   }
 
+  private List<FlatAction> listNewActions() {
+    return isBlocked ? List.of() : sentActions.subList(savedResults.size(), sentActions.size());
+  }
+
+  private ListMultimap<String, Action> planReferrals(
+      Snapshot snapshot, Proposal proposal, boolean mayBlock) {
+    if (snapshot.getEnvironment().engineVersion() < 5) {
+      return ImmutableListMultimap.of();
+    }
+    ListMultimap<String, Action> referrals =
+        FindingReferrals.planReferrals(snapshot, listNewActions(), proposal);
+    if (referrals.isEmpty()) {
+      return referrals;
+    }
+    if (!mayBlock) {
+      throw new LedgerException(
+          LedgerException.Code.UNAVAILABLE, "a referred finding needs a thread that may block");
+    }
+    try {
+      FindingReferrals.removeUnissued(snapshot, device.id(), referrals);
+      return referrals;
+    } catch (LedgerException e) {
+      blockActions(snapshot, e);
+      return ImmutableListMultimap.of();
+    }
+  }
+
   private void matchSavedActions(Snapshot snapshot) {
     isBlocked = false;
     try {
       savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
     } catch (LedgerException e) {
-      isBlocked =
-          e.getCode() == LedgerException.Code.UNAVAILABLE
-              && request.includePackages()
-              && !isUploadOnly
-              && !snapshot.isHalted(device.id())
-              && sentActions.stream()
-                  .anyMatch(action -> snapshot.isHalted(getEventMemberId(action.memberId())));
-      if (!isBlocked) {
-        throw e;
-      }
-      savedResults = List.of();
+      blockActions(snapshot, e);
     }
+  }
+
+  /** Rethrows the {@code failure} of a read, unless the sync can still issue packages. */
+  private void blockActions(Snapshot snapshot, LedgerException failure) {
+    isBlocked =
+        failure.getCode() == LedgerException.Code.UNAVAILABLE
+            && request.includePackages()
+            && !isUploadOnly
+            && !snapshot.isHalted(device.id())
+            && sentActions.stream()
+                .anyMatch(action -> snapshot.isHalted(getEventMemberId(action.memberId())));
+    if (!isBlocked) {
+      throw failure;
+    }
+    savedResults = List.of();
   }
 
   /** A token that a reassignment replaced cannot act on later packages. */
@@ -231,7 +280,8 @@ final class SyncPlan {
 
   /**
    * Whether a halted partition has resent actions, which therefore cannot be compared with the
-   * saved ones. The proposal then has no actions, and only issues packages.
+   * saved ones, or the package of a referred finding. The proposal then has no actions, and only
+   * issues packages.
    */
   boolean isBlocked() {
     return isBlocked;

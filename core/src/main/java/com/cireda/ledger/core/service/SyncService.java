@@ -14,6 +14,7 @@ import com.cireda.ledger.core.view.SyncReply;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -190,12 +191,17 @@ public final class SyncService {
       RenewalOffer offer,
       RenderedVersions rendered,
       Executor eventLoop) {
+    Optional<SequenceReuseCheck> reuseCheck =
+        SequenceReuseCheck.findCheck(transactions.getLocalSnapshot(), device.id(), request);
     CompletableFuture<SyncReply> reply =
         startSync(new SyncPlan(device, request, offer, null), rendered, eventLoop);
-    return SequenceReuseCheck.findCheck(transactions.getLocalSnapshot(), device.id(), request)
+    return reuseCheck
         .map(check ->
             reply
-                .thenApplyAsync(result -> runCheck(check, result), cluster.createRequestExecutor())
+                .thenCompose(result ->
+                    runAfterCommit(() ->
+                        CompletableFuture.supplyAsync(
+                            () -> runCheck(check, result), cluster.createRequestExecutor())))
                 .thenApplyAsync(Function.identity(), eventLoop))
         .orElse(reply);
   }
@@ -204,15 +210,28 @@ public final class SyncService {
    * Runs after the sync, so that a refused one applies nothing. A failure makes the client resend.
    */
   private SyncReply runCheck(SequenceReuseCheck check, SyncReply reply) {
-    try {
-      check.raiseReview(
-          cluster, transactions.beginRead(Principal.ROOT, OptionalLong.of(reply.systemTime())));
-      return reply;
-    } catch (LedgerException e) {
-      throw new LedgerException(
-          Code.OUTCOME_UNKNOWN,
-          "the check for actions that a restore lost failed: " + e.getMessage());
-    }
+    check.raiseReview(
+        cluster, transactions.beginRead(Principal.ROOT, OptionalLong.of(reply.systemTime())));
+    return reply;
+  }
+
+  /**
+   * Runs a {@code step} that follows a sync's commit. Its refusal would tell the device that
+   * nothing was saved, so it becomes {@code OUTCOME_UNKNOWN}.
+   */
+  public static <T> CompletableFuture<T> runAfterCommit(Supplier<CompletableFuture<T>> step) {
+    return CompletableFuture.completedFuture(step)
+        .thenCompose(Supplier::get)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                failure.getCause() instanceof LedgerException refusal
+                    ? createUnknownOutcome(refusal)
+                    : failure));
+  }
+
+  public static LedgerException createUnknownOutcome(RuntimeException cause) {
+    return new LedgerException(
+        Code.OUTCOME_UNKNOWN, "the sync is saved, but its reply failed: " + cause.getMessage());
   }
 
   private CompletableFuture<SyncReply> startSync(
@@ -221,7 +240,9 @@ public final class SyncService {
     return cacheCaseload(plan, workers, eventLoop)
         .thenCompose(_ -> commitPlan(plan, workers))
         .thenComposeAsync(
-            commit -> assembleReply(plan, commit, rendered, eventLoop, workers), eventLoop);
+            commit ->
+                runAfterCommit(() -> assembleReply(plan, commit, rendered, eventLoop, workers)),
+            eventLoop);
   }
 
   /** Reads on a worker what the plan and the reply would otherwise read on {@code eventLoop}. */
@@ -250,7 +271,7 @@ public final class SyncService {
     try {
       proposal =
           plan.findSequenceBreak() == 0 && findLostInterval(plan) == null
-              ? transactions.planLocally(Principal.ROOT, plan::createProposal)
+              ? transactions.planLocally(Principal.ROOT, plan::createLocalProposal)
               : null;
     } catch (LedgerException _) {
       // The local catalog may be outdated, so the refusal needs confirmation.

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.PackageRecord;
@@ -39,6 +40,7 @@ final class SyncSlices {
       int packageNumber,
       List<Visit> visits,
       List<FlatAction> actions,
+      List<Action> referredFindings,
       String offeredPackageId) {
     int partition = catalog.getPartition(memberId);
     WireWriter slice = getSlice(partition);
@@ -64,6 +66,9 @@ final class SyncSlices {
     slice.endField(actionsStart);
     slice.endField(packedStart);
     slice.putText(MemberSync.OFFERED_PACKAGE_ID_FIELD_NUMBER, offeredPackageId);
+    for (Action finding : referredFindings) {
+      slice.putBytes(MemberSync.REFERRED_FINDINGS_FIELD_NUMBER, ByteSpan.of(finding.toByteArray()));
+    }
     slice.endField(syncStart);
     boolean hasExtraFields = false;
     for (FlatAction action : actions) {

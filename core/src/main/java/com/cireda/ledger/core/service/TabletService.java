@@ -168,10 +168,19 @@ public final class TabletService {
         new SyncService.Request(
                 RepeatedActions.markRepeats(
                     new SavedActions(latest, deviceId),
-                    actions.stream().map(AuthoredAction::action).toList()),
+                    actions.stream().map(authored -> addAuthor(latest, authored)).toList()),
                 List.of(),
                 false)
             .withLastVerdictTime(lastVerdictTime));
+  }
+
+  /** Only the encryption shows who recorded an action on a package that a restore lost. */
+  private static Action addAuthor(Snapshot snapshot, AuthoredAction authored) {
+    Action action = authored.action();
+    return snapshot.getEnvironment().engineVersion() >= 5
+            && isLost(snapshot, PackageIds.parseSystemTime(action.getPackageId()))
+        ? action.toBuilder().setAuthor(authored.clinicianId()).build()
+        : action;
   }
 
   /** Also refuses a token that a reassignment has replaced. Only a refusal takes a barrier. */

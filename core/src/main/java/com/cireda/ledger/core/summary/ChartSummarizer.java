@@ -9,6 +9,7 @@ import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.summary.Placement.Role;
 import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.timeline.ArchivePointer;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.RecordTooLargeException;
@@ -186,6 +187,9 @@ public final class ChartSummarizer {
         fact.getDisputedRecordIdsList()
             .forEach(
                 id -> disputedKeys.add(new RecordKey(fact.getSourceId(), fact.getPatientId(), id)));
+        if (environment.engineVersion() >= 5 && fact.getSourceId().equals(Findings.SOURCE_ID)) {
+          markIncomplete(fact.getPossibleTypesList());
+        }
       } else if (!ArchivePointer.isPointer(fact)) {
         markIncomplete(fact.getPossibleTypesList());
       }

@@ -4,20 +4,25 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ActionOrBuilder;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FactOrBuilder;
+import com.cireda.ledger.core.model.FindingOrigin;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.storage.Messages;
 import com.google.common.collect.FluentIterable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The facts that clinicians record at visits. They have a reserved source, whose patient id is the
- * member under which they were filed, and they are in the chart of that member's survivor.
+ * member under which they were filed, and they are in the chart of that member's survivor. A
+ * finding's record id names its action, and is the same in every chart.
  */
 public final class Findings {
   public static final String SOURCE_ID = "cireda:visit";
 
-  private static final String DISPUTE_ID_PREFIX = "cireda-finding:";
+  /** Two readings of a device's clock that differ by less count as equal. */
+  private static final long CLOCK_TOLERANCE_MICROS = TimeUnit.MINUTES.toMicros(5);
 
   private Findings() {}
 
@@ -30,7 +35,7 @@ public final class Findings {
     return Identifier.newBuilder().setSourceId(SOURCE_ID).setPatientId(memberId).build();
   }
 
-  /** Lists the effective findings and the markers of their disputes. */
+  /** Lists the effective findings and their {@link FindingMarkers}. */
   public static List<Fact> listEffective(Iterable<RecordHistory> records) {
     return FluentIterable.from(records)
         .filter(record -> record.getRevisions().getFirst().getSourceId().equals(SOURCE_ID))
@@ -42,9 +47,26 @@ public final class Findings {
     return deviceId + '/' + sequence;
   }
 
-  /** A device's clock may be wrong, so the fact starts no later than {@code savedAt}. */
+  static String parseDeviceId(String recordId) {
+    return recordId.substring(0, recordId.lastIndexOf('/'));
+  }
+
+  static long parseSequence(String recordId) {
+    return Long.parseLong(recordId.substring(recordId.lastIndexOf('/') + 1));
+  }
+
+  /**
+   * A device's clock may be wrong, so the fact starts no later than {@code savedAt}. From engine
+   * version 5, a start that was read from that clock does not precede {@code issuedAt}, the system
+   * time of the action's package.
+   */
   public static Fact.Builder createFact(
-      Action action, String deviceId, String clinicianId, long savedAt) {
+      Action action,
+      String deviceId,
+      String clinicianId,
+      long issuedAt,
+      long savedAt,
+      int engineVersion) {
     Fact.Builder fact =
         action.getObservation().toBuilder()
             .setSourceId(SOURCE_ID)
@@ -56,6 +78,18 @@ public final class Findings {
         .setPackageId(action.getPackageId())
         .setOccurredAt(action.getOccurredAt())
         .setStatedTime(statedTime);
+    if (engineVersion >= 5 && statedTime > savedAt) {
+      fact.clearValidFromDate();
+    }
+    if (engineVersion >= 5
+        && fact.getValidFromDate().isEmpty()
+        && statedTime < issuedAt - CLOCK_TOLERANCE_MICROS
+        && Math.abs(statedTime - action.getOccurredAt()) <= CLOCK_TOLERANCE_MICROS) {
+      if (fact.hasValidTo() && fact.getValidTo() <= issuedAt) {
+        fact.clearValidToDate().setValidTo(fact.getValidTo() + issuedAt - statedTime);
+      }
+      return fact.setValidFrom(issuedAt);
+    }
     return fact.setValidFrom(Math.min(statedTime, savedAt));
   }
 
@@ -64,42 +98,26 @@ public final class Findings {
    * review.
    */
   public static ReviewItem createReviewItem(Fact finding) {
-    int separatorIndex = finding.getRecordId().lastIndexOf('/');
+    FindingOrigin origin = finding.getOrigin();
+    boolean isFiled = origin.getActionTime() != 0;
     var item =
         ReviewItem.newBuilder()
             .setCause(ReviewItem.Cause.SPLIT)
-            .setDeviceId(finding.getRecordId().substring(0, separatorIndex))
-            .setActionTime(finding.getSystemTime());
+            .setDeviceId(parseDeviceId(finding.getRecordId()))
+            .setActionTime(isFiled ? origin.getActionTime() : finding.getSystemTime());
     item.getActionBuilder()
         .getActionBuilder()
         .setKind(Action.Kind.OBSERVE)
-        .setSequence(Long.parseLong(finding.getRecordId().substring(separatorIndex + 1)))
-        .setMemberId(finding.getPatientId())
-        .setPackageId(finding.getOrigin().getPackageId())
-        .setOccurredAt(finding.getOrigin().getOccurredAt())
+        .setSequence(parseSequence(finding.getRecordId()))
+        .setMemberId(isFiled ? origin.getMemberId() : finding.getPatientId())
+        .setPackageId(origin.getPackageId())
+        .setOccurredAt(origin.getOccurredAt())
+        .setAuthor(isFiled ? finding.getAuthor() : "")
         .setObservation(finding);
+    if (!origin.getVerdict().isEmpty()) {
+      item.getActionBuilder().setVerdict(Messages.parse(Verdict.parser(), origin.getVerdict()));
+    }
     return item.build();
-  }
-
-  /**
-   * Returns the newest of {@code effective} that {@code clinicianId} stated as {@code observation}.
-   */
-  public static @Nullable Fact findRetracted(
-      List<Fact> effective, Fact observation, String clinicianId) {
-    return effective.reversed().stream()
-        .filter(fact ->
-            fact.getAuthor().equals(clinicianId)
-                && fact.getType() == observation.getType()
-                && fact.getSystem().equals(observation.getSystem())
-                && fact.getCode().equals(observation.getCode())
-                && fact.getNegated() == observation.getNegated()
-                && fact.getValue() == observation.getValue()
-                && fact.getValueText().equals(observation.getValueText())
-                && (!statesTime(observation)
-                    || observation.getValidFrom() == fact.getValidFrom()
-                    || observation.getValidFrom() == fact.getOrigin().getStatedTime()))
-        .findFirst()
-        .orElse(null);
   }
 
   /** Withdraws a finding or a marker. */
@@ -111,11 +129,6 @@ public final class Findings {
         .setQuarantineId(fact.getQuarantineId())
         .setRevision(fact.getRevision() + 1)
         .setStatus(Fact.Status.RETRACTED);
-  }
-
-  /** Returns the {@code quarantine_id} of every marker that concerns the finding. */
-  public static String formatDisputeId(String recordId) {
-    return DISPUTE_ID_PREFIX + recordId;
   }
 
   /** An observation without {@code validFrom} takes its action's {@code occurredAt}. */

@@ -272,7 +272,9 @@ record AnswerChecks(Coverage coverage) {
                         saved.action().getObservation().getCode(),
                         model.cliniciansByDevice.get(saved.deviceId()),
                         saved.time(),
-                        model.findings.disputed.contains(saved)))
+                        model.findings.disputed.contains(saved)
+                            || model.findings.retractable.contains(
+                                saved.action().getObservation())))
                 .toList());
     if (model.findings.streamMarkers(memberId).findAny().isPresent()) {
       coverage.recordSituation("disputed finding");

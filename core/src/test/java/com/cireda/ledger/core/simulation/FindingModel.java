@@ -33,6 +33,9 @@ final class FindingModel {
 
   final Set<SavedAction> disputed = new HashSet<>();
 
+  /** The findings whose retraction awaits review. */
+  final Set<Fact> retractable = new HashSet<>();
+
   private final List<Item> items = new ArrayList<>();
   private final Map<String, MemberModel> members;
 
@@ -47,6 +50,18 @@ final class FindingModel {
     } else {
       items.removeIf(
           item -> item.saved().action().getObservation().equals(action.getObservation()));
+    }
+  }
+
+  /** Flags {@code holderIds}, the members that a conflicting action may concern. */
+  void referAction(SavedAction saved, Set<String> holderIds) {
+    if (saved.action().getKind() == Action.Kind.OBSERVE) {
+      holderIds.forEach(holderId -> items.add(createItem(saved, saved.time(), holderId)));
+    } else if (holderIds.stream()
+        .flatMap(holderId -> listFindings(holderId).stream())
+        .anyMatch(
+            other -> other.action().getObservation().equals(saved.action().getObservation()))) {
+      retractable.add(saved.action().getObservation());
     }
   }
 
@@ -87,6 +102,7 @@ final class FindingModel {
                 .setQuarantineId(item.saved().action().getObservation().getCode())
                 .setSystemTime(item.flaggedAt())
                 .addPossibleTypes(Fact.Type.VITAL)
+                .setPossibleFinding(item.saved().action().getObservation())
                 .build());
   }
 
@@ -105,7 +121,7 @@ final class FindingModel {
             .collect(Collectors.toSet()));
   }
 
-  private String resolveMerges(String memberId) {
+  String resolveMerges(String memberId) {
     String survivorId = members.get(memberId).mergedInto;
     return survivorId.isEmpty() ? memberId : resolveMerges(survivorId);
   }

@@ -7,8 +7,6 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Severity;
-import com.cireda.ledger.core.model.Verdict;
-import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.view.Advice;
@@ -23,45 +21,17 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FindingTest {
-  private static final String NOT_TAKING = "f statement rx:860975 0 negated";
-  private static final String ALLERGY = "f allergy rx:7980 0";
-  private static final String STEROID = "f statement rx:8640 0";
+  private static final String ALLERGY = "allergy rx:7980 0";
+  private static final String STEROID = "statement rx:8640 0";
 
   private final ScenarioLedger scenario = new ScenarioLedger();
 
   FindingTest() {
     scenario.enrollMember("a");
     scenario.enrollMember("b");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void aDecisionSurvivesAFindingThatKeepsItsConclusion(boolean decidesFirst, boolean isOneSync) {
-    scenario.ingestFacts("a", "o order rx:860975 9; e lab loinc:33914-3 1 value=24 unit=mL/min");
-    Action acceptance = scenario.createAcceptances("tablet").getFirst();
-    Action otherDevice = scenario.createAcceptances("other").getFirst();
-    List<Action> actions = List.of(acceptance, createFinding("a", NOT_TAKING));
-
-    assertThat(sendActions(isOneSync, decidesFirst ? actions : actions.reversed()))
-        .containsExactly("APPLIED", "APPLIED");
-
-    RecommendationView standing = scenario.readAdvice("a").recommendations().getFirst();
-    assertThat(standing.id().version()).isEqualTo(2);
-    assertThat(standing.disposition()).isEqualTo(RecommendationView.Disposition.ACCEPTED);
-    assertThat(standing.version().getContradicting(0).getAuthor()).isEqualTo("nurse");
-    assertThat(scenario.readAdvice("a").staleness().pendingRecompute()).isFalse();
-    assertThat(
-            scenario
-                .syncDevice("other", List.of(otherDevice), 0)
-                .results()
-                .getFirst()
-                .verdict()
-                .getReason())
-        .isEqualTo(Verdict.Reason.SUPERSEDED);
   }
 
   @ParameterizedTest
@@ -179,7 +149,7 @@ class FindingTest {
         .setMemberId(memberId)
         .setPackageId(shown.issued().getPackageId())
         .setOccurredAt(scenario.getTime())
-        .setObservation(FactNotation.parseFact(notation).toBuilder().clearSystemTime())
+        .setObservation(VisitScenario.parseFinding(notation))
         .build();
   }
 

@@ -83,7 +83,9 @@ final class MemberModel {
 
   void evaluateMember(RuleBundle bundle, long time) {
     standing = computeStanding(bundle, time);
-    standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
+    standing.values().stream()
+        .filter(version -> version.time == time && !versions.contains(version))
+        .forEach(versions::add);
     lastInput =
         new EvaluationInput(
             time,

@@ -16,6 +16,7 @@ import com.cireda.ledger.core.simulation.MemberModel.Version;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -409,9 +411,27 @@ final class ReferenceModel {
     actions.add(saved);
     if (saved.reason() == Reason.APPLIED && action.hasObservation()) {
       findings.applyAction(saved);
+    } else if (saved.reason() == Reason.IDENTITY_CHANGED && action.hasObservation()) {
+      Set<String> holderIds = listHolders(action.getMemberId(), cited.time());
+      findings.referAction(saved, holderIds);
+      holderIds.forEach(holderId -> members.get(holderId).evaluateMember(bundle, time));
     }
     Stream.ofNullable(members.get(action.getMemberId()))
         .forEach(member -> member.actions.add(saved));
+  }
+
+  /** Lists the survivors that merges and splits after {@code time} lead to from the member. */
+  private Set<String> listHolders(String memberId, long time) {
+    var holderIds = new HashSet<>(Set.of(memberId));
+    changes.values().stream()
+        .filter(change -> change.time() > time)
+        .sorted(Comparator.comparingLong(LinkChange::time))
+        .forEachOrdered(change -> {
+          if (holderIds.contains(change.request().getFromMemberId())) {
+            holderIds.add(change.request().getIntoMemberId());
+          }
+        });
+    return holderIds.stream().map(findings::resolveMerges).collect(Collectors.toSet());
   }
 
   private Reason decideReason(Action action, IssuedPackage cited, Version version) {

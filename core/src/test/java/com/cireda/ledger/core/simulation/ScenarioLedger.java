@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.rules.RuleOutcome;
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -67,6 +68,17 @@ final class ScenarioLedger {
       sources.put(id, ledger.getAccess().putSource(Principal.ROOT, source.build()).principal());
     }
     advanceClock(0);
+  }
+
+  /** Restores {@code backup} of {@code lost}, and keeps the sources' tokens. */
+  ScenarioLedger(ScenarioLedger lost, SimulatedLog.Backup backup) {
+    var random = new Random(0);
+    cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), FactNotation.NOW);
+    cluster.getLog().restoreBackup(backup, lost.getTime() + 1);
+    Cluster gateway = cluster.connectGateway(_ -> {});
+    gateway.awaitCatalog(cluster.getLastPosition().index());
+    ledger = new Ledger(gateway);
+    sources.putAll(lost.sources);
   }
 
   long getTime() {

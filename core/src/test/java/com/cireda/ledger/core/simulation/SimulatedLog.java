@@ -18,6 +18,8 @@ final class SimulatedLog {
   /** A void entry has no slices and no catalog change. */
   record Entry(Position position, Map<Integer, Slice> slices, CatalogChange catalogChange) {}
 
+  record Backup(List<Entry> entries, Map<String, Long> registers) {}
+
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Long> registers = new HashMap<>();
   private final Map<Long, Long> exclusiveIndexes = new HashMap<>();
@@ -63,6 +65,21 @@ final class SimulatedLog {
       entries.add(new Entry(position, Map.of(), null));
     }
     return new Cluster.Commit(position, admitted);
+  }
+
+  Backup createBackup() {
+    return new Backup(List.copyOf(entries), Map.copyOf(registers));
+  }
+
+  /** Replaces a log that no node has applied. The history up to {@code restoreTime} is lost. */
+  void restoreBackup(Backup backup, long restoreTime) {
+    entries.clear();
+    entries.addAll(backup.entries());
+    registers.putAll(backup.registers());
+    long backupTime = getLastPosition().systemTime();
+    var proposal = new Proposal();
+    proposal.editCatalog().setRestoredBackupTime(backupTime);
+    appendProposal(proposal, restoreTime - backupTime);
   }
 
   Entry getEntry(long index) {

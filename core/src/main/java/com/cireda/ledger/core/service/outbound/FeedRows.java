@@ -222,7 +222,8 @@ record FeedRows(Snapshot snapshot) {
           SUPERSEDED,
           ALREADY_DECIDED,
           CONFLICT_BEFORE_RESTORE,
-          MEMBER_SUSPENDED ->
+          MEMBER_SUSPENDED,
+          OBSERVATION_IN_DOUBT ->
           FeedEvent.Type.ACTION_CONFLICT;
     };
   }

@@ -40,12 +40,16 @@ import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.StoredPackage;
 import com.cireda.ledger.core.view.VersionView;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what a device was shown, why a version exists, and what changed between two times. */
@@ -91,9 +95,17 @@ public final class ExplanationService {
         (id, event) -> assemblePackage(snapshot, id, event, event.getSystemTime()));
   }
 
-  /** Returns the package as its last renewal presented it, if there is one. */
+  /**
+   * Returns the package as its last renewal presented it, if there is one.
+   *
+   * @param hasSameContent the test on which a gateway releases a renewal of the first argument
+   */
   public AsOf<Optional<PackageView>> getRenewal(
-      Principal user, String memberId, String packageId, OptionalLong asOf) {
+      Principal user,
+      String memberId,
+      String packageId,
+      OptionalLong asOf,
+      BiPredicate<PackageView, PackageView> hasSameContent) {
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
     return new AsOf<>(
         snapshot.asOf(),
@@ -101,15 +113,36 @@ public final class ExplanationService {
             snapshot,
             memberId,
             packageId,
-            (id, issue) -> {
-              long renewedAt = DeviceSyncs.findLastRenewal(snapshot, id, issue);
-              if (renewedAt == 0) {
-                return Optional.empty();
-              }
-              MemberEvent renewed =
-                  issue.toBuilder().setState(snapshot.rewindTo(renewedAt).readState(id)).build();
-              return Optional.of(assemblePackage(snapshot, id, renewed, renewedAt).value().view());
-            }));
+            (id, issue) -> findRenewal(snapshot, id, issue, hasSameContent)));
+  }
+
+  private static Optional<PackageView> findRenewal(
+      Snapshot snapshot,
+      String memberId,
+      MemberEvent issue,
+      BiPredicate<PackageView, PackageView> hasSameContent) {
+    LongFunction<StoredPackage> reader =
+        time ->
+            assemblePackage(
+                    snapshot,
+                    memberId,
+                    issue.toBuilder().setState(snapshot.rewindTo(time).readState(memberId)).build(),
+                    time)
+                .value();
+    Supplier<PackageView> issued =
+        Suppliers.memoize(() -> reader.apply(issue.getSystemTime()).view());
+    Credentials credentials = snapshot.catalog().getCredentials();
+    int generation = credentials.getSigningKeys(issue.getSystemTime()).getGeneration();
+    long renewedAt =
+        DeviceSyncs.findLastRenewal(
+            snapshot,
+            memberId,
+            issue,
+            time ->
+                snapshot.getEnvironment().engineVersion() < 5
+                    || (credentials.getSigningKeys(time).getGeneration() == generation
+                        && hasSameContent.test(issued.get(), reader.apply(time).view())));
+    return renewedAt == 0 ? Optional.empty() : Optional.of(reader.apply(renewedAt).view());
   }
 
   private static <T> T readPackage(

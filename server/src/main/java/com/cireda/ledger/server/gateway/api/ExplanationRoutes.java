@@ -17,6 +17,7 @@ import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.cireda.ledger.server.gateway.sync.IncrementalSync;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import java.io.IOException;
 import java.util.List;
@@ -120,7 +121,8 @@ public final class ExplanationRoutes {
             request.getCaller(),
             request.getPathIdentifier("memberId"),
             request.getPathParameter("packageId", ActionJson::checkReference),
-            Queries.findAsOf(request)),
+            Queries.findAsOf(request),
+            IncrementalSync::hasSameContent),
         (json, view) -> {
           if (view.isPresent()) {
             json.putObject("payload", inner -> advice.writePayload(inner, view.get()));

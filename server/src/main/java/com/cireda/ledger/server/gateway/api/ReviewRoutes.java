@@ -74,6 +74,7 @@ public final class ReviewRoutes {
             ReviewResolution.newBuilder()
                 .setNote(body.get("note", Texts::checkReason))
                 .setFileUnder(body.find("fileUnder", Texts::checkIdentifier).orElse(""))
+                .setRecordId(body.find("recordId", ActionJson::checkReference).orElse(""))
                 .setDiscard(body.getFlag("discard"))
                 .build());
     return Replies.ofCommit(

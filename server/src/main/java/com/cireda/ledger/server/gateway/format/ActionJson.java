@@ -116,7 +116,14 @@ public final class ActionJson {
     json.putIfNotEmpty("packageId", action.getPackageId());
     json.putIfNotEmpty("recommendationId", action.getRecommendationId());
     if (action.hasObservation()) {
-      json.putObjectOrNull(FindingJson.FIELD, action.getObservation(), FactJson::writeObservation);
+      json.putObject(
+          FindingJson.FIELD,
+          _ -> {
+            if (action.getKind() == Action.Kind.RETRACT) {
+              json.putIfNotEmpty("recordId", action.getObservation().getRecordId());
+            }
+            FactJson.writeObservation(json, action.getObservation());
+          });
     } else {
       json.put("recommendationVersion", action.getRecommendationVersion());
     }

@@ -67,6 +67,7 @@ public final class ExplanationJson {
     json.put("actor", resolution.getUserId());
     json.put("note", resolution.getNote());
     json.putIfNotEmpty("fileUnder", resolution.getFileUnder());
+    json.putIfNotEmpty("recordId", resolution.getRecordId());
     if (resolution.getDiscard()) {
       json.put("discard", true);
     }

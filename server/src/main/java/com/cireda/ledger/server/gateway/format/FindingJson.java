@@ -33,7 +33,8 @@ public final class FindingJson {
           "daysSupply",
           "directions",
           "prescriber",
-          "status");
+          "status",
+          "recordId");
   private static final Set<Fact.Type> TYPES =
       Set.of(Fact.Type.VITAL, Fact.Type.ALLERGY, Fact.Type.MEDICATION_STATEMENT);
 
@@ -42,7 +43,8 @@ public final class FindingJson {
   /** Sets the observation of a finding, or marks it invalid. Its other fields must be set. */
   public static void readObservation(Action.Builder action, String text) {
     try {
-      Fact observation = JsonReader.decode(text.getBytes(UTF_8), FindingJson::readFields);
+      Fact observation =
+          JsonReader.decode(text.getBytes(UTF_8), reader -> readFields(reader, action.getKind()));
       checkObservation(observation, action);
       action.setObservation(observation);
     } catch (InvalidValueException | ProblemException e) {
@@ -57,11 +59,12 @@ public final class FindingJson {
     }
   }
 
-  private static Fact readFields(JsonReader reader) throws IOException {
+  private static Fact readFields(JsonReader reader, Action.Kind kind) throws IOException {
     Fact.Builder fact = Fact.newBuilder();
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
-      if (!KNOWN_FIELDS.contains(field)) {
+      if (!KNOWN_FIELDS.contains(field)
+          || (field.equals("recordId") && kind != Action.Kind.RETRACT)) {
         throw InvalidValueException.ofUnknownField();
       }
       FactJson.readField(reader, field, fact, ZoneOffset.UTC);

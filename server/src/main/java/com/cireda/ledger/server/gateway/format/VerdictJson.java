@@ -46,7 +46,8 @@ public final class VerdictJson {
           SUPERSEDED,
           ALREADY_DECIDED,
           CONFLICT_BEFORE_RESTORE,
-          MEMBER_SUSPENDED -> {
+          MEMBER_SUSPENDED,
+          OBSERVATION_IN_DOUBT -> {
         json.put("outcome", "conflict");
         json.put("reason", verdict.getReason());
         json.putObject("replacement", _ -> writeReplacement(json, verdict, successor));

@@ -74,7 +74,8 @@ final class CompactReplyWriter {
           SUPERSEDED,
           ALREADY_DECIDED,
           CONFLICT_BEFORE_RESTORE,
-          MEMBER_SUSPENDED ->
+          MEMBER_SUSPENDED,
+          OBSERVATION_IN_DOUBT ->
           wire.setOutcome(Wire.Result.Outcome.CONFLICT)
               .setReasonValue(verdict.getReasonValue())
               .setReplacement(encodeReplacement(result, reply));

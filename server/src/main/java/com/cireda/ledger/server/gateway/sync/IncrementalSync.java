@@ -21,6 +21,7 @@ import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,20 +93,37 @@ public final class IncrementalSync {
             createOffer(Set.of(), 0),
             writer,
             eventLoop)
-        .thenCompose(reply -> {
-          boolean isFinal =
-              !reply.hasDownload()
-                  || reply.isUploadOnly()
-                  || (writes.isEmpty()
-                      && reply.packages().size() <= SyncCodec.MAX_EVENT_LOOP_PACKAGE_COUNT
-                      && findChangedMembers(reply).isEmpty());
-          return isFinal
-              ? CompletableFuture.completedFuture(reply)
-              : CompletableFuture.supplyAsync(() -> finishSync(reply), workers);
-        })
+        .thenCompose(reply ->
+            SyncService.runAfterCommit(() ->
+                isFinal(reply)
+                    ? CompletableFuture.completedFuture(reply)
+                    : CompletableFuture.supplyAsync(() -> finishSync(reply), workers)))
         .thenApply(reply ->
             Reply.ofBody(CompactFormat.MEDIA_TYPE, createBody(reply))
                 .withStatus(reply.complete() ? 200 : 202));
+  }
+
+  private boolean isFinal(SyncReply first) {
+    return !first.hasDownload()
+        || first.isUploadOnly()
+        || (writes.isEmpty()
+            && first.packages().size() <= SyncCodec.MAX_EVENT_LOOP_PACKAGE_COUNT
+            && findChangedMembers(first).isEmpty());
+  }
+
+  /** Whether a sync would release {@code renewed} as the renewal of {@code issued}. */
+  public static boolean hasSameContent(PackageView issued, PackageView renewed) {
+    return listContent(issued).equals(listContent(renewed));
+  }
+
+  private static List<Object> listContent(PackageView view) {
+    MessageDigest digest = CompactFormat.createDigest();
+    new PackageEncoder(_ -> false).digestContent(view, digest);
+    return List.of(
+        ByteString.copyFrom(digest.digest()),
+        view.chart() == null
+            ? Map.of()
+            : Objects.requireNonNull(view.chart().summary()).sections());
   }
 
   /** The renewed packages count, so that a resumed download is compressed like its first part. */
@@ -127,23 +145,24 @@ public final class IncrementalSync {
       return findChangedMembers(reply).isEmpty()
           ? reply
           : repeatSync(offeredIndexes.keySet(), reply);
-    } catch (LedgerException e) {
-      throw e.getCode() == LedgerException.Code.UNAUTHENTICATED ? e : createUnknownOutcome(e);
     } catch (ProblemException e) {
-      throw createUnknownOutcome(e);
+      throw SyncService.createUnknownOutcome(e);
     }
-  }
-
-  private static LedgerException createUnknownOutcome(RuntimeException cause) {
-    return new LedgerException(
-        LedgerException.Code.OUTCOME_UNKNOWN,
-        "the sync is saved, but its reply failed: " + cause.getMessage());
   }
 
   private SyncReply repeatSync(Set<String> reissuedIds, SyncReply discarded) {
     writer = versions.createIncrementalWriter(reader.getHeldDigests());
-    return service.syncDevice(
-        httpRequest.getCaller(), request, createOffer(reissuedIds, discarded.systemTime()), writer);
+    SyncReply reply =
+        service.syncDevice(
+            httpRequest.getCaller(),
+            request,
+            createOffer(reissuedIds, discarded.systemTime()),
+            writer);
+    if (reply.complete() && !discarded.complete() && !writes.isEmpty()) {
+      // A complete reply tells the device that the attached writes were applied.
+      throw new LedgerException(LedgerException.Code.UNAVAILABLE, "a partition was halted");
+    }
+    return reply;
   }
 
   private RenewalOffer createOffer(Set<String> excludedIds, long discardedTime) {

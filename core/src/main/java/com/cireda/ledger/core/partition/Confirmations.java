@@ -1,0 +1,99 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.timeline.Findings;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a version shows its clinician nothing that an earlier one did not. */
+final class Confirmations {
+  private Confirmations() {}
+
+  static boolean hasSameContent(RecommendationVersion first, RecommendationVersion second) {
+    return hasSameConclusion(first, second)
+        && Set.copyOf(first.getSupportingList()).equals(Set.copyOf(second.getSupportingList()))
+        && Set.copyOf(first.getContradictingList())
+            .equals(Set.copyOf(second.getContradictingList()));
+  }
+
+  /**
+   * Returns the author of the findings that {@code later} adds, if they only affirm drugs and
+   * allergens that {@code earlier} cites. Otherwise returns null.
+   */
+  static @Nullable String findConfirmer(
+      RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
+    Set<Fact> cited = collectEvidence(earlier);
+    Set<Fact> added = Sets.difference(collectEvidence(later), cited);
+    Set<String> authorIds =
+        added.stream()
+            .filter(fact -> fact.getSourceId().equals(Findings.SOURCE_ID))
+            .map(Fact::getAuthor)
+            .collect(Collectors.toSet());
+    return authorIds.size() == 1
+            && hasSameConclusion(earlier, later)
+            && added.stream().allMatch(fact -> affirmsAny(fact, cited, rules))
+        ? Iterables.getOnlyElement(authorIds)
+        : null;
+  }
+
+  /**
+   * Whether a drug, allergen or value supports {@code later} that {@code earlier} does not cite.
+   */
+  static boolean hasNewSupport(
+      RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
+    Set<Fact> cited = collectEvidence(earlier);
+    return later.getSupportingList().stream()
+        .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
+  }
+
+  private static boolean hasSameConclusion(
+      RecommendationVersion first, RecommendationVersion second) {
+    return first.getSeverity() == second.getSeverity()
+        && first.getSummary().equals(second.getSummary())
+        && first.getSupportingOmittedCount() == second.getSupportingOmittedCount()
+        && first.getContradictingOmittedCount() == second.getContradictingOmittedCount();
+  }
+
+  private static Set<Fact> collectEvidence(RecommendationVersion version) {
+    return ImmutableSet.copyOf(
+        Iterables.concat(version.getSupportingList(), version.getContradictingList()));
+  }
+
+  private static boolean affirmsAny(Fact fact, Set<Fact> cited, RuleBundle rules) {
+    return !fact.getNegated()
+        && cited.stream()
+            .anyMatch(other -> !other.getNegated() && hasSameSubject(fact, other, rules));
+  }
+
+  /** Under a generic code, only the text names the substance. */
+  private static boolean hasSameSubject(Fact first, Fact second, RuleBundle rules) {
+    boolean isSameKind =
+        first.getType() == Fact.Type.ALLERGY
+            ? second.getType() == Fact.Type.ALLERGY
+            : isMedication(first) && isMedication(second);
+    if (!isSameKind) {
+      return false;
+    }
+    Set<Integer> ingredients = Set.copyOf(rules.listIngredients(first));
+    return ingredients.equals(Set.copyOf(rules.listIngredients(second)))
+        && (!ingredients.isEmpty()
+            || (first.getSystem().equals(second.getSystem())
+                && first.getCode().equals(second.getCode())
+                && (first.getDisplay().isEmpty()
+                    || second.getDisplay().isEmpty()
+                    || first.getDisplay().equalsIgnoreCase(second.getDisplay()))));
+  }
+
+  private static boolean isMedication(Fact fact) {
+    return switch (fact.getType()) {
+      case MEDICATION_ORDER, MEDICATION_DISPENSE, MEDICATION_STATEMENT -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,134 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.catalog.DeviceAuthors;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.timeline.FindingMarkers;
+import com.cireda.ledger.core.timeline.FindingRetraction;
+import com.cireda.ledger.core.timeline.Findings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns one sync's findings and retractions into facts and markers of one member's chart. */
+final class FindingRecorder {
+  private final DeviceAuthors authors;
+  private final ApplyContext context;
+  private final String deviceId;
+  private final String memberId;
+
+  /** The chart's findings and markers after the actions so far. */
+  private final List<Fact> effective;
+
+  /** Not yet returned by {@link #drainFacts}. */
+  private final List<Fact> addedFacts = new ArrayList<>();
+
+  FindingRecorder(
+      DeviceAuthors authors,
+      ApplyContext context,
+      String deviceId,
+      String memberId,
+      List<Fact> effective) {
+    this.authors = authors;
+    this.context = context;
+    this.deviceId = deviceId;
+    this.memberId = memberId;
+    this.effective = new ArrayList<>(effective);
+  }
+
+  /** Returns the facts that were added since the last call. */
+  List<Fact> drainFacts() {
+    List<Fact> drained = List.copyOf(addedFacts);
+    addedFacts.clear();
+    return drained;
+  }
+
+  /** Whether an action with {@code verdict} flags the chart until its review is resolved. */
+  boolean awaitsReview(Action action, Verdict verdict) {
+    return context.environment().engineVersion() >= 5
+        && (Revalidation.isConflict(verdict)
+            || (ReviewCollector.isUnknownPackage(verdict)
+                && authors.lostIntervals().findInterval(getIssueTime(action), context.systemTime())
+                    != null));
+  }
+
+  /** Applies an action that has passed revalidation, and returns its final verdict. */
+  Verdict applyAction(Action action, int identityVersion) {
+    if (action.getKind() == Action.Kind.OBSERVE) {
+      addFact(createFinding(action));
+      return Verdict.getDefaultInstance();
+    }
+    var retraction = new FindingRetraction(action, deviceId, findAuthor(action));
+    List<Fact> carriers =
+        context.environment().engineVersion() >= 5
+            ? retraction.listCarriers(effective)
+            : retraction.findLegacyMatch(effective).stream().toList();
+    if (carriers.isEmpty()) {
+      return Verdict.newBuilder().setReason(Verdict.Reason.UNKNOWN_OBSERVATION).build();
+    }
+    Fact retracted = carriers.getFirst();
+    String disputeId = FindingMarkers.formatDisputeId(retracted.getRecordId());
+    if (effective.stream().map(Fact::getQuarantineId).anyMatch(disputeId::equals)) {
+      // A reviewer may be moving it to another chart at this moment.
+      return Verdict.newBuilder()
+          .setReason(Verdict.Reason.IDENTITY_CHANGED)
+          .setIdentityVersion(identityVersion)
+          .build();
+    }
+    if (carriers.size() > 1 || retracted.hasPossibleFinding()) {
+      return Verdict.newBuilder().setReason(Verdict.Reason.OBSERVATION_IN_DOUBT).build();
+    }
+    for (Fact fact : List.copyOf(effective)) {
+      if (FindingMarkers.concernsFinding(fact, retracted.getRecordId())) {
+        effective.remove(fact);
+        addedFacts.add(
+            Findings.createRetraction(fact)
+                .setAuthor(retraction.author())
+                .setSystemTime(context.systemTime())
+                .build());
+      }
+    }
+    return Verdict.getDefaultInstance();
+  }
+
+  /** Adds the markers of an action that awaits review. */
+  void markAction(Action action) {
+    if (action.getKind() == Action.Kind.OBSERVE) {
+      addFact(FindingMarkers.markPossible(createFinding(action), memberId, context.systemTime()));
+      return;
+    }
+    var retraction = new FindingRetraction(action, deviceId, findAuthor(action));
+    retraction.listCarriers(effective).stream()
+        .map(carrier ->
+            FindingMarkers.markRetractable(
+                carrier, retraction.formatDisputeId(), context.systemTime()))
+        .distinct()
+        .forEach(this::addFact);
+  }
+
+  private void addFact(Fact fact) {
+    effective.add(fact);
+    addedFacts.add(fact);
+  }
+
+  private Fact createFinding(Action action) {
+    return Findings.createFact(
+            action,
+            deviceId,
+            findAuthor(action),
+            getIssueTime(action),
+            context.systemTime(),
+            context.environment().engineVersion())
+        .setPatientId(action.getMemberId().isEmpty() ? memberId : action.getMemberId())
+        .setSystemTime(context.systemTime())
+        .build();
+  }
+
+  private String findAuthor(Action action) {
+    return authors.findAuthor(action, getIssueTime(action), context.systemTime());
+  }
+
+  private static long getIssueTime(Action action) {
+    return PackageIds.parseSystemTime(action.getPackageId());
+  }
+}

@@ -1,0 +1,70 @@
+package com.cireda.ledger.core.timeline;
+
+import com.cireda.ledger.core.model.Fact;
+
+/**
+ * The facts that flag a chart while an action on a finding awaits review. The {@code quarantine_id}
+ * of each names that action, and the review's resolution withdraws them all.
+ */
+public final class FindingMarkers {
+  private static final String DISPUTE_ID_PREFIX = "cireda-finding:";
+
+  private FindingMarkers() {}
+
+  /** Returns the {@code quarantine_id} of the markers of the action with {@code recordId}. */
+  public static String formatDisputeId(String recordId) {
+    return DISPUTE_ID_PREFIX + recordId;
+  }
+
+  public static Fact.Builder createMarker(String disputeId, String patientId, long systemTime) {
+    // No source can send a control character.
+    return Fact.newBuilder()
+        .setSourceId(Findings.SOURCE_ID)
+        .setPatientId(patientId)
+        .setRecordId('\u0001' + disputeId + '/' + systemTime)
+        .setRevision(1)
+        .setQuarantineId(disputeId)
+        .setSystemTime(systemTime);
+  }
+
+  /** Starts the marker of a finding that is not in the chart of {@code memberId}. */
+  public static Fact.Builder createAbsenceMarker(
+      String disputeId, String memberId, long systemTime) {
+    return createMarker(disputeId, memberId, systemTime)
+        .setDisplay("A visit finding that may be this member's awaits review");
+  }
+
+  /** Says that {@code finding} may belong in the chart of {@code memberId}. */
+  public static Fact markPossible(Fact finding, String memberId, long systemTime) {
+    return createAbsenceMarker(formatDisputeId(finding.getRecordId()), memberId, systemTime)
+        .addPossibleTypes(finding.getType())
+        .setPossibleFinding(finding)
+        .build();
+  }
+
+  /**
+   * Says that the retraction with {@code disputeId} may withdraw the finding that {@code carrier}
+   * is or marks as possible.
+   */
+  public static Fact markRetractable(Fact carrier, String disputeId, long systemTime) {
+    Fact finding = getFinding(carrier);
+    Fact.Builder marker = createMarker(disputeId, carrier.getPatientId(), systemTime);
+    return marker
+        .setRecordId(marker.getRecordId() + '/' + finding.getRecordId())
+        .addDisputedRecordIds(finding.getRecordId())
+        .addPossibleTypes(finding.getType())
+        .build();
+  }
+
+  /** Returns the finding that {@code fact} marks as possible, or else {@code fact}. */
+  public static Fact getFinding(Fact fact) {
+    return fact.hasPossibleFinding() ? fact.getPossibleFinding() : fact;
+  }
+
+  /** Whether {@code fact} is the finding with {@code recordId}, or a marker that concerns it. */
+  public static boolean concernsFinding(Fact fact, String recordId) {
+    return fact.getRecordId().equals(recordId)
+        || fact.getQuarantineId().equals(formatDisputeId(recordId))
+        || fact.getDisputedRecordIdsList().contains(recordId);
+  }
+}

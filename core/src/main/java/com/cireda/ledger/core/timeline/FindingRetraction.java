@@ -1,0 +1,129 @@
+package com.cireda.ledger.core.timeline;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the findings that an action of kind {@code RETRACT} may withdraw.
+ *
+ * @param author empty if a restore lost the device's clinician
+ */
+public record FindingRetraction(Action action, String deviceId, String author) {
+  /** Returns the {@code quarantine_id} of this action's markers. */
+  public String formatDisputeId() {
+    return FindingMarkers.formatDisputeId(Findings.formatRecordId(deviceId, action.getSequence()));
+  }
+
+  /**
+   * Selects, among {@code effective}, the findings that fit and the markers that have them as
+   * possible. Of findings that differ in their actions alone, only the last counts.
+   */
+  public List<Fact> listCarriers(List<Fact> effective) {
+    List<Fact> carriers =
+        effective.stream().filter(fact -> fitsFinding(FindingMarkers.getFinding(fact))).toList();
+    // An earlier retraction that awaits review accounts for one of several equal findings.
+    Set<String> reservedIds =
+        effective.stream()
+            .flatMap(marker ->
+                marker.getDisputedRecordIdsList().stream()
+                    .filter(
+                        id -> !marker.getQuarantineId().equals(FindingMarkers.formatDisputeId(id))))
+            .collect(Collectors.toSet());
+    var idsByContent = new HashMap<Fact, String>();
+    for (Fact carrier : carriers) {
+      Fact finding = FindingMarkers.getFinding(carrier);
+      idsByContent.merge(
+          getContent(finding),
+          finding.getRecordId(),
+          (earlier, later) -> reservedIds.contains(later) ? earlier : later);
+    }
+    Set<String> selectedIds = Set.copyOf(idsByContent.values());
+    return carriers.stream()
+        .filter(fact -> selectedIds.contains(FindingMarkers.getFinding(fact).getRecordId()))
+        .toList();
+  }
+
+  /** Returns the newest of {@code effective} that engine version 4 took for the retracted one. */
+  public Optional<Fact> findLegacyMatch(List<Fact> effective) {
+    return effective.reversed().stream()
+        .filter(fact -> fact.getAuthor().equals(author) && hasCode(fact) && hasReading(fact))
+        .findFirst();
+  }
+
+  private boolean fitsFinding(Fact finding) {
+    if (!Timeline.isObservation(finding) || !hasCode(finding) || !isOwnEarlierFinding(finding)) {
+      return false;
+    }
+    String recordId = action.getObservation().getRecordId();
+    return recordId.isEmpty()
+        ? hasReading(finding) && hasStatedFields(finding)
+        : recordId.equals(finding.getRecordId());
+  }
+
+  /** Where an author is unknown, the device stands for them. */
+  private boolean isOwnEarlierFinding(Fact finding) {
+    boolean isSameDevice = Findings.parseDeviceId(finding.getRecordId()).equals(deviceId);
+    if (isSameDevice && Findings.parseSequence(finding.getRecordId()) > action.getSequence()) {
+      return false;
+    }
+    return (author.isEmpty() || finding.getAuthor().isEmpty())
+        ? isSameDevice
+        : author.equals(finding.getAuthor());
+  }
+
+  private boolean hasCode(Fact finding) {
+    Fact stated = action.getObservation();
+    return finding.getType() == stated.getType()
+        && finding.getSystem().equals(stated.getSystem())
+        && finding.getCode().equals(stated.getCode());
+  }
+
+  private boolean hasReading(Fact finding) {
+    Fact stated = action.getObservation();
+    return finding.getNegated() == stated.getNegated()
+        && finding.getValue() == stated.getValue()
+        && finding.getValueText().equals(stated.getValueText())
+        && (!Findings.statesTime(stated)
+            || stated.getValidFrom() == finding.getValidFrom()
+            || stated.getValidFrom() == finding.getOrigin().getStatedTime());
+  }
+
+  private boolean hasStatedFields(Fact finding) {
+    Fact stated = action.getObservation();
+    long clockCorrection = finding.getValidFrom() - finding.getOrigin().getStatedTime();
+    return (!stated.hasValidTo()
+            || stated.getValidTo() == finding.getValidTo()
+            || stated.getValidTo() + clockCorrection == finding.getValidTo())
+        && stated.toBuilder()
+            .clearValidFrom()
+            .clearValidFromDate()
+            .clearValidTo()
+            .clearValidToDate()
+            .getAllFields()
+            .entrySet()
+            .stream()
+            .allMatch(field -> isEqualValue(field.getValue(), finding.getField(field.getKey())));
+  }
+
+  private static boolean isEqualValue(Object stated, Object stored) {
+    return stated instanceof List<?> elements
+        ? Set.copyOf(elements).equals(Set.copyOf((List<?>) stored))
+        : stated.equals(stored);
+  }
+
+  private static Fact getContent(Fact finding) {
+    return finding.toBuilder()
+        .clearPatientId()
+        .clearRecordId()
+        .clearRevision()
+        .clearSystemTime()
+        .clearOrigin()
+        .setValidFrom(finding.getOrigin().getStatedTime())
+        .build();
+  }
+}

@@ -1,0 +1,326 @@
+package com.cireda.ledger.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.service.TabletService;
+import com.cireda.ledger.core.simulation.VisitScenario.Device;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The times and retractions of findings, and the flags and filings of those in review. */
+class FindingReviewTest {
+  private static final String ALLERGY = "allergy rx:7980 0";
+  private static final String WEIGHT = "vital loinc:29463-7 0 value=165 unit=";
+
+  private final VisitScenario visits = new VisitScenario("a", "b");
+  private final Device tablet;
+
+  FindingReviewTest() {
+    visits.scenario.ingestFacts("a", "pa order rx:308182 1");
+    visits.scenario.ingestFacts("b", "pb order rx:308182 1");
+    tablet = visits.addDevice("tablet");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    WEIGHT + "kg, " + WEIGHT + "[lb_av]",
+    "allergy sct:419199007 0 display=Latex, allergy sct:419199007 0 display=Penicillin",
+    "statement rx:1191 0 qualifier=topical, statement rx:1191 0",
+    "statement rx:1191 0 to=-1, statement rx:1191 0 to=-30",
+  })
+  void aRetractionMatchesEveryFieldThatItStates(String mistake, String correction) {
+    Action mistaken = tablet.recordFinding("a", mistake);
+    tablet.recordFinding("a", correction);
+    tablet.retractFinding("a", mistaken.getObservation());
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(listFindings()).containsExactly("a tablet/2");
+  }
+
+  @Test
+  void aRetractionWithARecordIdWithdrawsOnlyThatFinding() {
+    Fact.Builder reference = tablet.recordFinding("a", ALLERGY).getObservation().toBuilder();
+    tablet.recordFinding("a", ALLERGY);
+    tablet.retractFinding("a", reference.setRecordId("tablet/1").build());
+    tablet.retractFinding("a", reference.build());
+
+    assertThat(tablet.syncActions()).endsWith("APPLIED", "UNKNOWN_OBSERVATION");
+    assertThat(listFindings()).containsExactly("a tablet/2");
+  }
+
+  @Test
+  void aRetractionThatFitsSeveralFindingsDisputesThemUntilAReviewerNamesOne() {
+    Action first = tablet.recordFinding("a", WEIGHT + "kg");
+    tablet.recordFinding("a", WEIGHT + "[lb_av]");
+    tablet.retractFinding("a", first.getObservation().toBuilder().clearUnit().build());
+
+    assertThat(tablet.syncActions()).endsWith("OBSERVATION_IN_DOUBT");
+    assertThat(listFindings()).hasSize(2);
+    assertThat(tablet.listIncompleteSections("a")).containsExactly(ChartSection.VITALS);
+    ReviewView review = Iterables.getOnlyElement(visits.listFindingReviews());
+    assertThatThrownBy(() -> visits.fileReview(review, "a"))
+        .hasMessageContaining(
+            "recordId must name the retracted finding, one of [tablet/1, tablet/2]");
+
+    visits.resolveReview(
+        review, ReviewResolution.newBuilder().setFileUnder("a").setRecordId("tablet/1"));
+    assertThat(listFindings()).containsExactly("a tablet/2");
+    assertNoFlags();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b, b", "b, a, a"})
+  void aFindingAcrossAMergeFlagsTheSurvivor(String fromId, String intoId, String survivorId) {
+    tablet.recordFinding("a", ALLERGY);
+    visits.mergeMembers(fromId, intoId);
+
+    assertThat(tablet.syncActions()).containsExactly("IDENTITY_CHANGED");
+    assertAllergyUnknown(survivorId);
+
+    visits.fileReview(visits.listFindingReviews().getFirst(), survivorId);
+    assertNoFlags();
+    assertThat(tablet.findAlert(survivorId, "drug-allergy")).isPresent();
+  }
+
+  @Test
+  void aFindingAcrossASplitFlagsBothSidesUntilItIsDiscarded() {
+    mergeAndDownload();
+    tablet.recordFinding("a", ALLERGY);
+    visits.splitMember("a", "b");
+
+    assertThat(tablet.syncActions()).containsExactly("IDENTITY_CHANGED");
+    assertAllergyUnknown("a");
+    assertAllergyUnknown("b");
+
+    visits.resolveReview(
+        visits.listFindingReviews().getFirst(), ReviewResolution.newBuilder().setDiscard(true));
+    assertNoFlags();
+    assertThat(listFindings()).isEmpty();
+  }
+
+  @Test
+  void aFindingOnAPackageThatWasNeverIssuedFlagsNobody() {
+    mergeAndDownload();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    tablet.actions.set(0, finding.toBuilder().setPackageId(finding.getPackageId() + "7").build());
+    visits.splitMember("a", "b");
+
+    assertThat(tablet.syncActions()).containsExactly("UNKNOWN_PACKAGE");
+    assertNoFlags();
+  }
+
+  @Test
+  void aDisputedFindingFlagsItsSectionOnBothSidesAndOnlyTheRulesThatItCouldChange() {
+    visits.scenario.ingestFacts(
+        "b", "m order rx:860975 9; e lab loinc:33914-3 1 value=80 unit=mL/min");
+    mergeAndDownload();
+    tablet.recordFinding("a", ALLERGY);
+    tablet.recordFinding("a", WEIGHT + "[lb_av]");
+    var _ = tablet.syncActions();
+    visits.splitMember("a", "b");
+    var _ = tablet.syncActions();
+
+    for (String memberId : List.of("a", "b")) {
+      assertThat(tablet.listIncompleteSections(memberId))
+          .containsExactly(ChartSection.ALLERGIES, ChartSection.VITALS);
+      assertThat(tablet.listUnassessedRules(memberId)).containsExactly("drug-allergy");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aRetractedFindingIsNeverFiled(boolean isCharted, boolean filesRetractionFirst) {
+    mergeAndDownload();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    if (isCharted) {
+      var _ = tablet.syncActions();
+    }
+    visits.splitMember("a", "b");
+    if (isCharted) {
+      var _ = tablet.syncActions();
+    }
+    tablet.retractFinding("a", finding.getObservation());
+    assertThat(tablet.syncActions()).containsOnly("IDENTITY_CHANGED");
+
+    List<ReviewView> reviews = visits.listFindingReviews();
+    assertThat(reviews).hasSize(2);
+    for (ReviewView review : filesRetractionFirst ? reviews.reversed() : reviews) {
+      visits.fileReview(review, "b");
+      assertThat(listFindings()).isEmpty();
+    }
+    assertNoFlags();
+  }
+
+  @Test
+  void aFindingInReviewCanBeRetractedWithALaterPackage() {
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    mergeAndDownload();
+    tablet.retractFinding("a", finding.getObservation());
+    assertThat(tablet.syncActions()).containsExactly("OBSERVATION_IN_DOUBT");
+
+    visits.listFindingReviews().forEach(review -> visits.fileReview(review, "a"));
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
+  @Test
+  void aFiledFindingKeepsItsActionInLaterReviews() {
+    tablet.recordFinding("b", ALLERGY);
+    mergeAndDownload();
+    visits.fileReview(visits.listFindingReviews().getFirst(), "a");
+    visits.splitMember("a", "b");
+
+    ActionView reviewed = Iterables.getOnlyElement(visits.listFindingReviews()).action();
+    assertThat(reviewed.systemTime()).isEqualTo(tablet.results.getFirst().systemTime());
+    assertThat(reviewed.verdict()).isEqualTo(tablet.results.getFirst().verdict());
+    assertThat(reviewed.getMemberId()).isEqualTo("b");
+  }
+
+  @Test
+  void actionsOnALostPackageKeepTheirAuthorAndFlagTheChart() {
+    Action mistake = tablet.recordFinding("a", WEIGHT + "kg");
+    var _ = tablet.syncActions();
+    visits.takeBackup();
+    var _ = tablet.syncActions();
+    tablet.retractFinding("a", mistake.getObservation());
+    Action allergy = tablet.recordFinding("b", ALLERGY);
+    var _ = tablet.syncActions();
+    visits.restoreBackup();
+
+    assertThat(tablet.syncActions()).containsExactly("UNKNOWN_PACKAGE", "UNKNOWN_PACKAGE");
+    assertThat(tablet.listIncompleteSections("a")).containsExactly(ChartSection.VITALS);
+    assertAllergyUnknown("b");
+    new ReviewIndexer(visits.scenario.cluster.connectGateway(_ -> {})).indexNewItems();
+    for (ReviewView review : visits.listFindingReviews()) {
+      assertThat(review.action().clinicianId()).isEqualTo("nurse");
+      visits.fileReview(review, review.action().getMemberId());
+    }
+    assertThat(listFindings()).containsExactly("b tablet/3");
+    assertNoFlags();
+    assertThat(tablet.notices)
+        .map(notice -> notice.review().action().action().getSequence())
+        .containsExactlyInAnyOrder(2L, 3L);
+
+    tablet.retractFinding("b", allergy.getObservation());
+    assertThat(tablet.syncActions()).containsExactly("APPLIED");
+  }
+
+  @Test
+  void onlyASealedCopyProvesTheAuthorAcrossALostReassignment() {
+    visits.takeBackup();
+    var _ = tablet.syncActions();
+    tablet.recordFinding("a", WEIGHT + "kg");
+    visits.restoreBackup();
+    tablet.assignClinician("second");
+    Action sealed =
+        tablet.actions.getFirst().toBuilder()
+            .setSequence(2)
+            .setObservation(VisitScenario.parseFinding(ALLERGY))
+            .build();
+    var _ = tablet.syncActions();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var _ =
+          visits
+              .scenario
+              .ledger
+              .getTablets()
+              .relayActions(
+                  tablet.principal,
+                  "tablet",
+                  List.of(new TabletService.AuthoredAction("third", sealed)),
+                  0);
+    }
+
+    assertThat(visits.listFindingReviews())
+        .map(review -> review.action().clinicianId())
+        .containsExactly("", "third");
+  }
+
+  @Test
+  void aFindingOfAMemberThatARestoreLostFlagsItsNextEnrolment() {
+    visits.takeBackup();
+    visits.scenario.enrollMember("c");
+    var _ = tablet.syncActions();
+    tablet.recordFinding("c", ALLERGY);
+    visits.restoreBackup();
+    assertThat(tablet.syncActions()).containsExactly("UNKNOWN_PACKAGE");
+
+    visits.scenario.enrollMember("c");
+    visits.scenario.ingestFacts("c", "pc order rx:308182 1");
+    var _ = tablet.syncActions();
+    assertAllergyUnknown("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTimeFromAResetClockStartsWithThePackage(boolean statesTime) {
+    long deviceTime = TimeUnit.HOURS.toMicros(1);
+    Fact.Builder taking = VisitScenario.parseFinding("statement rx:1191 0").toBuilder();
+    taking.setValidFrom(statesTime ? deviceTime : 0).setValidTo(deviceTime + FactNotation.DAY);
+    tablet.queueAction(
+        "a",
+        Action.newBuilder()
+            .setKind(Action.Kind.OBSERVE)
+            .setObservation(taking)
+            .setOccurredAt(deviceTime));
+    long issuedAt = tablet.packages.get("a").getSystemTime();
+    var _ = tablet.syncActions();
+
+    Fact stored = Iterables.getOnlyElement(visits.listFindings("a"));
+    assertThat(List.of(stored.getValidFrom(), stored.getValidTo()))
+        .containsExactly(issuedAt, issuedAt + FactNotation.DAY);
+    tablet.retractFinding("a", taking.build());
+    assertThat(tablet.syncActions()).containsExactly("APPLIED");
+  }
+
+  @Test
+  void onlyAStatedDateInTheFutureIsReplaced() {
+    tablet.recordFinding("a", "allergy rx:7980 @2027-03");
+    tablet.recordFinding("a", "allergy rx:1191 @2001");
+    var _ = tablet.syncActions();
+
+    assertThat(visits.listFindings("a"))
+        .map(Fact::getValidFromDate)
+        .containsExactlyInAnyOrder("", "2001");
+  }
+
+  private void mergeAndDownload() {
+    visits.mergeMembers("b", "a");
+    var _ = tablet.syncActions();
+  }
+
+  private List<String> listFindings() {
+    return Stream.of("a", "b")
+        .flatMap(id -> visits.listFindings(id).stream().map(fact -> id + " " + fact.getRecordId()))
+        .toList();
+  }
+
+  private void assertAllergyUnknown(String memberId) {
+    assertThat(tablet.listIncompleteSections(memberId)).containsExactly(ChartSection.ALLERGIES);
+    assertThat(tablet.listUnassessedRules(memberId)).containsExactly("drug-allergy");
+    assertThat(tablet.findAlert(memberId, "drug-allergy")).isEmpty();
+  }
+
+  private void assertNoFlags() {
+    var _ = tablet.syncActions();
+    for (String memberId : tablet.packages.keySet()) {
+      assertThat(tablet.listIncompleteSections(memberId)).isEmpty();
+      assertThat(tablet.listUnassessedRules(memberId)).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type ChartGroup, hasDisagreement } from "../main/shared/chart";
+import { createDisputeTest } from "../main/shared/recommendations";
+import type { Schemas } from "../main/shared/schemas";
+import { listAllergens, listOwnFindings, type Observation } from "../main/tablet/findings";
+import type { OutboxEntry } from "../main/tablet/outbox";
+import type { MemberPackage } from "../main/tablet/packages";
+
+const EARLIER_TIME = "2027-01-06T10:00:00.000000Z";
+
+function createAllergy(display: string): Observation {
+  return { type: "allergy", system: "sct", code: "419199007", display, validFrom: EARLIER_TIME };
+}
+
+function createItem(display: string, sequence: number, disputed = false) {
+  return {
+    ...createAllergy(display),
+    recordId: `d/${sequence}`,
+    author: "nurse",
+    group: sequence,
+    disputed,
+  } as Schemas["ChartItem"];
+}
+
+function createPackage(items: Schemas["ChartItem"][], incomplete = false) {
+  const allergies = { items, incomplete } as Schemas["ChartSection"];
+  const payload = { memberId: "m", systemTime: "2027-01-06T12:00:00.000000Z", cannotAssess: [] };
+  return { allergies, payload: { ...payload, chart: { allergies } } as unknown as MemberPackage };
+}
+
+function createEntry(
+  kind: "observe" | "retract",
+  observation: Observation,
+  verdict?: Pick<Schemas["Result"], "outcome" | "reason">,
+): OutboxEntry {
+  return {
+    deviceId: "d",
+    clinicianId: "nurse",
+    memberName: "",
+    summary: "",
+    action: { sequence: 9, memberId: "m", kind, observation },
+    result: verdict && { ...verdict, sequence: 9, systemTime: EARLIER_TIME },
+  };
+}
+
+test("a retraction hides only its own finding, which a charted one names by id", () => {
+  const { payload } = createPackage([createItem("Latex", 1), createItem("Penicillin", 2)]);
+  const findings = listOwnFindings(
+    payload,
+    [createEntry("retract", createAllergy("Latex"))],
+    "nurse",
+  );
+  assert.deepEqual(
+    findings.map(({ observation }) => [observation.display, observation.recordId]),
+    [["Penicillin", "d/2"]],
+  );
+});
+
+for (const verdict of [
+  { outcome: "conflict", reason: "identityChanged" },
+  { outcome: "rejected", reason: "unknownPackage" },
+] as const) {
+  test(`an allergy with the verdict ${verdict.reason} shows while its section is flagged`, () => {
+    const entries = [createEntry("observe", createAllergy("Penicillin"), verdict)];
+    const listNames = (items: Schemas["ChartItem"][], incomplete: boolean) => {
+      const { allergies, payload } = createPackage(items, incomplete);
+      return listAllergens(allergies, listOwnFindings(payload, entries, "nurse"));
+    };
+    assert.deepEqual(listNames([], true), { certain: [], inReview: ["Penicillin"] });
+    assert.deepEqual(listNames([], false), { certain: [], inReview: [] });
+    assert.deepEqual(listNames([createItem("Penicillin", 9)], true), {
+      certain: ["Penicillin"],
+      inReview: [],
+    });
+  });
+}
+
+test("a disputed finding is marked in the banner, the own findings and the evidence", () => {
+  const items = [createItem("Latex", 1), createItem("Penicillin", 2, true)];
+  const { allergies, payload } = createPackage(items, true);
+  const findings = listOwnFindings(payload, [], "nurse");
+  assert.deepEqual(listAllergens(allergies, findings), {
+    certain: ["Latex"],
+    inReview: ["Penicillin"],
+  });
+  assert.deepEqual(items.map(createDisputeTest(payload)), [false, true]);
+});
+
+test("a clinician's later answer disagrees only with other sources", () => {
+  const taking = createItem("Ibuprofen", 1);
+  const group: ChartGroup = [{ ...taking, negated: true }, taking];
+  assert.equal(hasDisagreement(group), false);
+  assert.equal(hasDisagreement([...group, { ...taking, author: undefined }]), true);
+});
