@@ -8,9 +8,11 @@ import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +28,28 @@ class UpgradedOrderTest {
   })
   void aCancellationFindsAnEarlierOrderByItsFillerNumber(
       String storedId, String storedLabel, String sentId, String sentLabel, boolean isCancelled) {
+    cancelAfterUpgrade(storedId, storedLabel, sentId, sentLabel);
+
+    assertThat(scenario.formatStanding("m", "metformin-renal").equals("none"))
+        .isEqualTo(isCancelled);
+  }
+
+  /** Releases before 0.3.0 stored no label. */
+  @Test
+  @KnownIssue(value = "RD13", failure = "the order is cancelled or disputed")
+  void aCancellationWithOnlyAFillerNumberDisputesAnOrderWithoutALabel() {
+    cancelAfterUpgrade("RXE/P1", "", "RXE/F1", "F1");
+
+    assertThat(
+            scenario.formatStanding("m", "metformin-renal").equals("none")
+                || scenario.readAdvice("m").cannotAssess().stream()
+                    .anyMatch(item -> item.ruleId().equals("metformin-renal")))
+        .as("the order is cancelled or disputed")
+        .isTrue();
+  }
+
+  private void cancelAfterUpgrade(
+      String storedId, String storedLabel, String sentId, String sentLabel) {
     scenario.enrollMember("m");
     scenario.ingestFacts("m", "e lab loinc:33914-3 1 value=24");
     ingestRow(
@@ -46,9 +70,6 @@ class UpgradedOrderTest {
         .getClockBuilder()
         .setSecond(TimeUnit.MICROSECONDS.toSeconds(FactNotation.NOW));
     ingestRow(cancellation);
-
-    assertThat(scenario.formatStanding("m", "metformin-renal").equals("none"))
-        .isEqualTo(isCancelled);
   }
 
   private static Fact.Builder createRow(
