@@ -19,7 +19,7 @@ final class Frames {
   static final int SUCCESS = 0;
   static final int FAILURE = 1;
 
-  private static final int PROTOCOL_VERSION = 4;
+  private static final int PROTOCOL_VERSION = 5;
   private static final int HEADER_BYTES = 9;
   private static final int MAX_FRAME_BYTES = 256 << 20;
 
