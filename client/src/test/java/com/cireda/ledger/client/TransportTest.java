@@ -190,6 +190,25 @@ class TransportTest {
   }
 
   @Test
+  void simultaneousRequestsAllBypassASilentThirdOfTheGateways() throws Exception {
+    try (var paused = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+      var gateways = new ArrayList<>(Collections.nCopies(6, startHealthyGateway()));
+      gateways.addAll(
+          Collections.nCopies(3, URI.create("https://127.0.0.1:" + paused.getLocalPort())));
+      // No attempt times out, so only a further connection can answer.
+      var options =
+          createOptions(gateways.toArray(URI[]::new))
+              .withFailover(Duration.ofSeconds(1), Duration.ZERO)
+              .withTimeouts(Duration.ofHours(1), Duration.ofMinutes(5));
+      try (var transport = new Transport(options)) {
+        var replies = Stream.generate(() -> transport.send(WRITE)).limit(300).toList();
+
+        assertThat(replies).allMatch(reply -> reply.join().status() == 200);
+      }
+    }
+  }
+
+  @Test
   void aListenersExceptionFailsTheRequest() {
     var options =
         createOptions(startHealthyGateway())
