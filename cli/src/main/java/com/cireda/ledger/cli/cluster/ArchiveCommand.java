@@ -37,7 +37,7 @@ final class ArchiveCommand {
       name = "verify",
       sortOptions = false,
       description =
-          "Reads and authenticates every object that a restore needs, and writes nothing.")
+          "Reads and checks every object that a restore needs, and changes nothing.")
   void verifyArchive(
       @Mixin ArchiveOptions options,
       @Option(
@@ -45,15 +45,17 @@ final class ArchiveCommand {
               paramLabel = "F",
               description = "The cluster's definition.json.")
           @Nullable Path definitionFile)
-      throws IOException {
+      throws IOException, InterruptedException {
     try (Archive archive = options.openArchive(definitionFile)) {
-      RestorePlan plan = options.readPlan(archive);
+      RestorePlan.Download download = options.readPlan(archive).verifyFiles(archive);
+      download.warnings().forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
+      RestorePlan plan = download.plan();
       command
           .commandLine()
           .getOut()
           .printf(
               "%d bytes of stores from %s and %d log segments  as of %s%n",
-              plan.verifyFiles(archive),
+              download.byteCount(),
               Transactions.formatTime(plan.checkpoint().getSystemTime()),
               plan.segmentNames().size(),
               Transactions.formatTime(plan.systemTime()));

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  */
 record ClusterDirectory(Path root) {
   private static final Duration RENEWAL_PERIOD = Duration.ofDays(90);
+  private static final String HISTORY_FILE_NAME = "history-id";
 
   /** Opens {@code path}, creating it if necessary. */
   static ClusterDirectory create(Path path) throws IOException {
@@ -116,9 +117,15 @@ record ClusterDirectory(Path root) {
   }
 
   ClusterDefinition readDefinition() throws IOException {
-    ClusterDefinition stored = PrivateFiles.readJson(getDefinitionFile(), ClusterDefinition.class);
-    return stored.findHistoryId() == null && DurableFiles.exists(getHistoryFile())
-        ? stored.withHistoryId(Files.readString(getHistoryFile()).strip())
+    return readDefinition(getDefinitionFile());
+  }
+
+  /** Also reads the id in the history file beside {@code file}. */
+  static ClusterDefinition readDefinition(Path file) throws IOException {
+    ClusterDefinition stored = PrivateFiles.readJson(file, ClusterDefinition.class);
+    Path historyFile = file.resolveSibling(HISTORY_FILE_NAME);
+    return stored.findHistoryId() == null && DurableFiles.exists(historyFile)
+        ? stored.withHistoryId(Files.readString(historyFile).strip())
         : stored;
   }
 
@@ -215,14 +222,20 @@ record ClusterDirectory(Path root) {
     }
   }
 
-  /**
-   * Rewrites the configuration of {@code node}, and issues its certificate unless it has one with
-   * every public name and over 90 days left.
-   */
+  /** Rewrites the configuration of {@code node}, and renews its certificate if that is due. */
   void writeNodeFiles(ClusterDefinition definition, NodeAddress node)
       throws IOException, GeneralSecurityException {
     checkSecretsUnchanged(List.of(node.id()));
     Path directory = PrivateFiles.createDirectories(root.resolve(node.id()));
+    renewCertificate(definition, node);
+    PrivateFiles.writeText(directory.resolve(TLS_FILES.caFile()), Files.readString(getCaFile()));
+    PrivateFiles.writeText(getConfigFile(node.id()), definition.toNodeConfig(node).toJson());
+  }
+
+  /** Issues a certificate unless {@code node} has one with every public name and over 90 days left. */
+  void renewCertificate(ClusterDefinition definition, NodeAddress node)
+      throws IOException, GeneralSecurityException {
+    Path directory = root.resolve(node.id());
     Path certificateFile = directory.resolve(TLS_FILES.certFile());
     Path keyFile = directory.resolve(TLS_FILES.keyFile());
     List<String> publicNames = definition.listPublicNames();
@@ -234,16 +247,41 @@ record ClusterDirectory(Path root) {
       List<String> hosts = Stream.concat(Stream.of(node.host()), publicNames.stream()).toList();
       getAuthority().issueCertificate(node.id(), hosts, certificateFile, keyFile);
     }
-    PrivateFiles.writeText(directory.resolve(TLS_FILES.caFile()), Files.readString(getCaFile()));
-    PrivateFiles.writeText(getConfigFile(node.id()), definition.toNodeConfig(node).toJson());
   }
 
-  /** Writes the connection file, with a {@code pid} for each node that has a process. */
+  /**
+   * Records whether {@code nodeIds} have left a cluster of several machines, and rewrites the
+   * connection file. Their directories stay, because a host's position determines its id.
+   */
+  void setRemoved(List<String> nodeIds, boolean isRemoved) throws IOException {
+    for (String nodeId : nodeIds.stream().filter(this::isConfigured).toList()) {
+      if (isRemoved) {
+        PrivateFiles.writeText(getRemovalMarker(nodeId), "");
+      } else {
+        Files.deleteIfExists(getRemovalMarker(nodeId));
+      }
+    }
+    List<String> knownIds =
+        Stream.concat(ClusterFile.read(root).nodes().stream().map(ClusterFile.Node::id), nodeIds.stream())
+            .distinct()
+            .filter(this::isConfigured)
+            .toList();
+    writeConnectionFile(readDefinition().adminToken(), readAddresses(knownIds), Map.of());
+  }
+
+  private Path getRemovalMarker(String nodeId) {
+    return root.resolve(nodeId, "removed");
+  }
+
+  /** Writes the connection file, without removed nodes, and with a {@code pid} for each node that has a process. */
   void writeConnectionFile(
       String adminToken, List<NodeAddress> nodes, Map<String, ProcessHandle> processesByNodeId)
       throws IOException {
     List<ClusterFile.Node> entries = new ArrayList<>();
     for (NodeAddress node : nodes) {
+      if (Files.exists(getRemovalMarker(node.id()))) {
+        continue;
+      }
       ProcessHandle process = processesByNodeId.get(node.id());
       entries.add(
           new ClusterFile.Node(
@@ -282,7 +320,7 @@ record ClusterDirectory(Path root) {
   }
 
   private Path getHistoryFile() {
-    return root.resolve("history-id");
+    return root.resolve(HISTORY_FILE_NAME);
   }
 
   private Path getDefinitionFile() {

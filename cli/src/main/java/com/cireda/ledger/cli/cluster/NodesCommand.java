@@ -80,7 +80,7 @@ final class NodesCommand {
       Status joined =
           waitUntil(
               client, target, changeTime, "added", status -> hasJoined(status, target.nodeIds));
-      recordMembers(path, joined);
+      recordMembers(path, joined, target.nodeIds);
       if (!joined.waitingFor().isEmpty()) {
         // Waiting here would block the replacement of a dead node, which is removed next.
         command
@@ -152,7 +152,7 @@ final class NodesCommand {
     return directory.readAddresses(target.nodeIds);
   }
 
-  private void recordMembers(@Nullable Path path, Status status)
+  private void recordMembers(@Nullable Path path, Status status, List<String> changedIds)
       throws IOException, GeneralSecurityException {
     if (path == null) {
       command
@@ -166,6 +166,9 @@ final class NodesCommand {
     var directory = new ClusterDirectory(path);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       directory.recordMembers(status.nodes());
+      if (!LocalCluster.exists(path)) {
+        directory.setRemoved(changedIds, /* isRemoved= */ status.selectNodes(changedIds).isEmpty());
+      }
     }
     if (!LocalCluster.exists(path)) {
       command
@@ -218,7 +221,7 @@ final class NodesCommand {
               changeTime,
               "removed",
               status -> status.selectNodes(target.nodeIds).isEmpty());
-      recordMembers(path, remaining);
+      recordMembers(path, remaining, target.nodeIds);
     }
     if (path != null && LocalCluster.exists(path)) {
       LocalCluster cluster = LocalCluster.open(path);

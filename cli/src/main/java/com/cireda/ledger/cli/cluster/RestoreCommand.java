@@ -1,5 +1,7 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.server.archive.AccessJournals;
+import com.cireda.ledger.server.archive.wire.AccessJournal;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
@@ -72,9 +74,9 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--keep-tokens",
       description =
-          "Also keeps the tokens and signing keys of --definition. With --backup, those that a"
-              + " later revocation, change of role or reassignment ended are valid until that is"
-              + " repeated. With --archive, every such change in the archive is applied.")
+          "Also keeps the tokens and signing keys of --definition, and applies each later"
+              + " revocation, change of role and reassignment that is in the archive, or in the"
+              + " access-changes file beside the backup.")
   private boolean keepsTokens;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Node count on this machine.")
@@ -94,54 +96,79 @@ final class RestoreCommand implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), "--keep-tokens requires --definition");
     }
     if (source.archive == null) {
-      restoreBackup(Objects.requireNonNull(source.backup));
+      restoreWithLaterChanges(Objects.requireNonNull(source.backup));
     } else {
       restoreArchive(source.archive);
     }
     return 0;
   }
 
+  private void restoreWithLaterChanges(Path backup)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    AccessJournal journal = keepsTokens ? AccessJournals.findLaterChanges(backup).orElse(null) : null;
+    if (journal == null || journal.getChangesCount() == 0) {
+      restoreBackup(backup);
+    } else {
+      restoreReplayed(directory -> ArchiveRestore.appendChanges(backup, journal.getChangesList(), directory));
+    }
+    if (keepsTokens) {
+      printLine(
+          journal == null
+              ? "Warning: no access-changes file is beside the backup, so every token that was ended after it is valid again."
+              : "The revocations and other access changes up to %s are applied.".formatted(Transactions.formatTime(journal.getSystemTime())));
+    }
+  }
+
   private void restoreArchive(ArchiveOptions options)
       throws IOException, InterruptedException, GeneralSecurityException {
-    var existing = new ClusterDirectory(path);
-    if (!DurableFiles.exists(existing.getRestoreMarker())) {
-      requireNoCluster(existing);
-    }
     try (Archive archive = options.openArchive(oldDefinitionFile)) {
       RestorePlan plan = options.readPlan(archive);
       if (keepsTokens && oldDefinitionFile != null) {
         checkDefinition(oldDefinitionFile, plan);
       }
-      Path target = path.toAbsolutePath().normalize();
-      Path backup =
-          Files.createTempDirectory(
-              Files.createDirectories(target.resolve("..").normalize()),
-              "." + target.getFileName() + "-replay-");
-      try {
-        ArchiveRestore.writeBackup(archive, plan, keepsTokens, backup);
-        command
-            .commandLine()
-            .getOut()
-            .println(
-                "Replayed the archive into a backup as of "
-                    + Transactions.formatTime(plan.systemTime()));
-        restoreBackup(backup);
-        if (keepsTokens && plan.gapEndTime() != 0) {
-          command
-              .commandLine()
-              .getOut()
-              .println(
-                  "The archive has a gap between that time and %s. Repeat its revocations too."
-                      .formatted(Transactions.formatTime(plan.gapEndTime())));
-        }
-      } finally {
-        StoreDirectory.deleteRecursively(backup);
+      restoreReplayed(directory -> {
+        ArchiveRestore.writeBackup(archive, plan, keepsTokens, directory)
+            .forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
+        printLine("Replayed the archive into a backup as of " + Transactions.formatTime(plan.systemTime()));
+      });
+      if (keepsTokens && plan.gapEndTime() != 0) {
+        printLine(
+            "The archive has a gap between that time and %s. Repeat its revocations too."
+                .formatted(Transactions.formatTime(plan.gapEndTime())));
       }
     }
   }
 
+  private interface BackupWriter {
+    void writeBackup(Path directory) throws IOException, InterruptedException;
+  }
+
+  /** Restores the temporary backup that {@code writer} creates. */
+  private void restoreReplayed(BackupWriter writer)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    var existing = new ClusterDirectory(path);
+    if (!DurableFiles.exists(existing.getRestoreMarker())) {
+      requireNoCluster(existing);
+    }
+    Path target = path.toAbsolutePath().normalize();
+    Path backup =
+        Files.createTempDirectory(
+            Files.createDirectories(target.resolve("..").normalize()),
+            "." + target.getFileName() + "-replay-");
+    try {
+      writer.writeBackup(backup);
+      restoreBackup(backup);
+    } finally {
+      StoreDirectory.deleteRecursively(backup);
+    }
+  }
+
+  private void printLine(String line) {
+    command.commandLine().getOut().println(line);
+  }
+
   private static void checkDefinition(Path file, RestorePlan plan) throws IOException {
-    ClusterDefinition definition = PrivateFiles.readJson(file, ClusterDefinition.class);
+    ClusterDefinition definition = ClusterDirectory.readDefinition(file);
     String historyId =
         definition
             .toNodeConfig(definition.initialNodes().getFirst())
@@ -232,7 +259,7 @@ final class RestoreCommand implements Callable<Integer> {
         keepsTokens
             ? "Then repeat every revocation, change of role, reassignment and key rotation that "
                 + (source.archive == null
-                    ? "was made after the backup."
+                    ? "was made after the backup, and is not applied."
                     : "the archive lacks; all archived ones are applied.")
             : "Then register each device, source and user again, which returns its new token.");
     output.println(
@@ -272,7 +299,13 @@ final class RestoreCommand implements Callable<Integer> {
   private ClusterDefinition createDefinition(
       ClusterDefinition generated, ClusterDefinition old, BackupManifest manifest) {
     var overrides = new TreeMap<>(old.overrides());
-    overrides.put("clusterId", "restored-" + UUID.randomUUID());
+    String clusterId = "restored-" + UUID.randomUUID();
+    overrides.put("clusterId", clusterId);
+    // The old cluster may use the same hosts, as in a rehearsal.
+    overrides.replaceAll((key, value) ->
+        key.endsWith("voterRecordFile") && Path.of(value).isAbsolute()
+            ? value.replaceFirst("(\\.restored-[0-9a-f-]{36})?$", "." + clusterId)
+            : value);
     overrides.put(ClusterDefinition.HISTORY_ID_FIELD, HistoryId.generate().value());
     overrides.put(
         ClusterDefinition.PARTITION_COUNT_FIELD, String.valueOf(manifest.partitionCount()));

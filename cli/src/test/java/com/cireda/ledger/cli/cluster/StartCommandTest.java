@@ -1,5 +1,10 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.testing.TestCertificate;
+import java.time.Instant;
+import java.nio.file.Files;
+import java.time.Duration;
+import com.cireda.ledger.io.rpc.CertificateFiles;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +64,17 @@ class StartCommandTest {
     assertThat(restarted.adminToken()).isEqualTo(original.adminToken());
     ProcessHandle process = ProcessHandle.of(restarted.nodes().getFirst().pid()).orElseThrow();
     assertThat(process.info().arguments().orElseThrow()).contains("-Xmx300m");
+  }
+
+  @Test
+  void aRunningNodesExpiringCertificateIsRenewed(@TempDir Path certificates) throws IOException {
+    startCluster("--heap-mib=300").requireSuccess();
+    Path file = directory.resolve("n1/cert.pem");
+    Files.write(file, Files.readAllBytes(TestCertificate.create(certificates, Duration.ofDays(10)).certFile()));
+
+    startCluster("--no-wait").requireSuccess();
+
+    assertThat(CertificateFiles.readExpiry(file)).isAfter(Instant.now().plus(Duration.ofDays(800)));
   }
 
   @Test

@@ -1,5 +1,14 @@
 package com.cireda.ledger.cli.operations;
 
+import java.net.URI;
+import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import java.nio.file.StandardOpenOption;
+import java.util.regex.Pattern;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.client.api.Json;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -126,23 +135,87 @@ class ArchiveTest {
   }
 
   @Test
-  void anArchiveThatBecomesEmptyIsStartedAgainWithAWarning() throws IOException {
+  void anEmptyMountPointGetsNoArchiveUntilThatIsConfirmed() throws IOException {
     Path archive = Files.createDirectory(directory.resolve("archive"));
     url = archive.toString();
     try (var original = new EmbeddedCluster(directory.resolve("original"))) {
       AdminClient admin = startOriginal(original, "n1");
+      original.stopNode("n1");
       Files.move(archive, directory.resolve("volume"));
       Files.createDirectory(archive);
-      original.waitForStatus(
-          "n1", status -> status.required("warnings").toString().contains("became empty"));
-      POLLING.waitUntil("the archive has a checkpoint", () -> verifyArchive().exitCode() == 0);
+      startNodes(original, "n1");
+      waitForWarning(original, "became empty");
+      String writeTime = writeHistory(original, admin);
+      assertThat(archive).isEmptyDirectory();
 
-      Files.move(archive, directory.resolve("mount-point"));
+      Files.delete(archive);
       Files.move(directory.resolve("volume"), archive);
-      waitUntilRestorable(writeHistory(original, admin));
-      original.waitForStatus(
-          "n1", status -> !status.required("warnings").toString().contains("archive"));
+      waitUntilRestorable(writeTime);
+      waitUntilNoWarning(original);
+
+      StoreDirectory.deleteRecursively(Files.move(archive, directory.resolve("lost")));
+      Files.createDirectory(archive);
+      String warnings = waitForWarning(original, "became empty");
+      Files.createFile(archive.resolve(Pattern.compile("new-archive-\\d+").matcher(warnings).results().findFirst().orElseThrow().group()));
+      waitUntilNoWarning(original);
+      verifyArchive().requireSuccess();
     }
+  }
+
+  private static String waitForWarning(EmbeddedCluster cluster, String text) throws IOException {
+    return cluster.waitForStatus("n1", status -> status.required("warnings").toString().contains(text)).required("warnings").toString();
+  }
+
+  private static void waitUntilNoWarning(EmbeddedCluster cluster) throws IOException {
+    cluster.waitForStatus("n1", status -> !status.required("warnings").toString().contains("archive"));
+  }
+
+  /** The last node is the first choice both as the writer and as the source of a checkpoint. */
+  @Test
+  void aLastNodeWithoutAnArchiveAndWithADamagedTableIsAvoided() throws IOException {
+    url = Files.createDirectory(directory.resolve("archive")).toString();
+    settings = List.of("--set=n3.archiveUrl=");
+    try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+      AdminClient admin = startOriginal(original, "n1", "n2", "n3");
+      assertThat(original.readGauge("n3", "cireda_archive_lag_seconds")).isNaN();
+      long firstTime = readPlan().checkpoint().getSystemTime();
+      writeHistory(original, admin);
+      NodeConfig damaged = original.readConfig("n3");
+      try (var transport =
+          new Transport(TransportOptions.of(List.of(URI.create(damaged.node().toUrl())), damaged.tls().caFile()))) {
+        new AdminClient(transport, damaged.adminToken()).post("/v1/admin/compact", new byte[0]);
+      }
+      for (int partition = 0; partition < damaged.partitionCount(); partition++) {
+        flipFirstBits(damaged.dataDir().resolve("stores/partition-" + partition));
+      }
+
+      admin.advanceClock(Duration.ofHours(7));
+
+      POLLING.waitUntil("the archive has another checkpoint", () -> readPlan().checkpoint().getSystemTime() > firstTime);
+      assertThat(verifyArchive().requireSuccess().errorOutput()).isEmpty();
+    }
+    moveHistoryIdToItsFile(directory.resolve("original"));
+    try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
+      restoreAndCompare(restored);
+    }
+  }
+
+  private static void flipFirstBits(Path store) throws IOException {
+    for (Path file : StoreDirectory.listFiles(store)) {
+      if (file.toString().endsWith(".sst")) {
+        byte[] content = Files.readAllBytes(file);
+        content[0] ^= 1;
+        Files.write(file, content, StandardOpenOption.WRITE);
+      }
+    }
+  }
+
+  /** As in a cluster that release 0.1.0 created, whose secret no longer gives its id. */
+  private static void moveHistoryIdToItsFile(Path clusterDirectory) throws IOException {
+    Path file = clusterDirectory.resolve("definition.json");
+    ObjectNode definition = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
+    Files.writeString(clusterDirectory.resolve("history-id"), definition.withObjectProperty("overrides").remove("historyId").asText());
+    Files.writeString(file, definition.toString());
   }
 
   @Test

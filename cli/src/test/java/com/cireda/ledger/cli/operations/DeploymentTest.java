@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.server.metrics.CertificateExpiry;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,7 @@ class DeploymentTest {
       Files.write(nodeDirectory.resolve("https-cert.pem"), Files.readAllBytes(second.certFile()));
       Thread.sleep(Duration.ofSeconds(3)); // The node reads the certificate without its key.
       registerAdmin(config, first);
+      assertThat(new CertificateExpiry(config.tls()).listWarnings()).singleElement().asString().contains("https-cert.pem");
       Files.write(nodeDirectory.resolve("https-key.pem"), Files.readAllBytes(second.keyFile()));
       Path tokenFile = Files.writeString(directory.resolve("token"), registerAdmin(config, second));
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.core.model.ArchiveProgress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.core.model.AbridgedEvent;
@@ -128,6 +129,7 @@ final class FixtureCoverage {
   private static final Set<String> RESTORE_ONLY_NAMES =
       Set.of(
           "LOST_INTERVALS",
+          "cireda.Subscription.lost_after",
           "cireda.CatalogChange.restored_backup_time",
           "cireda.Verdict.Reason.CONFLICT_BEFORE_RESTORE",
           "cireda.ReviewItem.Cause.RESTORE",
@@ -309,6 +311,7 @@ final class FixtureCoverage {
       case CLINICIAN_NOTICE_TIMES, READ_NOTICES, STORAGE_SECRET -> List.of();
       case NOTICES, CLINICIAN_NOTICES -> parseMessage(DeviceNotices.parser(), value);
       case REVIEW_PROGRESS -> parseMessage(ReviewProgress.parser(), value);
+      case ARCHIVE_PROGRESS -> parseMessage(ArchiveProgress.parser(), value);
       case RECENT_ACCESSES, CLINICIAN_ACCESSES -> parseMessage(RecentAccesses.parser(), value);
       case AUDIT -> parseMessage(AuditRecord.parser(), value);
       case INHERITED_ACTIONS -> parseMessage(InheritedActions.parser(), value);

@@ -1,5 +1,8 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.client.ClusterFile;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,9 +66,35 @@ class RemoteNodesTest {
       assertThat(cluster.readConfig("n1").initialNodes())
           .map(NodeAddress::id)
           .containsExactly("n1", "n3", "n4");
+      assertThat(ClusterFile.read(cluster.getDirectory()).nodes()).map(ClusterFile.Node::id).containsExactly("n1", "n3", "n4");
+      runCommand(cluster.createCommand(4, "configure")).requireSuccess();
+      assertThat(ClusterFile.read(cluster.getDirectory()).nodes()).map(ClusterFile.Node::id).containsExactly("n1", "n3", "n4");
       assertThat(
               cluster.fetchReply(cluster.readConfig("n1"), "/v1/audit?actor=user:ann").toString())
           .contains("n4", "n2");
+    }
+  }
+
+  @Test
+  @KnownIssue(value = "RC51", failure = "the nodes that n1 knows at its next start")
+  void aRemoteRemovalReachesTheNodesConfiguration(@TempDir Path directory) throws Exception {
+    try (var cluster = new EmbeddedCluster(directory.resolve("cluster"))) {
+      cluster.configureCluster(4, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.startNodes("n1", "n2", "n3", "n4");
+      cluster.waitUntilHealthy();
+      NodeConfig config = cluster.readConfig("n1");
+      connection.addAll(
+          List.of(
+              "--url", config.node().toUrl(),
+              "--ca-file", config.tls().caFile(),
+              "--token-file", Files.writeString(directory.resolve("token"), config.adminToken())));
+
+      runRemotely("nodes", "remove", "n4").requireSuccess();
+
+      assertThat(cluster.readConfig("n1").initialNodes())
+          .as("the nodes that n1 knows at its next start")
+          .map(NodeAddress::id)
+          .containsExactly("n1", "n2", "n3");
     }
   }
 

@@ -27,9 +27,9 @@ public final class RestorableCluster implements AutoCloseable {
   private String backupPath;
   private int nameCount;
 
-  public RestorableCluster(Path directory) throws IOException {
+  public RestorableCluster(Path directory, Object... options) throws IOException {
     this.directory = directory;
-    startCluster("configure", "--partitions=2", "--memory-budget-mib=64");
+    startCluster(ObjectArrays.concat(new Object[] {"configure", "--partitions=2", "--memory-budget-mib=64"}, options, Object.class));
   }
 
   public AdminClient getAdmin() {

@@ -1,5 +1,8 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.client.transport.ApiException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
@@ -92,6 +95,20 @@ class RestoredActionsTest {
     cluster.getAdmin().post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "Asked"));
     syncDevice("a", Map.of("noticesAfter", lostReply.required("systemTime")));
     assertThat(listReviews()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "K10", failure = "the reply to the installation that lost action 1")
+  void anotherInstallationHidesNoLostAction() throws IOException {
+    JsonNode shown = downloadPackage();
+    cluster.createBackup();
+    syncDevice("a", Map.of("actions", List.of(createAcceptance(1, shown))));
+    cluster.restoreBackup();
+    syncDevice("a", Map.of("actions", List.of(Map.of("sequence", 1))));
+
+    assertThat(catchThrowable(() -> syncDevice("a", Map.of("actions", List.of(createAcceptance(2, shown))))))
+        .as("the reply to the installation that lost action 1")
+        .isInstanceOf(ApiException.class);
   }
 
   private List<JsonNode> listReviews() {

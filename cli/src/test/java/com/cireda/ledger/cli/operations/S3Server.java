@@ -1,5 +1,10 @@
 package com.cireda.ledger.cli.operations;
 
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
@@ -89,11 +94,29 @@ final class S3Server implements AutoCloseable {
     }
   }
 
+  byte[] readObject(String name) {
+    try (S3Client client = createClient()) {
+      return client.getObjectAsBytes(request -> request.bucket("backups").key("ledger/" + name)).asByteArray();
+    }
+  }
+
+  /** Deletes the object if {@code content} is null. */
+  void replaceObject(String name, byte @Nullable [] content) {
+    try (S3Client client = createClient()) {
+      if (content == null) {
+        client.deleteObject(request -> request.bucket("backups").key("ledger/" + name));
+      } else {
+        client.putObject(request -> request.bucket("backups").key("ledger/" + name), RequestBody.fromBytes(content));
+      }
+    }
+  }
+
   private S3Client createClient() {
     return S3Client.builder()
         .region(Region.US_EAST_1)
         .endpointOverride(endpoint)
         .forcePathStyle(true)
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .credentialsProvider(SystemPropertyCredentialsProvider.create())
         .build();
   }

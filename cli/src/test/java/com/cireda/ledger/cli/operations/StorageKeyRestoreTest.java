@@ -1,5 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
+import org.junit.jupiter.api.Test;
+import com.cireda.ledger.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
@@ -29,6 +31,16 @@ class StorageKeyRestoreTest {
   @CsvSource({"0.3.0, false", "0.2.0, true"})
   void aBackupFromBeforeTheUpgradeGivesTheSameKeyUnderAnotherAdminToken(
       String release, boolean hasDefinition) throws IOException {
+    assertSameKey(release, hasDefinition);
+  }
+
+  @Test
+  @KnownIssue(value = "TT5", failure = "the restored storage key")
+  void aBackupWithoutAFingerprintGivesTheSameKeyWithoutItsDefinition() throws IOException {
+    assertSameKey("0.2.0", false);
+  }
+
+  private void assertSameKey(String release, boolean hasDefinition) throws IOException {
     var fixture = new Fixture(Fixture.ROOT.resolve(release));
     Path backup = directory.resolve("backup");
     fixture.extractPart(Part.BACKUP, backup);
@@ -46,7 +58,7 @@ class StorageKeyRestoreTest {
 
     try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
       restored.configureCluster(1, restoreArguments.toArray());
-      assertThat(startAndFetchKey(restored)).isEqualTo(expectedKey);
+      assertThat(startAndFetchKey(restored)).as("the restored storage key").isEqualTo(expectedKey);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * may skip positions.
  */
 public final class Catalog {
+  private static final byte[] ARCHIVE_PROGRESS_KEY = Keys.encode("archive");
+
   private final KeyValueReader reader;
   private final int partitionCount;
   private final Function<String, RuleBundle> compiler;
@@ -103,6 +106,9 @@ public final class Catalog {
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);
     splitLeases.applyChange(change, systemTime);
+    if (change.hasArchiveProgress()) {
+      writer.put(Table.ARCHIVE_PROGRESS, ARCHIVE_PROGRESS_KEY, change.getArchiveProgress().toByteArray());
+    }
     UnclassifiedCodeHistory.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
     Environment environment = environments.get(systemTime);
@@ -161,6 +167,12 @@ public final class Catalog {
 
   public Suspensions getSuspensions() {
     return suspensions;
+  }
+
+  /** Returns the latest value, which has no history. */
+  public ArchiveProgress readArchiveProgress() {
+    byte[] stored = reader.get(Table.ARCHIVE_PROGRESS, ARCHIVE_PROGRESS_KEY);
+    return stored == null ? ArchiveProgress.getDefaultInstance() : Messages.parse(ArchiveProgress.parser(), stored);
   }
 
   public LostIntervals getLostIntervals() {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.cireda.ledger.core.catalog.VersionedTable.Versions;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Credential;
@@ -29,6 +30,7 @@ public final class Credentials {
   private final VersionedTable<Credential> credentials;
   private final HistoryCache<Credential> cache;
   private final VersionedTable<SigningKeys> signingKeys;
+  private final AtomicLong changeCount = new AtomicLong();
   private volatile Versions<SigningKeys> signingKeyVersions;
 
   Credentials(KeyValueReader reader, CacheSizes cacheSizes) {
@@ -52,12 +54,14 @@ public final class Credentials {
     var changes = new TreeMap<Long, CatalogChange>();
     var credentials = VersionedTable.of(store, Table.CREDENTIALS, Credential.parser());
     for (Row row : credentials.scanRows(Keys.FIRST, Keys.LAST)) {
+      Credential previous = null;
       for (var version : credentials.decodeVersions(row.value()).versions()) {
-        if (version.systemTime() > systemTime) {
+        if (version.systemTime() > systemTime && !Objects.equals(version.value(), previous)) {
           changes.put(
               version.systemTime(),
               CatalogChange.newBuilder().setCredential(version.value()).build());
         }
+        previous = version.value();
       }
     }
     for (var version :
@@ -70,6 +74,20 @@ public final class Credentials {
           (first, second) -> first.toBuilder().mergeFrom(second).build());
     }
     return changes.tailMap(systemTime, false);
+  }
+
+  /** Returns a change for each clinician whose access limit a catalog's {@code store} has. */
+  public static List<CatalogChange> readAccessLimits(KeyValueReader store) {
+    return store.scan(Table.CLINICIAN_ACCESSES, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false).stream()
+        .map(row -> Messages.parse(RecentAccesses.parser(), row.value()))
+        .filter(accesses -> accesses.getMaxCount() != 0)
+        .map(accesses -> CatalogChange.newBuilder().setRecentAccesses(accesses).build())
+        .toList();
+  }
+
+  /** Rises with each change that {@link #readChangesAfter} or {@link #readAccessLimits} may see. */
+  public long getChangeCount() {
+    return changeCount.get();
   }
 
   public boolean isCached(Credential.Kind kind, String id) {
@@ -153,6 +171,9 @@ public final class Credentials {
   }
 
   void invalidateCache(CatalogChange change) {
+    if (change.hasCredential() || change.hasSigningKeys() || change.getRecentAccesses().getMaxCount() != 0) {
+      changeCount.incrementAndGet();
+    }
     if (change.hasCredential()) {
       byte[] key = encodeKey(change.getCredential().getKind(), change.getCredential().getId());
       cache.invalidateKey(key);

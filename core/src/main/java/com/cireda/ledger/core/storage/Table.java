@@ -173,6 +173,8 @@ public enum Table {
   CLINICIAN_ACCESSES(93),
   /** Catalog: one row with the secret from which tablets' storage keys derive. */
   STORAGE_SECRET(94),
+  /** Catalog: one row with the current {@code ArchiveProgress}. */
+  ARCHIVE_PROGRESS(95),
   /** Catalog: system time to {@code ReviewProgress}. */
   REVIEW_PROGRESS(52),
   /** Catalog: an undermined action and the system time of each resolution, with no value. */

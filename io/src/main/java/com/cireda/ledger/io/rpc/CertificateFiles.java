@@ -10,9 +10,14 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 
-/** Reads the validity of PEM certificates. */
+/** Checks the validity of PEM certificates. */
 public final class CertificateFiles {
   private CertificateFiles() {}
+
+  /** Throws, also a runtime exception, if a running node would refuse to reload {@code files}. */
+  public static void checkPeerFiles(TlsFiles files) throws IOException {
+    MutualTls.checkFiles(files);
+  }
 
   /** Returns when the first of the certificates in {@code file} expires. */
   public static Instant readExpiry(Path file) throws IOException {

@@ -24,6 +24,10 @@ record MutualTls(SslContext server, SslContext client) {
         () -> read(files).checkHandshake());
   }
 
+  static void checkFiles(TlsFiles files) throws IOException {
+    var _ = read(files).checkHandshake();
+  }
+
   private static MutualTls read(TlsFiles files) throws IOException {
     File certificate = files.certFile().toFile();
     File privateKey = files.keyFile().toFile();

@@ -1,5 +1,9 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.stream.Stream;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.catalog.Credentials;
+import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.server.archive.wire.AccessChangeLink;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
@@ -11,7 +15,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The archived changes of credentials and signing keys, whose segments are linked to each other.
+ * The changes of credentials, signing keys and access limits, which a restore must not undo. The
+ * archive's segments that have one are linked to each other.
  */
 final class AccessChanges {
   private AccessChanges() {}
@@ -28,6 +33,25 @@ final class AccessChanges {
     return changesByTime.tailMap(systemTime, false);
   }
 
+  /**
+   * Returns those after {@code systemTime} that a {@code catalog} has. Access limits have no history,
+   * so all are dated to {@code catalogTime}.
+   */
+  static List<AccessChange> readStoredChanges(KeyValueReader catalog, long systemTime, long catalogTime) {
+    return Stream.concat(
+            encodeChanges(Credentials.readChangesAfter(catalog, systemTime)).stream(),
+            Credentials.readAccessLimits(catalog).stream().map(change -> encodeChange(catalogTime, change)))
+        .toList();
+  }
+
+  static List<AccessChange> encodeChanges(SortedMap<Long, CatalogChange> changesByTime) {
+    return changesByTime.entrySet().stream().map(change -> encodeChange(change.getKey(), change.getValue())).toList();
+  }
+
+  private static AccessChange encodeChange(long systemTime, CatalogChange change) {
+    return AccessChange.newBuilder().setSystemTime(systemTime).setChange(change.toByteString()).build();
+  }
+
   /** Returns those of {@code entries} by system time. */
   static SortedMap<Long, CatalogChange> extractChanges(List<ArchiveEntry> entries)
       throws IOException {
@@ -41,7 +65,10 @@ final class AccessChanges {
       if (change.hasSigningKeys()) {
         access.setSigningKeys(change.getSigningKeys());
       }
-      if (access.hasCredential() || access.hasSigningKeys()) {
+      if (change.getRecentAccesses().getMaxCount() != 0) {
+        access.setRecentAccesses(change.getRecentAccesses());
+      }
+      if (access.hasCredential() || access.hasSigningKeys() || access.hasRecentAccesses()) {
         changesByTime.put(entry.getSystemTime(), access.build());
       }
     }

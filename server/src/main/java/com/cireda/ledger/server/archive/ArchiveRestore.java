@@ -1,128 +1,130 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.catalog.Credentials;
-import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
-import com.cireda.ledger.server.backup.BackupManifest;
-import com.cireda.ledger.server.cluster.LogWriter;
-import com.cireda.ledger.server.replica.BackupReplay;
-import com.cireda.ledger.server.replica.DataDirectory;
-import com.cireda.ledger.server.replica.Replica;
-import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.server.scheduling.PreemptibleThreads;
-import com.cireda.ledger.server.topology.Topology;
-import com.cireda.ledger.store.StorageEngine;
-import com.cireda.ledger.store.Store;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.store.Store;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.core.Position;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.Callable;
+import com.cireda.ledger.server.cluster.LogWriter;
+import com.cireda.ledger.log.LogState;
+import java.util.List;
+import java.io.IOException;
+import java.util.HashMap;
+import java.nio.file.Files;
+import com.cireda.ledger.server.replica.DataDirectory;
+import java.util.Comparator;
+import com.cireda.ledger.server.replica.BackupReplay;
+import com.cireda.ledger.server.backup.BackupManifest;
+import com.cireda.ledger.server.backup.BackupFiles;
+import java.util.ArrayList;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.archive.wire.AccessChange;
+import com.cireda.ledger.server.archive.wire.AccessJournal;
 
-/** Turns a part of an archive into a backup, without a running cluster. */
+/** Replays a part of an archive, or later access changes, into a backup, without a running cluster. */
 public final class ArchiveRestore {
-  private static final int DOWNLOAD_THREAD_COUNT = 8;
   private static final long MEMORY_BUDGET_BYTES = 1L << 30;
 
   private ArchiveRestore() {}
 
   /**
-   * Fills the empty {@code directory}. With {@code keepsTokens}, the backup also has the plan's
-   * later access changes.
+   * Fills the empty {@code directory}, and returns a warning for each checkpoint that it skipped.
+   * With {@code keepsTokens}, the backup also has the plan's later access changes.
    */
-  public static void writeBackup(
-      Archive archive, RestorePlan plan, boolean keepsTokens, Path directory)
+  public static List<String> writeBackup(
+      Archive archive, RestorePlan latestPlan, boolean keepsTokens, Path directory)
       throws IOException, InterruptedException {
-    ArchiveCheckpoint checkpoint = plan.checkpoint();
-    downloadFiles(archive, checkpoint.getFilesList(), directory);
-    int partitionCount = checkpoint.getPartitionCount();
-    ArchiveTail tail;
-    Topology topology;
-    try (var engine =
-        new StorageEngine(
-            MEMORY_BUDGET_BYTES,
-            partitionCount,
-            PreemptibleThreads::lowerPriority,
-            directory.resolve(DataDirectory.LIBRARY_DIRECTORY))) {
-      tail =
+    try (StorageEngine engine = openEngine(latestPlan.checkpoint().getPartitionCount(), directory)) {
+      RestorePlan.Download download = latestPlan.downloadFiles(archive, directory, /* keepsTables= */ true);
+      RestorePlan plan = download.plan();
+      ArchiveCheckpoint checkpoint = plan.checkpoint();
+      var state =
+          new LogState(checkpoint.getIndex(), checkpoint.getSystemTime(), checkpoint.getClockOffsetMicros(), checkpoint.getRegistersMap());
+      var tail =
           new ArchiveTail(
-              archive,
-              plan,
+              new Position(0, 0),
+              state,
+              plan.segmentNames().stream()
+                  .<ArchiveTail.SegmentReader>map(name -> () -> archive.readSegment(name).getEntriesList())
+                  .toList(),
+              plan.systemTime(),
               keepsTokens ? listAccessChanges(archive, plan, engine, directory) : List.of());
-      topology =
-          BackupReplay.replayOffline(
-              tail, plan.latestTopology(), new StoreDirectory(directory, engine), partitionCount);
+      replayTail(
+          new BackupManifest(checkpoint.getClusterId(), plan.historyId(), checkpoint.getPartitionCount(), state, plan.systemTime(), Map.of(), null),
+          tail,
+          plan.latestTopology(),
+          engine,
+          directory);
+      return download.warnings();
+    }
+  }
+
+  /** Fills the empty {@code directory} with a copy of {@code backup} that also has {@code changes}. */
+  public static void appendChanges(Path backup, List<AccessChange> changes, Path directory)
+      throws IOException, InterruptedException {
+    BackupManifest manifest = BackupFiles.verifyBackup(backup);
+    for (int storeId = Replica.CATALOG_ID; storeId < manifest.partitionCount(); storeId++) {
+      BackupFiles.copyStore(backup, storeId, directory.resolve(Replica.formatName(storeId)));
+    }
+    LogState state = manifest.logState();
+    var end = new Position(state.index(), state.systemTimeMicros());
+    try (StorageEngine engine = openEngine(manifest.partitionCount(), directory)) {
+      replayTail(
+          new BackupManifest(manifest.clusterId(), manifest.historyId(), manifest.partitionCount(), state, end.systemTime(), Map.of(), null),
+          new ArchiveTail(end, state, List.of(), end.systemTime(), changes),
+          Topology.NONE,
+          engine,
+          directory);
+    }
+  }
+
+  private static StorageEngine openEngine(int partitionCount, Path directory) throws IOException {
+    return new StorageEngine(
+        MEMORY_BUDGET_BYTES, partitionCount, PreemptibleThreads::lowerPriority, directory.resolve(DataDirectory.LIBRARY_DIRECTORY));
+  }
+
+  /** Writes {@code start} as the manifest, with the log's state at the end of {@code tail}. */
+  private static void replayTail(
+      BackupManifest start, ArchiveTail tail, Topology latestTopology, StorageEngine engine, Path directory)
+      throws IOException, InterruptedException {
+    Topology topology;
+    try {
+      topology = BackupReplay.replayOffline(tail, latestTopology, new StoreDirectory(directory, engine), start.partitionCount());
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
     var registers = new HashMap<>(tail.getRegisters());
     registers.put(LogWriter.TOPOLOGY_REGISTER, topology.version());
     var state =
-        new LogState(
-            tail.getPosition().index(),
-            tail.getPosition().systemTime(),
-            checkpoint.getClockOffsetMicros(),
-            registers);
-    new BackupManifest(
-            checkpoint.getClusterId(),
-            plan.historyId(),
-            partitionCount,
-            state,
-            plan.systemTime(),
-            Map.of(),
-            null)
+        new LogState(tail.getPosition().index(), tail.getPosition().systemTime(), start.logState().clockOffsetMicros(), registers);
+    new BackupManifest(start.clusterId(), start.historyId(), start.partitionCount(), state, start.lostAfter(), Map.of(), null)
         .write(directory);
   }
 
-  private static List<CatalogChange> listAccessChanges(
+  private static List<AccessChange> listAccessChanges(
       Archive archive, RestorePlan plan, StorageEngine engine, Path directory)
       throws IOException, InterruptedException {
-    var changesByTime = new TreeMap<Long, CatalogChange>();
+    var changes = new ArrayList<>(AccessChanges.encodeChanges(plan.laterAccessChanges()));
     ArchiveCheckpoint later = plan.checkpointAfterGap();
     if (later != null) {
       Path laterDirectory = Files.createTempDirectory(directory, "later-");
-      downloadFiles(
-          archive,
-          later.getFilesList().stream()
-              .filter(file -> file.getStoreId() == Replica.CATALOG_ID)
-              .toList(),
-          laterDirectory);
-      try (Store catalog =
-          new StoreDirectory(laterDirectory, engine).openStore(Replica.CATALOG_ID)) {
-        changesByTime.putAll(Credentials.readChangesAfter(catalog, plan.systemTime()));
+      var _ =
+          CheckpointDownload.downloadFiles(
+              archive,
+              later.getFilesList().stream().filter(file -> file.getStoreId() == Replica.CATALOG_ID).toList(),
+              laterDirectory,
+              /* keepsTables= */ true);
+      try (Store catalog = new StoreDirectory(laterDirectory, engine).openStore(Replica.CATALOG_ID)) {
+        changes.addAll(
+            AccessChanges.readStoredChanges(catalog, plan.systemTime(), catalog.getState().position().systemTime()));
       }
       StoreDirectory.deleteRecursively(laterDirectory);
     }
-    changesByTime.putAll(plan.laterAccessChanges());
-    return List.copyOf(changesByTime.values());
-  }
-
-  private static void downloadFiles(
-      Archive archive, List<ArchiveCheckpoint.StoreFile> files, Path directory)
-      throws IOException, InterruptedException {
-    var _ =
-        ParallelTransfers.runTransfers(
-            DOWNLOAD_THREAD_COUNT,
-            files.stream()
-                .<Callable<Path>>map(file -> () -> downloadFile(archive, file, directory))
-                .toList());
-  }
-
-  private static Path downloadFile(
-      Archive archive, ArchiveCheckpoint.StoreFile file, Path directory) throws IOException {
-    Path path =
-        Files.createDirectories(directory.resolve(Replica.formatName(file.getStoreId())))
-            .resolve(file.getName());
-    try (var output = Files.newOutputStream(path)) {
-      for (String partName : file.getPartNamesList()) {
-        output.write(archive.readObject(partName));
-      }
-    }
-    return path;
+    return changes.stream().distinct().sorted(Comparator.comparingLong(AccessChange::getSystemTime)).toList();
   }
 }

@@ -1,5 +1,11 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.replica.StoreDirectory;
+import java.util.Set;
+import java.util.Optional;
+import com.google.common.collect.Comparators;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -34,7 +40,19 @@ public final class ArchiveService implements AutoCloseable {
   private static final String LOG_TASK = "write the log to";
   private static final String CHECKPOINT_TASK = "write the checkpoint to";
   private static final String PRUNING_TASK = "delete expired objects from";
-  private static final String RESTART_KEY = "restart";
+  private static final String AUDIT_TASK = "read";
+  private static final String PROBE_KEY = "probe";
+  private static final String DAMAGE_KEY = "damage";
+  private static final String PROBE_OBJECT_NAME = "probe";
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
+
+  /** After this time, a store that has not answered its probe counts as failed. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long PROGRESS_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
+  private static final int AUDIT_REST_FACTOR = 10;
+  private static final Duration MIN_AUDIT_REST = Duration.ofSeconds(10);
+  private static final Duration MAX_AUDIT_REST = Duration.ofHours(6);
   private static final int DEFAULT_RETENTION_WEEKS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveService.class);
 
@@ -42,15 +60,18 @@ public final class ArchiveService implements AutoCloseable {
   private final NodeConfig config;
   private final ReplicatedLog log;
   private final CheckpointUploader uploader;
-  private final BooleanSupplier isArchiver;
-  private final BooleanSupplier awaitsPredecessor;
+  private final ArchiveCluster cluster;
+  private final StoreProbe probe;
   private final SegmentWriter writer;
   private final PredecessorEntries predecessorEntries;
   private final Map<String, String> failuresByTask = new ConcurrentHashMap<>();
   private volatile @Nullable LogArchiver archiver;
   private volatile ArchiveHead head = ArchiveHead.getDefaultInstance();
+  private volatile ArchiveState state = ArchiveState.UNCHECKED;
+  private volatile long probedAtNanos = System.nanoTime();
   private volatile long restorableTime;
   private volatile boolean hasPredecessorEntries;
+  private volatile boolean hasFailedWrite;
   private long prunedCheckpointTime;
 
   public ArchiveService(
@@ -58,20 +79,43 @@ public final class ArchiveService implements AutoCloseable {
       NodeConfig config,
       ReplicatedLog log,
       RemoteCheckpoints checkpoints,
-      BooleanSupplier isArchiver,
-      BooleanSupplier awaitsPredecessor) {
+      StoreDirectory stores,
+      ArchiveCluster cluster) {
     this.archive = archive;
     this.config = config;
     this.log = log;
-    this.isArchiver = isArchiver;
-    this.awaitsPredecessor = awaitsPredecessor;
+    this.cluster = cluster;
+    probe = new StoreProbe(archive, config.resolveHistoryId().getOriginal().value(), Objects.requireNonNull(config.archiveUrl()));
     writer =
         new SegmentWriter(
             archive,
             Objects.requireNonNullElse(config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS));
     predecessorEntries = new PredecessorEntries(config);
     hasPredecessorEntries = predecessorEntries.isPresent();
-    uploader = new CheckpointUploader(archive, config, log, checkpoints);
+    uploader = new CheckpointUploader(archive, config, log, checkpoints, stores);
+  }
+
+  /** Every node runs this, so that the writer is one whose store has the archive. */
+  public void probeStore() throws InterruptedException {
+    ArchiveProgress progress = cluster.findProgress().orElse(null);
+    if (progress != null) {
+      try {
+        StoreProbe.Result result = probe.probeStore(progress);
+        if (hasFailedWrite && result.state() != ArchiveState.LOST) {
+          archive.writeAndVerify(PROBE_OBJECT_NAME, new byte[0]);
+          hasFailedWrite = false;
+        }
+        state = result.state();
+        setWarning(PROBE_KEY, result.warning());
+      } catch (IOException e) {
+        state = ArchiveState.FAILED;
+        setWarning(PROBE_KEY, formatFailure(LOG_TASK, e));
+      }
+    } else {
+      state = ArchiveState.UNCHECKED;
+    }
+    probedAtNanos = System.nanoTime();
+    Thread.sleep(state == ArchiveState.CURRENT ? PROBE_INTERVAL : IDLE_DELAY);
   }
 
   public void archiveEntries() throws InterruptedException {
@@ -79,41 +123,53 @@ public final class ArchiveService implements AutoCloseable {
       archivePredecessorEntries();
       return;
     }
-    if (!isArchiver.getAsBoolean()) {
+    Optional<String> writerId = cluster.findWriterId();
+    ArchiveProgress progress = cluster.findProgress().orElse(null);
+    if (progress == null || !writerId.equals(Optional.of(config.node().id()))) {
       closeArchiver();
-      failuresByTask.clear();
+      if (writerId.isPresent()) {
+        failuresByTask.keySet().retainAll(Set.of(PROBE_KEY));
+      }
       Thread.sleep(IDLE_DELAY);
       return;
     }
     try {
       LogArchiver current = archiver;
       if (current == null) {
-        current =
-            new LogArchiver(
-                writer,
-                log,
-                config.resolveHistoryId().getOriginal().value(),
-                config.partitionCount(),
-                awaitsPredecessor);
-        adoptHead(current.getHead());
+        StoreProbe.Result found = requireArchive(progress);
+        current = new LogArchiver(writer, found.head(), log, config.partitionCount(), cluster::awaitsPredecessor);
+        restorableTime = found.state() == ArchiveState.CURRENT ? progress.getRestorableTime() : 0;
+        adoptHead(found.head());
         archiver = current;
       }
-      head = current.appendSegment();
-      if (head.getCheckpointSystemTime() != 0) {
-        restorableTime = head.getLastSystemTime();
-      }
+      adoptHead(current.appendSegment());
       failuresByTask.remove(LOG_TASK);
+      saveProgressIfDue(progress);
     } catch (IOException | CompletionException e) {
+      hasFailedWrite = true;
       closeArchiver();
       recordFailure(LOG_TASK, e);
     }
   }
 
+  /** The last periodic probe may precede the loss of the store. */
+  private StoreProbe.Result requireArchive(ArchiveProgress progress) throws IOException {
+    StoreProbe.Result found = probe.probeStore(progress);
+    if (found.state() == ArchiveState.LOST || (found.state() == ArchiveState.NEW && state == ArchiveState.CURRENT)) {
+      throw new IOException("its head was removed");
+    }
+    return found;
+  }
+
   private void archivePredecessorEntries() throws InterruptedException {
+    ArchiveProgress progress = cluster.findProgress().orElse(null);
+    if (progress == null) {
+      Thread.sleep(IDLE_DELAY);
+      return;
+    }
     try {
       var _ = log.submitBarrier().join();
-      predecessorEntries.moveToArchive(
-          writer, archive.findHead().orElse(ArchiveHead.getDefaultInstance()), log);
+      predecessorEntries.moveToArchive(writer, requireArchive(progress).head(), log);
       hasPredecessorEntries = false;
       failuresByTask.remove(LOG_TASK);
     } catch (IOException | CompletionException e) {
@@ -121,20 +177,55 @@ public final class ArchiveService implements AutoCloseable {
     }
   }
 
-  /** The archive that was opened may not be the one that this node last wrote. */
-  private void adoptHead(ArchiveHead found) {
-    if (found.getCheckpointsCount() == 0) {
+  private void adoptHead(ArchiveHead next) {
+    if (next.getCheckpointSystemTime() > head.getCheckpointSystemTime()) {
+      failuresByTask.remove(DAMAGE_KEY);
+    }
+    if (failuresByTask.containsKey(DAMAGE_KEY)) {
       restorableTime = 0;
+    } else if (next.getCheckpointSystemTime() != 0) {
+      restorableTime = next.getLastSystemTime();
     }
-    if (!found.getSegmentName().isEmpty()) {
-      failuresByTask.remove(RESTART_KEY);
-    } else if (!head.getSegmentName().isEmpty()) {
-      String warning =
-          "the archive became empty and was started again; check that archiveUrl is still the intended volume or bucket";
-      LOG.warn("{}", warning);
-      failuresByTask.put(RESTART_KEY, warning);
+    head = next;
+  }
+
+  private void saveProgressIfDue(ArchiveProgress saved) {
+    ArchiveProgress next = probe.advanceProgress(saved, head, restorableTime);
+    if (!head.getSegmentName().isEmpty()
+        && (next.getLastSystemTime() - saved.getLastSystemTime() > PROGRESS_INTERVAL_MICROS
+            || next.getUrlDigestsCount() != saved.getUrlDigestsCount()
+            || (next.getRestorableTime() == 0) != (saved.getRestorableTime() == 0))) {
+      cluster.saveProgress(next);
     }
-    head = found;
+  }
+
+  /** A damaged object makes the archive take a new checkpoint, which does not need it. */
+  public void auditObjects() throws InterruptedException {
+    ArchiveHead audited = head;
+    if (archiver == null || audited.getCheckpointSystemTime() == 0) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      ArchiveAudit.auditObjects(archive, audited);
+      failuresByTask.keySet().removeAll(Set.of(AUDIT_TASK, DAMAGE_KEY));
+      Duration rest = Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(AUDIT_REST_FACTOR);
+      Thread.sleep(Comparators.min(Comparators.max(rest, MIN_AUDIT_REST), MAX_AUDIT_REST));
+    } catch (DamagedObjectException e) {
+      LogArchiver current = archiver;
+      if (current != null && head.getCheckpointSystemTime() != 0 && getGeneration(head) == getGeneration(audited)) {
+        setWarning(DAMAGE_KEY, e.getMessage() + ", so the archive needs a new checkpoint");
+        restorableTime = 0;
+        current.discardCheckpoint();
+      }
+      Thread.sleep(MIN_AUDIT_REST);
+    } catch (IOException e) {
+      recordFailure(AUDIT_TASK, e);
+    }
+  }
+
+  private static int getGeneration(ArchiveHead head) {
+    return head.getCheckpointsList().getLast().getGeneration();
   }
 
   public void archiveCheckpointIfDue() throws InterruptedException {
@@ -191,13 +282,14 @@ public final class ArchiveService implements AutoCloseable {
 
   public NodeReport.Builder addProgress(NodeReport.Builder report) {
     return report
+        .setArchiveState(System.nanoTime() - probedAtNanos > PROBE_TIMEOUT.toNanos() ? ArchiveState.FAILED : state)
         .setArchivedIndex(head.getLastIndex())
         .setRestorableTime(restorableTime)
         .setHasPredecessorEntries(hasPredecessorEntries);
   }
 
   public List<String> listWarnings() {
-    return List.copyOf(failuresByTask.values());
+    return failuresByTask.values().stream().distinct().toList();
   }
 
   @Override
@@ -207,11 +299,20 @@ public final class ArchiveService implements AutoCloseable {
   }
 
   private void recordFailure(String task, Exception failure) throws InterruptedException {
-    String warning = "cannot %s the archive: %s".formatted(task, failure.getMessage());
-    if (failuresByTask.put(task, warning) == null) {
+    setWarning(task, formatFailure(task, failure));
+    Thread.sleep(RETRY_DELAY);
+  }
+
+  private static String formatFailure(String task, Exception failure) {
+    return "cannot %s the archive: %s".formatted(task, failure.getMessage());
+  }
+
+  private void setWarning(String key, @Nullable String warning) {
+    if (warning == null) {
+      failuresByTask.remove(key);
+    } else if (failuresByTask.put(key, warning) == null) {
       LOG.warn("{}", warning);
     }
-    Thread.sleep(RETRY_DELAY);
   }
 
   private void closeArchiver() {

@@ -1,5 +1,8 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.concurrent.TimeUnit;
+import com.cireda.ledger.log.LogState;
+import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceSync;
@@ -23,29 +26,41 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a restore: the archived ones up to the plan's time, an empty one at exactly that
- * time, and then the given changes. It follows the registers that hold devices' cursors. The others
+ * time, and then the given changes at their own times. It follows the registers that hold devices' cursors. The others
  * hold indexes, of which a condition needs only an upper bound.
  */
 final class ArchiveTail implements LogTail {
   /** A round must fit into a partition's queue, because its imports wait for the round's end. */
   private static final int MAX_ROUND_ENTRY_COUNT = 256;
 
-  private final Archive archive;
+  /** Reads the entries of one segment. */
+  interface SegmentReader {
+    List<ArchiveEntry> readEntries() throws IOException;
+  }
+
   private final long endTime;
   private final long checkpointIndex;
-  private final Iterator<String> segmentNames;
-  private final Iterator<CatalogChange> appendedChanges;
+  private final long maxChangeTime;
+  private final Iterator<SegmentReader> segments;
+  private final Iterator<AccessChange> appendedChanges;
   private final Map<String, Long> registers;
   private final Queue<ArchiveEntry> unread = new ArrayDeque<>();
-  private Position position = new Position(0, 0);
+  private Position position;
 
-  ArchiveTail(Archive archive, RestorePlan plan, List<CatalogChange> appendedChanges) {
-    this.archive = archive;
+  /**
+   * Continues after {@code start}, or at the first of the entries.
+   *
+   * @param state the log's at the checkpoint
+   */
+  ArchiveTail(Position start, LogState state, List<SegmentReader> segments, long endTime, List<AccessChange> appendedChanges) {
+    position = start;
+    this.segments = segments.iterator();
     this.appendedChanges = appendedChanges.iterator();
-    endTime = plan.systemTime();
-    checkpointIndex = plan.checkpoint().getIndex();
-    segmentNames = plan.segmentNames().iterator();
-    registers = new HashMap<>(plan.checkpoint().getRegistersMap());
+    this.endTime = endTime;
+    checkpointIndex = state.index();
+    registers = new HashMap<>(state.registers());
+    // A change after a jump of the clock must not move the restored cluster's time.
+    maxChangeTime = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + state.clockOffsetMicros();
   }
 
   /** Returns an empty list only after the last entry. */
@@ -81,8 +96,8 @@ final class ArchiveTail implements LogTail {
   public void close() {}
 
   private @Nullable ArchiveEntry readEntry() throws IOException {
-    while (unread.isEmpty() && segmentNames.hasNext()) {
-      archive.readSegment(segmentNames.next()).getEntriesList().stream()
+    while (unread.isEmpty() && segments.hasNext()) {
+      segments.next().readEntries().stream()
           .filter(entry -> entry.getIndex() > position.index() && entry.getSystemTime() <= endTime)
           .forEach(unread::add);
     }
@@ -93,12 +108,14 @@ final class ArchiveTail implements LogTail {
     if (position.systemTime() < endTime) {
       return entry.setSystemTime(endTime).build();
     }
-    return appendedChanges.hasNext()
-        ? entry
-            .setSystemTime(position.systemTime() + 1)
-            .setBroadcast(appendedChanges.next().toByteString())
-            .build()
-        : null;
+    if (!appendedChanges.hasNext()) {
+      return null;
+    }
+    AccessChange change = appendedChanges.next();
+    return entry
+        .setSystemTime(Math.max(position.systemTime() + 1, Math.min(change.getSystemTime(), maxChangeTime)))
+        .setBroadcast(change.getChange())
+        .build();
   }
 
   private void updateCursor(ArchiveEntry entry) throws IOException {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -41,6 +43,29 @@ record DirectoryObjectStore(Path root) implements ObjectStore {
   @Override
   public boolean hasObject(String name) throws IOException {
     return DurableFiles.exists(resolveFile(name));
+  }
+
+  @Override
+  public List<String> listAfter(String directory, String afterName) throws IOException {
+    var names = new ArrayList<String>();
+    if (hasObject(directory)) {
+      addNames(directory, afterName, names);
+    }
+    names.sort(null);
+    return names;
+  }
+
+  private void addNames(String directory, String afterName, List<String> names) throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directory), "[!.]*")) {
+      for (Path child : children) {
+        String name = directory + '/' + child.getFileName();
+        if (name.compareTo(afterName) > 0 && !Files.isDirectory(child)) {
+          names.add(name);
+        } else if (name.compareTo(afterName) > 0 || afterName.startsWith(name + '/')) {
+          addNames(name, afterName, names);
+        }
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
@@ -30,45 +31,37 @@ final class LogArchiver implements AutoCloseable {
   private final BooleanSupplier awaitsPredecessor;
   private final Set<Integer> partitions;
   private final List<ArchiveEntry> entries = new ArrayList<>();
+  private final AtomicBoolean isDamaged = new AtomicBoolean();
   private ArchiveHead head;
   private LogTail tail;
   private volatile ArchiveCheckpoint checkpoint = ArchiveCheckpoint.getDefaultInstance();
 
   /**
-   * Continues at the archive's head.
+   * Continues at {@code head}, which has no segment if the archive is empty.
    *
    * @param awaitsPredecessor whether a node may still archive entries that the log lacks
    */
   LogArchiver(
       SegmentWriter writer,
+      ArchiveHead head,
       ReplicatedLog log,
-      String historyId,
       int partitionCount,
       BooleanSupplier awaitsPredecessor)
       throws IOException {
+    this.head = head;
     this.awaitsPredecessor = awaitsPredecessor;
     this.writer = writer;
     this.log = log;
     partitions = IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
-    head =
-        writer
-            .archive()
-            .findHead()
-            .orElse(ArchiveHead.newBuilder().setHistoryId(historyId).build());
-    if (!head.getHistoryId().equals(historyId)) {
-      throw new IOException(
-          "it holds historyId %s instead of %s; set a new archiveUrl"
-              .formatted(head.getHistoryId(), historyId));
-    }
     if (head.getLastIndex() > log.submitBarrier().join().index()) {
       throw createForkException();
     }
     tail = head.getLastIndex() == 0 ? skipToEnd() : log.openTail(head.getLastIndex(), partitions);
   }
 
-  /** Returns the head, which has no segment if the archive was empty. */
-  ArchiveHead getHead() {
-    return head;
+  /** Makes the next head need a new checkpoint, as after a gap. Thread-safe. */
+  void discardCheckpoint() {
+    isDamaged.set(true);
   }
 
   /** Offers {@code uploaded} to the next segments. Thread-safe. */
@@ -94,6 +87,10 @@ final class LogArchiver implements AutoCloseable {
     if (entries.getFirst().getIndex() == head.getLastIndex()
         && entries.getFirst().getSystemTime() != head.getLastSystemTime()) {
       throw createForkException();
+    }
+    if (isDamaged.getAndSet(false)) {
+      head = head.toBuilder().setFirstIndex(head.getLastIndex()).clearCheckpointSystemTime().build();
+      checkpoint = ArchiveCheckpoint.getDefaultInstance();
     }
     head = writer.writeSegment(head, entries, checkpoint);
     entries.subList(0, entries.size() - 1).clear();

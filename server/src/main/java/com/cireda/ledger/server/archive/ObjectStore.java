@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.List;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ interface ObjectStore extends AutoCloseable {
   Optional<byte[]> findObject(String name) throws IOException;
 
   boolean hasObject(String name) throws IOException;
+
+  /** Returns in order the names under {@code directory} that sort after {@code afterName}. */
+  List<String> listAfter(String directory, String afterName) throws IOException;
 
   /**
    * Deletes the subdirectories of {@code directory} whose names start with {@code namePrefix} and

@@ -1,5 +1,12 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.replica.Replica;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.TreeSet;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -19,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * What a restore to one system time reads from an archive.
  *
  * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
- * @param laterAccessChanges the archived changes of credentials and signing keys after {@code
+ * @param laterAccessChanges the archived changes of credentials, signing keys and access limits after {@code
  *     systemTime}, by their time
  * @param checkpointAfterGap if a gap follows {@code systemTime}, the latest checkpoint, which has
  *     the access changes of the gaps before it
@@ -41,17 +48,29 @@ public record RestorePlan(
    * to the latest restorable time.
    */
   public static RestorePlan read(Archive archive, OptionalLong until) throws IOException {
-    ArchiveHead head =
-        archive
-            .findHead()
-            .orElseThrow(() -> new IOException("the archive's object head is missing"));
+    return read(archive, until, until.orElse(Long.MAX_VALUE));
+  }
+
+  private static RestorePlan read(Archive archive, OptionalLong until, long maxCheckpointTime) throws IOException {
+    ArchiveHead head = archive.readHead();
     long maxTime = until.orElse(Long.MAX_VALUE);
     var names = new ArrayDeque<String>();
     ArchiveCheckpoint checkpoint = null;
+    DamagedObjectException damage = null;
     long nextIndex = 0;
     long endTime = 0;
     for (String name = findLastSegment(head, maxTime); !name.isEmpty(); ) {
-      ArchiveSegment segment = archive.readSegment(name);
+      ArchiveSegment segment;
+      try {
+        segment = archive.readSegment(name);
+      } catch (DamagedObjectException e) {
+        // The times before it are restorable, as those before a gap are.
+        damage = e;
+        checkpoint = null;
+        nextIndex = 0;
+        name = Objects.requireNonNullElse(new TreeSet<>(archive.listSegmentsAfter(0)).lower(name), "");
+        continue;
+      }
       List<ArchiveEntry> entries = segment.getEntriesList();
       if (entries.getLast().getIndex() != nextIndex) {
         names.clear();
@@ -63,11 +82,16 @@ public record RestorePlan(
       }
       if (checkpoint == null
           && segment.hasCheckpoint()
-          && segment.getCheckpoint().getSystemTime() <= maxTime) {
+          && segment.getCheckpoint().getSystemTime() <= maxCheckpointTime) {
         checkpoint = segment.getCheckpoint();
       }
       if (checkpoint != null && nextIndex <= checkpoint.getMinIndex()) {
         long systemTime = until.orElse(endTime);
+        if (damage != null && maxTime > endTime) {
+          throw new IOException(
+              "%s; the nearest earlier time that --until can restore is %s".formatted(damage.getMessage(), Transactions.formatTime(endTime)),
+              damage);
+        }
         if (systemTime > endTime) {
           throw new IOException(
               "the archive cannot restore %s; the nearest earlier time is %s"
@@ -93,7 +117,7 @@ public record RestorePlan(
       }
       name = segment.getPreviousName();
     }
-    throw new IOException("the archive lacks the entries of its checkpoint");
+    throw damage != null ? damage : new IOException("the archive lacks the entries of its checkpoint");
   }
 
   private static String findLastSegment(ArchiveHead head, long maxTime) throws IOException {
@@ -124,14 +148,52 @@ public record RestorePlan(
     }
   }
 
-  /** Reads and so verifies the checkpoint's files, and returns their size. */
-  public long verifyFiles(Archive archive) throws IOException {
-    long byteCount = 0;
-    for (ArchiveCheckpoint.StoreFile file : checkpoint.getFilesList()) {
-      for (String partName : file.getPartNamesList()) {
-        byteCount += archive.readObject(partName).length;
+  /**
+   * The plan whose checkpoint was downloaded.
+   *
+   * @param warnings why each later checkpoint was skipped
+   */
+  public record Download(RestorePlan plan, long byteCount, List<String> warnings) {}
+
+  /** As a restore does, but keeps no file. */
+  public Download verifyFiles(Archive archive) throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("cireda-verify-");
+    try {
+      return downloadFiles(archive, directory, /* keepsTables= */ false);
+    } finally {
+      StoreDirectory.deleteRecursively(directory);
+    }
+  }
+
+  /** Downloads the latest undamaged checkpoint from which the log reaches {@link #systemTime}. */
+  Download downloadFiles(Archive archive, Path directory, boolean keepsTables)
+      throws IOException, InterruptedException {
+    var failures = new ArrayList<DamagedObjectException>();
+    for (RestorePlan plan = this; ; ) {
+      List<String> partNames = listPartNames(plan.checkpoint);
+      if (failures.stream().map(DamagedObjectException::getObjectName).noneMatch(partNames::contains)) {
+        try {
+          return new Download(
+              plan,
+              CheckpointDownload.downloadFiles(archive, plan.checkpoint.getFilesList(), directory, keepsTables),
+              failures.stream().map(failure -> failure.getMessage() + "; using an earlier checkpoint").toList());
+        } catch (DamagedObjectException e) {
+          failures.add(e);
+          for (int storeId = Replica.CATALOG_ID; storeId < checkpoint.getPartitionCount(); storeId++) {
+            StoreDirectory.deleteRecursively(directory.resolve(Replica.formatName(storeId)));
+          }
+        }
+      }
+      try {
+        plan = read(archive, OptionalLong.of(systemTime), plan.checkpoint.getSystemTime() - 1);
+      } catch (IOException e) {
+        failures.getFirst().addSuppressed(e);
+        throw failures.getFirst();
       }
     }
-    return byteCount;
+  }
+
+  static List<String> listPartNames(ArchiveCheckpoint checkpoint) {
+    return checkpoint.getFilesList().stream().flatMap(file -> file.getPartNamesList().stream()).toList();
   }
 }

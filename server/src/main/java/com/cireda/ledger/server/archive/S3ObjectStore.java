@@ -1,5 +1,17 @@
 package com.cireda.ledger.server.archive;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.FutureTask;
+import com.google.common.io.ByteStreams;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.net.URI;
@@ -24,11 +36,20 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 
 /** The objects under {@code s3://BUCKET[/PREFIX][?region=REGION&endpoint=URL]}. */
 final class S3ObjectStore implements ObjectStore {
+  /** For a request that transfers no byte. A slow one has no timeout. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Duration stallTimeout;
   private final S3Client client;
   private final String bucket;
   private final String keyPrefix;
 
   S3ObjectStore(URI url) {
+    this(url, STALL_TIMEOUT);
+  }
+
+  S3ObjectStore(URI url, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     Map<String, String> parameters =
         url.getQuery() == null
             ? Map.of()
@@ -42,7 +63,9 @@ final class S3ObjectStore implements ObjectStore {
     keyPrefix = (url.getPath() + '/').replaceAll("/+", "/").substring(1);
     var builder =
         S3Client.builder()
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(stallTimeout))
+            // Some stores refuse a deletion of several objects without Content-MD5.
+            .addPlugin(LegacyMd5Plugin.create())
             // SeaweedFS refuses some checksums in trailers. Decryption verifies each object.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .region(Region.of(parameters.getOrDefault("region", "us-east-1")))
@@ -58,14 +81,30 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] content) throws IOException {
-    var _ =
-        sendRequest(
-                name,
-                () ->
-                    client.putObject(
-                        request -> request.bucket(bucket).key(keyPrefix + name),
-                        RequestBody.fromBytes(content)))
-            .orElseThrow();
+    var lastReadNanos = new AtomicLong(System.nanoTime());
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () ->
+                new ByteArrayInputStream(content) {
+                  @Override
+                  public synchronized int read(byte[] buffer, int offset, int length) {
+                    lastReadNanos.set(System.nanoTime());
+                    return super.read(buffer, offset, length);
+                  }
+
+                  // The inherited method would write the content without a read.
+                  @Override
+                  public synchronized long transferTo(OutputStream output) throws IOException {
+                    return ByteStreams.copy(this, output);
+                  }
+                },
+            content.length,
+            "application/octet-stream");
+    var _ = sendRequest(
+            name,
+            () -> client.putObject(request -> request.bucket(bucket).key(keyPrefix + name), body),
+            () -> System.nanoTime() - lastReadNanos.get() > stallTimeout.toNanos())
+        .orElseThrow(() -> new IOException("the store refused " + name + " with NoSuchKey"));
   }
 
   @Override
@@ -86,6 +125,23 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<String> listAfter(String directory, String afterName) throws IOException {
+    return sendRequest(
+            directory,
+            () ->
+                client
+                    .listObjectsV2Paginator(request ->
+                        request.bucket(bucket).prefix(keyPrefix + directory + '/').startAfter(keyPrefix + afterName))
+                    .contents()
+                    .stream()
+                    .map(object -> object.key().substring(keyPrefix.length()))
+                    .filter(name -> name.compareTo(afterName) > 0)
+                    .sorted()
+                    .toList())
+        .orElse(List.of());
+  }
+
+  @Override
   public void deleteBefore(String directory, String namePrefix, String firstKept)
       throws IOException {
     String prefix = keyPrefix + directory + '/';
@@ -101,10 +157,12 @@ final class S3ObjectStore implements ObjectStore {
                         .filter(object -> object.key().compareTo(prefix + firstKept) < 0)
                         .map(object -> ObjectIdentifier.builder().key(object.key()).build())
                         .toList();
-                if (expired.isEmpty()) {
+                if (!expired.isEmpty()) {
+                  deleteObjects(expired);
+                }
+                if (expired.size() < page.contents().size()) {
                   break;
                 }
-                deleteObjects(expired);
               }
               return prefix;
             });
@@ -126,17 +184,38 @@ final class S3ObjectStore implements ObjectStore {
     client.close();
   }
 
-  /** Returns nothing if the object does not exist. */
   private <T> Optional<T> sendRequest(String name, Supplier<T> request) throws IOException {
+    return sendRequest(name, request, () -> false);
+  }
+
+  /**
+   * Returns nothing if the object does not exist. A socket's timeout does not cover writes, and an
+   * interrupt closes the socket only on a virtual thread, so the request runs on one.
+   */
+  private <T> Optional<T> sendRequest(String name, Supplier<T> request, BooleanSupplier isStalled)
+      throws IOException {
+    var task = new FutureTask<T>(request::get);
+    Thread.ofVirtual().name("archive-request").start(task);
+    String failure = "the request for s3://%s/%s%s failed: ".formatted(bucket, keyPrefix, name);
     try {
-      return Optional.of(request.get());
-    } catch (NoSuchKeyException _) {
-      return Optional.empty();
-    } catch (SdkException e) {
-      throw new IOException(
-          "the request for s3://%s/%s%s failed: %s"
-              .formatted(bucket, keyPrefix, name, e.getMessage()),
-          e);
+      while (!isStalled.getAsBoolean()) {
+        try {
+          return Optional.of(task.get(1, TimeUnit.SECONDS));
+        } catch (TimeoutException _) {
+          // The loop checks for a stall.
+        }
+      }
+      throw new IOException(failure + "the store read nothing for " + stallTimeout.toSeconds() + " s");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof NoSuchKeyException) {
+        return Optional.empty();
+      }
+      throw new IOException(failure + Objects.requireNonNull(e.getCause()).getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(failure + "interrupted", e);
+    } finally {
+      task.cancel(true);
     }
   }
 }

@@ -20,9 +20,13 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
   ArchiveHead writeSegment(
       ArchiveHead head, List<ArchiveEntry> entries, ArchiveCheckpoint checkpoint)
       throws IOException {
+    ArchiveHead stored = archive.findHead().orElse(ArchiveHead.getDefaultInstance());
+    if (!stored.getSegmentName().equals(head.getSegmentName())) {
+      throw new IOException("its head was removed, or replaced by another writer");
+    }
     ArchiveEntry last = entries.getLast();
     int generation = Generations.computeNumber(last.getSystemTime());
-    String name = Archive.createSegmentName(generation);
+    String name = Archive.createSegmentName(last.getSystemTime());
     var segment =
         ArchiveSegment.newBuilder()
             .setPreviousName(head.getSegmentName())
@@ -30,6 +34,7 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
             .addAllEntries(entries);
     var next =
         head.toBuilder()
+            .setFormatVersion(Archive.FORMAT_VERSION)
             .setSegmentName(name)
             .setLastIndex(last.getIndex())
             .setLastSystemTime(last.getSystemTime());
@@ -64,10 +69,9 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
           .setMinIndex(checkpoint.getMinIndex());
       Generations.removeExpired(next, retentionWeeks);
     }
-    archive.writeSegment(name, segment.build());
-    ArchiveHead stored = archive.findHead().orElse(ArchiveHead.getDefaultInstance());
-    if (!stored.getSegmentName().equals(head.getSegmentName())) {
-      throw new IOException("its head was removed, or replaced by another writer");
+    archive.writeSegment(name, segment.setHead(next).build());
+    if (!head.getSegmentName().isEmpty() && !archive.hasObjectsOf(head)) {
+      throw new IOException("its earlier objects were removed");
     }
     archive.writeHead(next.build());
     return next.build();

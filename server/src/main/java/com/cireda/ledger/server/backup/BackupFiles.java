@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.backup;
 
+import java.io.InputStream;
+import java.nio.file.Files;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
@@ -26,6 +28,16 @@ public final class BackupFiles {
       }
     }
     return manifest;
+  }
+
+  /** Creates {@code target} with writable copies of a store's files, whatever their own modes. */
+  public static void copyStore(Path backup, int storeId, Path target) throws IOException {
+    Files.createDirectory(target);
+    for (Path file : StoreDirectory.listFiles(backup.resolve(Replica.formatName(storeId)))) {
+      try (InputStream input = Files.newInputStream(file)) {
+        Files.copy(input, target.resolve(file.getFileName()));
+      }
+    }
   }
 
   static Map<String, String> computeChecksums(Path backup, int partitionCount) throws IOException {

@@ -57,6 +57,7 @@ public final class Backups implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("backup").daemon().factory());
   private volatile @Nullable Status latest;
+  private volatile boolean hasCompletedBackup;
 
   public Backups(
       NodeConfig config,
@@ -117,6 +118,11 @@ public final class Backups implements AutoCloseable {
     return manifest;
   }
 
+  /** Whether this process has written one. */
+  public boolean hasCompletedBackup() {
+    return hasCompletedBackup;
+  }
+
   /** Whether the log must be kept, as far as its budget allows. */
   public boolean isRunning() {
     Status status = latest;
@@ -149,6 +155,7 @@ public final class Backups implements AutoCloseable {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupManifest manifest = writeBackup(incomplete);
         publishBackup(incomplete, directory);
+        hasCompletedBackup = true;
         return describeComplete(directory, manifest);
       } finally {
         StoreDirectory.deleteRecursively(incomplete);

@@ -112,10 +112,8 @@ public final class Restore {
   private static void copyStore(Path backup, LogState state, int storeId, StoreDirectory stores)
       throws IOException {
     Path source = backup.resolve(Replica.formatName(storeId));
-    Path copy = Files.createDirectory(stores.newTemporaryPath());
-    for (Path file : StoreDirectory.listFiles(source)) {
-      Files.copy(file, copy.resolve(file.getFileName()));
-    }
+    Path copy = stores.newTemporaryPath();
+    BackupFiles.copyStore(backup, storeId, copy);
     try {
       stores.installStore(storeId, copy);
       try (Store store = stores.openStore(storeId)) {

@@ -31,6 +31,11 @@ public final class RestoredData {
     return getPendingDirectory(dataDirectory).resolve(STORES_DIRECTORY);
   }
 
+  /** Whether the node is restored, and has not started yet. */
+  public static boolean hasPendingData(Path dataDirectory) {
+    return Files.exists(getPendingStores(dataDirectory)) && !Files.exists(dataDirectory.resolve(STORES_DIRECTORY));
+  }
+
   /** Moves restored data into place, unless the node has run. The stores are moved last. */
   public static void installPendingData(Path dataDirectory) throws IOException {
     Path pending = getPendingDirectory(dataDirectory);

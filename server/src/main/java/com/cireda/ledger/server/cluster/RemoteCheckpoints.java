@@ -1,5 +1,9 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.server.topology.Topology;
+import java.util.Map;
+import java.util.List;
+import java.time.Duration;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LocalReplicas;
@@ -16,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 public final class RemoteCheckpoints {
   /** Load slows any other copy ten times. */
   private static final int MAX_URGENT_SLOWDOWN = 3;
+
+  /** A sixth of the idle timeout of {@link CheckpointServer}. */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
   private final LocalReplicas replicas;
   private final PeerTransport transport;
@@ -36,15 +43,16 @@ public final class RemoteCheckpoints {
     pacer = new CopyPacer((long) config.copyMiBPerSecond() << 20, System.nanoTime());
   }
 
-  /** Chooses the same replica each time, as long as it serves, because each has other files. */
-  public Checkpoint openCheckpoint(int storeId, boolean isUrgent)
+  /** Lists the nodes that serve a store, always in the same order, because each has other files. */
+  public List<NodeAddress> listSources(int storeId) {
+    return replicas.getTopology().members().reversed().stream()
+        .filter(member -> reports.isServing(member.id(), storeId))
+        .map(Topology.Member::address)
+        .toList();
+  }
+
+  public Checkpoint openCheckpoint(NodeAddress source, int storeId, boolean isUrgent)
       throws IOException, InterruptedException {
-    NodeAddress source =
-        replicas.getTopology().members().reversed().stream()
-            .filter(member -> reports.isServing(member.id(), storeId))
-            .findFirst()
-            .orElseThrow(() -> new IOException("no node serves " + Replica.formatName(storeId)))
-            .address();
     return new Checkpoint(
         source,
         transport.callBulk(
@@ -54,16 +62,33 @@ public final class RemoteCheckpoints {
         isUrgent);
   }
 
-  /** A checkpoint that its node keeps while it is read. */
+  /** A checkpoint that its node keeps until it is closed, however long its reader pauses. */
   public final class Checkpoint implements AutoCloseable {
     private final NodeAddress source;
     private final CheckpointListing listing;
     private final boolean isUrgent;
+    private final Thread keepAlive;
 
     private Checkpoint(NodeAddress source, CheckpointListing listing, boolean isUrgent) {
       this.isUrgent = isUrgent;
       this.source = source;
       this.listing = listing;
+      keepAlive = Thread.ofVirtual().name("checkpoint-keep-alive").start(this::sendKeepAlives);
+    }
+
+    /** Reads no bytes, at the end of a file. */
+    private void sendKeepAlives() {
+      Map.Entry<String, Long> file = listing.getFileSizesMap().entrySet().iterator().next();
+      var request =
+          ChunkRequest.newBuilder().setCheckpointId(listing.getCheckpointId()).setFileName(file.getKey()).setOffset(file.getValue());
+      try {
+        while (true) {
+          Thread.sleep(KEEP_ALIVE_INTERVAL);
+          var _ = transport.sendRequest(source, PeerRequest.newBuilder().setReadChunk(request), reply -> reply);
+        }
+      } catch (InterruptedException _) {
+        // The checkpoint is closed.
+      }
     }
 
     public CheckpointListing getListing() {
@@ -104,6 +129,7 @@ public final class RemoteCheckpoints {
 
     @Override
     public void close() {
+      keepAlive.interrupt();
       // If this is lost, the node closes the checkpoint after its idle timeout.
       var _ =
           transport.sendRequest(

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.jspecify.annotations.Nullable;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.store.StoreException;
@@ -21,6 +23,17 @@ final class BackgroundTasks implements AutoCloseable {
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+
+  private final @Nullable Duration closeTimeout;
+
+  BackgroundTasks() {
+    this(null);
+  }
+
+  /** After {@code closeTimeout}, {@link #close} abandons the tasks that still run. */
+  BackgroundTasks(@Nullable Duration closeTimeout) {
+    this.closeTimeout = closeTimeout;
+  }
 
   void schedulePeriodicTask(String name, Duration delay, Task task) {
     startThread(name, delay, PreemptibleThreads::lengthenTimeSlice, task);
@@ -64,6 +77,10 @@ final class BackgroundTasks implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-    threads.close();
+    if (closeTimeout == null) {
+      threads.close();
+    } else if (!Uninterruptibles.awaitTerminationUninterruptibly(threads, closeTimeout)) {
+      LOG.warn("A task did not end within {}", closeTimeout);
+    }
   }
 }

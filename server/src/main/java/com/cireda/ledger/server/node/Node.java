@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
 
   private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = lockDataDirectory(config.dataDir());
-    LogDisk.linkLog(data.getLogPath(), config.logDir(), config.node().id());
+    LogDisk.linkLog(data.getLogPath(), config.logDir(), LogDisk.selectDirectoryName(config));
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));

@@ -1,32 +1,45 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.server.archive.Archive;
-import com.cireda.ledger.server.archive.ArchiveService;
-import com.cireda.ledger.server.archive.LogRetention;
-import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import java.util.stream.Stream;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.cluster.Reports;
-import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import com.cireda.ledger.core.service.Proposal;
+import java.util.Optional;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.archive.LogRetention;
+import com.cireda.ledger.server.replica.LocalReplicas;
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
+import com.cireda.ledger.core.service.Cluster;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import com.cireda.ledger.server.archive.ArchiveService;
+import com.cireda.ledger.server.archive.Archive;
+import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.server.archive.ArchiveCluster;
+import com.cireda.ledger.server.archive.WriterSelection;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 
 /**
  * Runs a node's part in the continuous archive, and follows its progress in all nodes' reports.
- * Without {@code archiveUrl} it does nothing.
+ * Without {@code archiveUrl} it only keeps the log for the other nodes.
  */
-final class NodeArchive {
+final class NodeArchive implements ArchiveCluster {
   private static final Duration MAX_LAG = Duration.ofSeconds(60);
 
+  /** No interrupt ends a call into a network file system that has stopped answering. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
   private final ReplicatedLog log;
+  private final Cluster cluster;
+  private final String historyId;
   private final LogRetention retention = new LogRetention(System::nanoTime);
   private final LocalReplicas replicas;
   private final Reports reports;
@@ -36,36 +49,35 @@ final class NodeArchive {
   NodeArchive(
       NodeConfig config,
       ReplicatedLog log,
+      Cluster cluster,
       LocalReplicas replicas,
       Reports reports,
       RemoteCheckpoints checkpoints,
-      BooleanSupplier isArchiver,
+      StoreDirectory stores,
       Resources resources)
       throws IOException {
     this.log = log;
+    this.cluster = cluster;
     this.replicas = replicas;
     this.reports = reports;
+    historyId = config.resolveHistoryId().getOriginal().value();
     String url = config.archiveUrl();
     service =
         url == null || url.isEmpty()
             ? null
             : resources.add(
                 new ArchiveService(
-                    new Archive(url, Objects.requireNonNull(config.archiveKeyFile())),
-                    config,
-                    log,
-                    checkpoints,
-                    isArchiver,
-                    this::awaitsPredecessor));
+                    new Archive(url, Objects.requireNonNull(config.archiveKeyFile())), config, log, checkpoints, stores, this));
   }
 
-  void scheduleTasks(BackgroundTasks tasks) {
+  void startTasks(Resources resources) {
     if (service != null) {
+      var tasks = resources.add(new BackgroundTasks(CLOSE_TIMEOUT));
+      tasks.schedulePeriodicTask("archive-probe", Duration.ofMillis(50), service::probeStore);
       tasks.schedulePeriodicTask("archive-log", Duration.ZERO, service::archiveEntries);
-      tasks.schedulePeriodicTask(
-          "archive-checkpoint", Duration.ofSeconds(1), service::archiveCheckpointIfDue);
-      tasks.schedulePeriodicTask(
-          "archive-pruning", Duration.ofSeconds(1), service::deleteExpiredObjects);
+      tasks.schedulePeriodicTask("archive-checkpoint", Duration.ofSeconds(1), service::archiveCheckpointIfDue);
+      tasks.schedulePeriodicTask("archive-audit", Duration.ofSeconds(1), service::auditObjects);
+      tasks.schedulePeriodicTask("archive-pruning", Duration.ofSeconds(1), service::deleteExpiredObjects);
     }
   }
 
@@ -75,53 +87,84 @@ final class NodeArchive {
 
   /** Returns the highest index to discard, at most {@code index}. */
   long limitTruncationIndex(long index, long usedBytes, long budgetBytes) {
-    return service == null
+    return service == null && streamReports().allMatch(report -> report.getArchiveState() == ArchiveState.NO_ARCHIVE)
         ? index
         : retention.limitTruncationIndex(
-            index,
-            findHighest(NodeReport::getArchivedIndex),
-            log.getStatus().firstRetainedIndex(),
-            usedBytes > budgetBytes);
+            index, findLatestReport().getArchivedIndex(), log.getStatus().firstRetainedIndex(), usedBytes > budgetBytes);
   }
 
-  /** Returns the writes that a restore would lose, as a duration; the uptime if no node knows. */
-  Duration measureLag() {
-    if (service == null) {
-      return Duration.ZERO;
+  /**
+   * Returns the writes that a restore would lose, as a duration; the uptime if nothing can be
+   * restored. A node without an archive, or whose catalog is behind, cannot tell.
+   */
+  Optional<Duration> measureLag() {
+    if (service == null || !replicas.isCaughtUp()) {
+      return Optional.empty();
     }
-    long restorableTime = findHighest(NodeReport::getRestorableTime);
-    return restorableTime == 0 || !replicas.isCaughtUp()
-        ? Duration.ofNanos(System.nanoTime() - startNanos)
-        : Duration.of(
-            Math.max(0, replicas.getCatalog().getProgress().systemTime() - restorableTime),
-            ChronoUnit.MICROS);
+    long restorableTime = findRestorableTime();
+    return Optional.of(
+        restorableTime == 0
+            ? Duration.ofNanos(System.nanoTime() - startNanos)
+            : Duration.of(Math.max(0, replicas.getCatalog().getProgress().systemTime() - restorableTime), ChronoUnit.MICROS));
   }
 
   List<String> listWarnings() {
     var warnings = new ArrayList<String>(service == null ? List.of() : service.listWarnings());
-    Duration lag = measureLag();
-    if (lag.compareTo(MAX_LAG) > 0) {
-      warnings.add(
-          "a restore from the archive would lose the writes of at least the last "
-              + lag.toSeconds()
-              + " s");
+    Duration lag = measureLag().orElse(null);
+    if (lag != null && findRestorableTime() == 0) {
+      warnings.add("the archive cannot be restored until it has a complete checkpoint");
+    } else if (lag != null && lag.compareTo(MAX_LAG) > 0) {
+      warnings.add("a restore from the archive would lose the writes of at least the last " + lag.toSeconds() + " s");
     }
     return warnings;
   }
 
-  /** Whether a member that can return has a sole voter's entries, or has not reported yet. */
-  private boolean awaitsPredecessor() {
+  @Override
+  public Optional<ArchiveProgress> findProgress() {
+    if (!replicas.isCaughtUp()) {
+      return Optional.empty();
+    }
+    ArchiveProgress logged = cluster.getCatalog().readArchiveProgress();
+    return Optional.of(logged.getHistoryId().equals(historyId) ? logged : ArchiveProgress.getDefaultInstance());
+  }
+
+  @Override
+  public void saveProgress(ArchiveProgress progress) {
+    var proposal = new Proposal();
+    proposal.editCatalog().setArchiveProgress(progress);
+    cluster.awaitCatalog(cluster.commitUnconditional(proposal).index());
+  }
+
+  @Override
+  public Optional<String> findWriterId() {
+    return findProgress()
+        .flatMap(progress ->
+            WriterSelection.selectWriter(
+                streamReports().filter(report -> report.getReady() && reports.isReachable(report.getNodeId())).toList(),
+                progress.getLastSystemTime() != 0));
+  }
+
+  @Override
+  public boolean awaitsPredecessor() {
     return replicas.getTopology().members().stream()
         .filter(member -> !reports.isDead(member.id()))
         .map(member -> reports.getLast(member.id()))
         .anyMatch(report -> report.getHasPredecessorEntries() || report.getNodeId().isEmpty());
   }
 
-  private long findHighest(ToLongFunction<NodeReport> field) {
-    return replicas.getTopology().members().stream()
-        .map(member -> reports.getLast(member.id()))
-        .mapToLong(field)
-        .max()
-        .orElse(0);
+  /** Until a node has read the head, as after a restart in the store's outage, the log knows it. */
+  private long findRestorableTime() {
+    NodeReport latest = findLatestReport();
+    return latest.getArchivedIndex() != 0
+        ? latest.getRestorableTime()
+        : findProgress().map(ArchiveProgress::getRestorableTime).orElse(0L);
+  }
+
+  private NodeReport findLatestReport() {
+    return streamReports().max(Comparator.comparingLong(NodeReport::getArchivedIndex)).orElse(NodeReport.getDefaultInstance());
+  }
+
+  private Stream<NodeReport> streamReports() {
+    return replicas.getTopology().members().stream().map(member -> reports.getLast(member.id()));
   }
 }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.node;
 
+import java.util.Optional;
+import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -188,13 +190,23 @@ final class NodeServices implements NodeRuntime {
         new NodeArchive(
             config,
             log,
+            cluster,
             replicas,
             reports,
             new RemoteCheckpoints(config, replicas, transport, reports, budget),
-            this::isDesignatedMember,
+            directory,
             resources);
+    archive.startTasks(resources);
     var tasks = resources.add(new BackgroundTasks());
-    archive.scheduleTasks(tasks);
+    var accessJournals = new AccessJournals(config);
+    tasks.schedulePeriodicTask(
+        "access-journal",
+        Duration.ofMillis(250),
+        () -> {
+          if (replicas.isCatalogServing()) {
+            accessJournals.updateFile(replicas.getCatalog(), backups.hasCompletedBackup());
+          }
+        });
     tasks.schedulePeriodicTask(
         "responders",
         Duration.ofMillis(25),
@@ -395,8 +407,8 @@ final class NodeServices implements NodeRuntime {
   }
 
   @Override
-  public Duration measureArchiveLag() {
-    return archive.measureLag();
+  public Optional<Duration> measureArchiveLag() {
+    return archive.measureLag().filter(_ -> health.isReady());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.server.backup.RestoredData;
+import com.cireda.ledger.server.config.NodeConfig;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.cireda.ledger.io.file.DurableFiles;
@@ -16,8 +18,22 @@ import org.jspecify.annotations.Nullable;
 public final class LogDisk {
   private LogDisk() {}
 
+  /**
+   * Names the node's directory in {@code logDir}. If the old cluster's log is there at a restored
+   * node's first start, the name also has the new cluster's id.
+   */
+  public static String selectDirectoryName(NodeConfig config) {
+    String name = config.node().id() + "-" + config.clusterId();
+    return config.logDir() != null
+            && (Files.exists(config.logDir().resolve(name))
+                || (RestoredData.hasPendingData(config.dataDir()) && Files.exists(config.logDir().resolve(config.node().id()))
+                    && !Files.exists(config.dataDir().resolve("log"), NOFOLLOW_LINKS)))
+        ? name
+        : config.node().id();
+  }
+
   /** Links {@code logPath} to the node's directory in {@code logDir}, unless that is null. */
-  public static void linkLog(Path logPath, @Nullable Path logDir, String nodeId)
+  public static void linkLog(Path logPath, @Nullable Path logDir, String directoryName)
       throws IOException {
     if (Files.isSymbolicLink(logPath) && !Files.exists(logPath)) {
       throw new IOException(
@@ -30,7 +46,7 @@ public final class LogDisk {
     if (!Files.isDirectory(logDir)) {
       throw new IOException("logDir " + logDir + " is not a directory; mount or create it");
     }
-    Path target = logDir.resolve(nodeId).toAbsolutePath();
+    Path target = logDir.resolve(directoryName).toAbsolutePath();
     if (!Files.exists(logPath, NOFOLLOW_LINKS)) {
       DataDirectory.createPrivateDirectory(target);
       Files.createSymbolicLink(logPath, target);

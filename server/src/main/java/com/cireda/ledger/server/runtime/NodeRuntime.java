@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.runtime;
 
+import java.util.Optional;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
@@ -20,8 +21,8 @@ public interface NodeRuntime {
 
   Backups getBackups();
 
-  /** Returns zero without an archive. */
-  Duration measureArchiveLag();
+  /** Returns the writes that a restore would lose; nothing without an archive, or while not ready. */
+  Optional<Duration> measureArchiveLag();
 
   List<String> listArchiveWarnings();
 

@@ -49,7 +49,7 @@ class RetentionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void theLastTwoWeeksStayRestorable(int seed) throws IOException {
+  void theLastTwoWeeksStayRestorable(int seed) throws Exception {
     var random = new Random(seed);
     appendEntry(DAY, createCheckpoint(0), false);
     for (int count = 0; count < 60; count++) {
@@ -74,7 +74,7 @@ class RetentionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"files/0001.jpg", "files/.snapshot/a", "log/000017/a.log"})
-  void anotherProgramsFileIsNotDeleted(String name) throws IOException {
+  void anotherProgramsFileIsNotDeleted(String name) throws Exception {
     Path file = directory.resolve("archive").resolve(name);
     Files.createDirectories(file.getParent());
     Files.createFile(file);
@@ -85,7 +85,7 @@ class RetentionTest {
   }
 
   @Test
-  void aJumpOfTheClockLeavesTheTimeBeforeItRestorable() throws IOException {
+  void aJumpOfTheClockLeavesTheTimeBeforeItRestorable() throws Exception {
     for (int day = 0; day < 30; day++) {
       appendEntry(DAY, createCheckpoint(0), false);
     }
@@ -101,7 +101,7 @@ class RetentionTest {
   }
 
   @Test
-  void aCheckpointWhoseGenerationHasExpiredIsNotPublished() throws IOException {
+  void aCheckpointWhoseGenerationHasExpiredIsNotPublished() throws Exception {
     ArchiveCheckpoint stale = createCheckpoint(0);
     for (int day = 0; day < 40; day++) {
       appendEntry(DAY, createCheckpoint(0), false);
@@ -120,7 +120,7 @@ class RetentionTest {
   }
 
   @Test
-  void aRestoreReadsOnlyTheLaterSegmentsThatChangeAccess() throws IOException {
+  void aRestoreReadsOnlyTheLaterSegmentsThatChangeAccess() throws Exception {
     appendEntry(1, createCheckpoint(0), false);
     ArchiveEntry restored = entries.getLast();
     appendEntry(1, createCheckpoint(0), false);
@@ -133,7 +133,7 @@ class RetentionTest {
   }
 
   @Test
-  void aWriterDoesNotReplaceAnotherHead() throws IOException {
+  void aWriterDoesNotReplaceAnotherHead() throws Exception {
     appendEntry(1, createCheckpoint(0), false);
     ArchiveHead stale = head;
     appendEntry(1, createCheckpoint(0), false);
@@ -147,7 +147,7 @@ class RetentionTest {
   }
 
   @Test
-  void aSecretThatWasReplacedAfterTheRestoredTimeIsRefused() throws IOException {
+  void aSecretThatWasReplacedAfterTheRestoredTimeIsRefused() throws Exception {
     appendEntry(1, createCheckpoint(0), false);
     ArchiveEntry restored = entries.getLast();
     Topology topology =
@@ -170,9 +170,9 @@ class RetentionTest {
     assertThatThrownBy(() -> plan.requireCurrentSecret("old")).hasMessageContaining("was replaced");
   }
 
-  private void assertRestorable(ArchiveEntry entry) throws IOException {
+  private void assertRestorable(ArchiveEntry entry) throws Exception {
     RestorePlan plan = RestorePlan.read(archive, OptionalLong.of(entry.getSystemTime()));
-    assertThat(plan.verifyFiles(archive)).isOne();
+    assertThat(plan.verifyFiles(archive).byteCount()).isOne();
     var indexes = new ArrayList<Long>();
     for (String name : plan.segmentNames()) {
       archive.readSegment(name).getEntriesList().forEach(read -> indexes.add(read.getIndex()));
@@ -190,7 +190,7 @@ class RetentionTest {
   /**
    * Its one file is the same each time, and its oldest store lacks {@code lagEntryCount} entries.
    */
-  private ArchiveCheckpoint createCheckpoint(int lagEntryCount) throws IOException {
+  private ArchiveCheckpoint createCheckpoint(int lagEntryCount) throws Exception {
     ArchiveEntry last = entries.getLast();
     int generation = Generations.computeNumber(last.getSystemTime());
     String partName = Archive.formatPartName(generation, "table", 0);
@@ -202,12 +202,12 @@ class RetentionTest {
         .setMinIndex(last.getIndex() - lagEntryCount)
         .setIndex(last.getIndex())
         .setSystemTime(last.getSystemTime())
-        .addFiles(ArchiveCheckpoint.StoreFile.newBuilder().addPartNames(partName))
+        .addFiles(ArchiveCheckpoint.StoreFile.newBuilder().setName("file").addPartNames(partName))
         .build();
   }
 
   private void appendEntry(long delayMicros, ArchiveCheckpoint checkpoint, boolean changesAccess)
-      throws IOException {
+      throws Exception {
     ArchiveEntry previous = entries.getLast();
     var entry =
         ArchiveEntry.newBuilder()
@@ -227,7 +227,7 @@ class RetentionTest {
     archive.deleteExpired(head);
   }
 
-  private long countGenerations(String kind) throws IOException {
+  private long countGenerations(String kind) throws Exception {
     try (Stream<Path> generations = Files.list(directory.resolve("archive").resolve(kind))) {
       return generations.count();
     }

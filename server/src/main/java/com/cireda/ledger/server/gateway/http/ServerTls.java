@@ -20,7 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Configures BoringSSL for a server whose every sync is a new connection (journal/gateway.md). */
-final class ServerTls {
+public final class ServerTls {
   private ServerTls() {}
 
   /** The caller must release the result. The arguments are PEM files. */
@@ -45,10 +45,15 @@ final class ServerTls {
     }
   }
 
+  /** Throws if a running node would refuse to reload these files. */
+  public static void checkFiles(Path certFile, Path keyFile) throws IOException {
+    readCredential(certFile, keyFile).release();
+  }
+
   /** It accepts no early data, which an eavesdropper could replay. */
   static QuicSslContext createQuicContext(Path certFile, Path keyFile) throws IOException {
     // Unlike QUIC's builder, this checks that the key belongs to the certificate.
-    readCredential(certFile, keyFile).release();
+    checkFiles(certFile, keyFile);
     return QuicSslContextBuilder.forServer(keyFile.toFile(), null, certFile.toFile())
         .applicationProtocols("h3")
         .earlyData(false)

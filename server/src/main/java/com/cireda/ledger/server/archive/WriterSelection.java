@@ -1,0 +1,28 @@
+package com.cireda.ledger.server.archive;
+
+import java.util.Optional;
+import com.cireda.ledger.server.transport.wire.NodeReport;
+import java.util.List;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+
+/** Selects the node that writes the archive, by what each node's store holds. */
+public final class WriterSelection {
+  private WriterSelection() {}
+
+  /**
+   * Prefers the last of {@code readyNodes}, since the first ones are the voters. A new archive
+   * starts only once no node may still have the earlier one.
+   *
+   * @param hasArchive whether the log records an archive
+   */
+  public static Optional<String> selectWriter(List<NodeReport> readyNodes, boolean hasArchive) {
+    List<ArchiveState> states = readyNodes.stream().map(NodeReport::getArchiveState).toList();
+    boolean mayHaveEarlier =
+        states.contains(ArchiveState.CURRENT)
+            || states.contains(ArchiveState.UNCHECKED)
+            || states.contains(ArchiveState.LOST)
+            || (hasArchive && states.contains(ArchiveState.FAILED));
+    int index = states.lastIndexOf(mayHaveEarlier ? ArchiveState.CURRENT : ArchiveState.NEW);
+    return index < 0 ? Optional.empty() : Optional.of(readyNodes.get(index).getNodeId());
+  }
+}
