@@ -1,11 +1,11 @@
 package com.cireda.ledger.store;
 
-import org.rocksdb.SstFileReader;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
 import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /** Checks the files of a checkpoint one at a time, without opening it as a store. */
 public final class CheckpointFiles {

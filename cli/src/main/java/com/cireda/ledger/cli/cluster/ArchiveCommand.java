@@ -36,8 +36,7 @@ final class ArchiveCommand {
   @Command(
       name = "verify",
       sortOptions = false,
-      description =
-          "Reads and checks every object that a restore needs, and changes nothing.")
+      description = "Reads and checks every object that a restore needs, and changes nothing.")
   void verifyArchive(
       @Mixin ArchiveOptions options,
       @Option(
@@ -48,7 +47,9 @@ final class ArchiveCommand {
       throws IOException, InterruptedException {
     try (Archive archive = options.openArchive(definitionFile)) {
       RestorePlan.Download download = options.readPlan(archive).verifyFiles(archive);
-      download.warnings().forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
+      download
+          .warnings()
+          .forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
       RestorePlan plan = download.plan();
       command
           .commandLine()

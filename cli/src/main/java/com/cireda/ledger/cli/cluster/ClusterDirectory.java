@@ -232,7 +232,9 @@ record ClusterDirectory(Path root) {
     PrivateFiles.writeText(getConfigFile(node.id()), definition.toNodeConfig(node).toJson());
   }
 
-  /** Issues a certificate unless {@code node} has one with every public name and over 90 days left. */
+  /**
+   * Issues a certificate unless {@code node} has one with every public name and over 90 days left.
+   */
   void renewCertificate(ClusterDefinition definition, NodeAddress node)
       throws IOException, GeneralSecurityException {
     Path directory = root.resolve(node.id());
@@ -262,7 +264,8 @@ record ClusterDirectory(Path root) {
       }
     }
     List<String> knownIds =
-        Stream.concat(ClusterFile.read(root).nodes().stream().map(ClusterFile.Node::id), nodeIds.stream())
+        Stream.concat(
+                ClusterFile.read(root).nodes().stream().map(ClusterFile.Node::id), nodeIds.stream())
             .distinct()
             .filter(this::isConfigured)
             .toList();
@@ -273,7 +276,10 @@ record ClusterDirectory(Path root) {
     return root.resolve(nodeId, "removed");
   }
 
-  /** Writes the connection file, without removed nodes, and with a {@code pid} for each node that has a process. */
+  /**
+   * Writes the connection file, without removed nodes, and with a {@code pid} for each node that
+   * has a process.
+   */
   void writeConnectionFile(
       String adminToken, List<NodeAddress> nodes, Map<String, ProcessHandle> processesByNodeId)
       throws IOException {

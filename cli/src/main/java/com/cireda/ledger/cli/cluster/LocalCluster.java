@@ -89,7 +89,10 @@ record LocalCluster(
     return nodes.stream().filter(node -> nodeIds.isEmpty() || nodeIds.contains(node.id())).toList();
   }
 
-  /** Launches those of {@code nodes} that are down, renews due certificates, and returns all processes by node id. */
+  /**
+   * Launches those of {@code nodes} that are down, renews due certificates, and returns all
+   * processes by node id.
+   */
   Map<String, ProcessHandle> startNodes(List<NodeAddress> nodes)
       throws IOException, GeneralSecurityException {
     Map<String, ProcessHandle> processes = new HashMap<>(getProcesses().findRunning());

@@ -1,13 +1,13 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.server.archive.AccessJournals;
-import com.cireda.ledger.server.archive.wire.AccessJournal;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveRestore;
 import com.cireda.ledger.server.archive.RestorePlan;
+import com.cireda.ledger.server.archive.wire.AccessJournal;
 import com.cireda.ledger.server.backup.BackupFiles;
 import com.cireda.ledger.server.backup.BackupManifest;
 import com.cireda.ledger.server.backup.Restore;
@@ -105,17 +105,20 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void restoreWithLaterChanges(Path backup)
       throws IOException, InterruptedException, GeneralSecurityException {
-    AccessJournal journal = keepsTokens ? AccessJournals.findLaterChanges(backup).orElse(null) : null;
+    AccessJournal journal =
+        keepsTokens ? AccessJournals.findLaterChanges(backup).orElse(null) : null;
     if (journal == null || journal.getChangesCount() == 0) {
       restoreBackup(backup);
     } else {
-      restoreReplayed(directory -> ArchiveRestore.appendChanges(backup, journal.getChangesList(), directory));
+      restoreReplayed(
+          directory -> ArchiveRestore.appendChanges(backup, journal.getChangesList(), directory));
     }
     if (keepsTokens) {
       printLine(
           journal == null
               ? "Warning: no access-changes file is beside the backup, so every token that was ended after it is valid again."
-              : "The revocations and other access changes up to %s are applied.".formatted(Transactions.formatTime(journal.getSystemTime())));
+              : "The revocations and other access changes up to %s are applied."
+                  .formatted(Transactions.formatTime(journal.getSystemTime())));
     }
   }
 
@@ -129,7 +132,9 @@ final class RestoreCommand implements Callable<Integer> {
       restoreReplayed(directory -> {
         ArchiveRestore.writeBackup(archive, plan, keepsTokens, directory)
             .forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
-        printLine("Replayed the archive into a backup as of " + Transactions.formatTime(plan.systemTime()));
+        printLine(
+            "Replayed the archive into a backup as of "
+                + Transactions.formatTime(plan.systemTime()));
       });
       if (keepsTokens && plan.gapEndTime() != 0) {
         printLine(

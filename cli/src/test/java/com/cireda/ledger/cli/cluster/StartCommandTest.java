@@ -1,21 +1,21 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.testing.TestCertificate;
-import java.time.Instant;
-import java.nio.file.Files;
-import java.time.Duration;
-import com.cireda.ledger.io.rpc.CertificateFiles;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.io.rpc.CertificateFiles;
 import com.cireda.ledger.simulator.cluster.PortRange;
+import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -70,7 +70,9 @@ class StartCommandTest {
   void aRunningNodesExpiringCertificateIsRenewed(@TempDir Path certificates) throws IOException {
     startCluster("--heap-mib=300").requireSuccess();
     Path file = directory.resolve("n1/cert.pem");
-    Files.write(file, Files.readAllBytes(TestCertificate.create(certificates, Duration.ofDays(10)).certFile()));
+    Files.write(
+        file,
+        Files.readAllBytes(TestCertificate.create(certificates, Duration.ofDays(10)).certFile()));
 
     startCluster("--no-wait").requireSuccess();
 

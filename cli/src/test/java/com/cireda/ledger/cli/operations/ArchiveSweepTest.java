@@ -1,43 +1,44 @@
 package com.cireda.ledger.cli.operations;
 
+import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.Facts;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.AtomicFiles;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Member;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.server.archive.Archive;
+import com.cireda.ledger.server.archive.RestorePlan;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.testing.Polling;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Tag;
-import com.cireda.ledger.server.replica.StoreDirectory;
-import com.google.common.base.Stopwatch;
-import com.cireda.ledger.cli.acceptance.SharedCluster;
-import java.util.Set;
-import com.cireda.ledger.server.archive.RestorePlan;
-import java.util.Random;
-import com.cireda.ledger.testing.Polling;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Order;
-import java.util.OptionalLong;
-import com.cireda.ledger.client.api.ObservationBatch;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
-import java.io.IOException;
-import java.util.HashMap;
-import java.nio.file.Files;
-import com.cireda.ledger.client.FeedClient;
-import com.cireda.ledger.cli.acceptance.Facts;
-import java.util.EnumSet;
-import java.time.Duration;
-import com.cireda.ledger.cli.CommandResult;
-import java.util.Collections;
-import com.cireda.ledger.client.AtomicFiles;
-import java.util.ArrayList;
-import com.cireda.ledger.server.archive.Archive;
-import com.cireda.ledger.client.AdminClient;
-import static com.cireda.ledger.cli.CommandResult.runCommand;
-import com.cireda.ledger.client.api.Source;
-import com.cireda.ledger.client.api.Member;
-import com.cireda.ledger.client.api.Identifier;
 
 /**
  * Seeded faults in an archive's store and its writer. After each, a status without a warning must
@@ -76,7 +77,9 @@ class ArchiveSweepTest {
     url = Files.createDirectory(directory.resolve("volume")).toString();
     var settings = new ArrayList<String>();
     for (String nodeId : NODE_IDS) {
-      settings.add("--set=%s.archiveUrl=%s".formatted(nodeId, Files.createSymbolicLink(getMountPoint(nodeId), Path.of(url))));
+      settings.add(
+          "--set=%s.archiveUrl=%s"
+              .formatted(nodeId, Files.createSymbolicLink(getMountPoint(nodeId), Path.of(url))));
     }
     runSweep(settings, EnumSet.allOf(Fault.class));
   }
@@ -86,7 +89,9 @@ class ArchiveSweepTest {
     try (var server = new S3Server(directory.resolve("s3"))) {
       bucket = server;
       url = server.createBucket();
-      runSweep(List.of("--set=archiveUrl=" + url), EnumSet.complementOf(EnumSet.of(Fault.UNMOUNTED_VOLUME)));
+      runSweep(
+          List.of("--set=archiveUrl=" + url),
+          EnumSet.complementOf(EnumSet.of(Fault.UNMOUNTED_VOLUME)));
     }
   }
 
@@ -94,7 +99,13 @@ class ArchiveSweepTest {
     runCommand("cluster", "archive", "create-key", directory.resolve("key")).requireSuccess();
     try (var original = new EmbeddedCluster(directory.resolve("original"))) {
       cluster = original;
-      var arguments = new ArrayList<>(List.of("configure", "--partitions=1", "--memory-budget-mib=64", "--set=archiveKeyFile=" + directory.resolve("key")));
+      var arguments =
+          new ArrayList<>(
+              List.of(
+                  "configure",
+                  "--partitions=1",
+                  "--memory-budget-mib=64",
+                  "--set=archiveKeyFile=" + directory.resolve("key")));
       arguments.addAll(settings);
       cluster.configureCluster(NODE_IDS.size(), arguments.toArray());
       cluster.startNodes(NODE_IDS.toArray(String[]::new));
@@ -103,7 +114,9 @@ class ArchiveSweepTest {
       admin.putSource("lab", Source.of("lab"));
       waitUntilRestorable(writeMember(), NODE_IDS);
       var faults = new ArrayList<>(faultKinds);
-      for (int index = 0; index < Integer.getInteger("archive.faultCount", faults.size()); index++) {
+      for (int index = 0;
+          index < Integer.getInteger("archive.faultCount", faults.size());
+          index++) {
         if (index % faults.size() == 0) {
           Collections.shuffle(faults, random);
         }
@@ -116,7 +129,8 @@ class ArchiveSweepTest {
       restored.startNodes("n1");
       restored.waitUntilHealthy();
       var reader = new AdminClient(restored.getTransport(), restored.readConfig("n1").adminToken());
-      answersByPath.forEach((path, expected) -> assertThat(reader.get(path)).as(path).isEqualTo(expected));
+      answersByPath.forEach(
+          (path, expected) -> assertThat(reader.get(path)).as(path).isEqualTo(expected));
     }
   }
 
@@ -147,7 +161,8 @@ class ArchiveSweepTest {
         Files.delete(getMountPoint("n3"));
         Files.createDirectory(getMountPoint("n3"));
         cluster.restartNodes("n3");
-        cluster.waitForStatus("n3", status -> status.required("warnings").toString().contains("archive"));
+        cluster.waitForStatus(
+            "n3", status -> status.required("warnings").toString().contains("archive"));
         waitUntilRestorable(writeMember(), List.of("n1", "n2"));
         StoreDirectory.deleteRecursively(getMountPoint("n3"));
         Files.createSymbolicLink(getMountPoint("n3"), Path.of(url));
@@ -167,14 +182,20 @@ class ArchiveSweepTest {
             return false;
           }
           CommandResult result = verifyArchive(systemTime);
-          assertThat(silence.elapsed()).as("the time without a warning before %s", result).isLessThan(DETECTION_TIMEOUT);
+          assertThat(silence.elapsed())
+              .as("the time without a warning before %s", result)
+              .isLessThan(DETECTION_TIMEOUT);
           return result.exitCode() == 0 && result.errorOutput().isEmpty();
         });
   }
 
   private boolean hasArchiveWarning(String nodeId) {
     try {
-      return cluster.waitForStatus(nodeId, _ -> true).required("warnings").toString().contains("archive");
+      return cluster
+          .waitForStatus(nodeId, _ -> true)
+          .required("warnings")
+          .toString()
+          .contains("archive");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -182,22 +203,32 @@ class ArchiveSweepTest {
 
   /** Verifies the archive's end, which must not precede {@code systemTime}. */
   private CommandResult verifyArchive(String systemTime) {
-    CommandResult result = runCommand("cluster", "archive", "verify", "--archive", url, "--key", directory.resolve("key"));
+    CommandResult result =
+        runCommand(
+            "cluster", "archive", "verify", "--archive", url, "--key", directory.resolve("key"));
     boolean isBehind =
-        result.exitCode() == 0 && Instant.parse(result.output().strip().split("  as of ", -1)[1]).isBefore(Instant.parse(systemTime));
-    return isBehind ? new CommandResult(1, result.output(), "it ends before " + systemTime) : result;
+        result.exitCode() == 0
+            && Instant.parse(result.output().strip().split("  as of ", -1)[1])
+                .isBefore(Instant.parse(systemTime));
+    return isBehind
+        ? new CommandResult(1, result.output(), "it ends before " + systemTime)
+        : result;
   }
 
   /** Returns a system time after the write. */
   private String writeMember() {
     String id = "m" + answersByPath.size();
-    admin.enrollMembers(List.of(new Member(id, id, "1950", "female", null, List.of(new Identifier("lab", id)))));
+    admin.enrollMembers(
+        List.of(new Member(id, id, "1950", "female", null, List.of(new Identifier("lab", id)))));
     var facts = new Facts(id, Instant.now());
     new FeedClient(cluster.getTransport(), "lab", admin.getSourceToken("lab"))
-        .sendBatch(ObservationBatch.of(List.of(facts.createOrder(Facts.METFORMIN), facts.createEgfr(1, 24)), null));
+        .sendBatch(
+            ObservationBatch.of(
+                List.of(facts.createOrder(Facts.METFORMIN), facts.createEgfr(1, 24)), null));
     String asOf = admin.get("/v1/sources").required("asOf").asText();
     for (String view : List.of("facts", "recommendations")) {
-      answersByPath.computeIfAbsent("/v1/members/%s/%s?asOf=%s".formatted(id, view, asOf), admin::get);
+      answersByPath.computeIfAbsent(
+          "/v1/members/%s/%s?asOf=%s".formatted(id, view, asOf), admin::get);
     }
     return asOf;
   }
@@ -208,7 +239,9 @@ class ArchiveSweepTest {
       List<String> names =
           random.nextBoolean()
               ? plan.segmentNames()
-              : plan.checkpoint().getFilesList().stream().flatMap(file -> file.getPartNamesList().stream()).toList();
+              : plan.checkpoint().getFilesList().stream()
+                  .flatMap(file -> file.getPartNamesList().stream())
+                  .toList();
       return names.get(random.nextInt(names.size()));
     }
   }

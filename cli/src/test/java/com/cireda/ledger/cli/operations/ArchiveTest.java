@@ -1,14 +1,5 @@
 package com.cireda.ledger.cli.operations;
 
-import java.net.URI;
-import com.cireda.ledger.client.transport.TransportOptions;
-import com.cireda.ledger.client.transport.Transport;
-import com.cireda.ledger.server.replica.StoreDirectory;
-import java.nio.file.StandardOpenOption;
-import java.util.regex.Pattern;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.client.api.Json;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +11,7 @@ import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.client.api.Observation;
@@ -30,17 +22,24 @@ import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.RestorePlan;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -54,6 +53,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -156,18 +156,29 @@ class ArchiveTest {
       StoreDirectory.deleteRecursively(Files.move(archive, directory.resolve("lost")));
       Files.createDirectory(archive);
       String warnings = waitForWarning(original, "became empty");
-      Files.createFile(archive.resolve(Pattern.compile("new-archive-\\d+").matcher(warnings).results().findFirst().orElseThrow().group()));
+      Files.createFile(
+          archive.resolve(
+              Pattern.compile("new-archive-\\d+")
+                  .matcher(warnings)
+                  .results()
+                  .findFirst()
+                  .orElseThrow()
+                  .group()));
       waitUntilNoWarning(original);
       verifyArchive().requireSuccess();
     }
   }
 
   private static String waitForWarning(EmbeddedCluster cluster, String text) throws IOException {
-    return cluster.waitForStatus("n1", status -> status.required("warnings").toString().contains(text)).required("warnings").toString();
+    return cluster
+        .waitForStatus("n1", status -> status.required("warnings").toString().contains(text))
+        .required("warnings")
+        .toString();
   }
 
   private static void waitUntilNoWarning(EmbeddedCluster cluster) throws IOException {
-    cluster.waitForStatus("n1", status -> !status.required("warnings").toString().contains("archive"));
+    cluster.waitForStatus(
+        "n1", status -> !status.required("warnings").toString().contains("archive"));
   }
 
   /** The last node is the first choice both as the writer and as the source of a checkpoint. */
@@ -182,7 +193,9 @@ class ArchiveTest {
       writeHistory(original, admin);
       NodeConfig damaged = original.readConfig("n3");
       try (var transport =
-          new Transport(TransportOptions.of(List.of(URI.create(damaged.node().toUrl())), damaged.tls().caFile()))) {
+          new Transport(
+              TransportOptions.of(
+                  List.of(URI.create(damaged.node().toUrl())), damaged.tls().caFile()))) {
         new AdminClient(transport, damaged.adminToken()).post("/v1/admin/compact", new byte[0]);
       }
       for (int partition = 0; partition < damaged.partitionCount(); partition++) {
@@ -191,7 +204,9 @@ class ArchiveTest {
 
       admin.advanceClock(Duration.ofHours(7));
 
-      POLLING.waitUntil("the archive has another checkpoint", () -> readPlan().checkpoint().getSystemTime() > firstTime);
+      POLLING.waitUntil(
+          "the archive has another checkpoint",
+          () -> readPlan().checkpoint().getSystemTime() > firstTime);
       assertThat(verifyArchive().requireSuccess().errorOutput()).isEmpty();
     }
     moveHistoryIdToItsFile(directory.resolve("original"));
@@ -214,7 +229,9 @@ class ArchiveTest {
   private static void moveHistoryIdToItsFile(Path clusterDirectory) throws IOException {
     Path file = clusterDirectory.resolve("definition.json");
     ObjectNode definition = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
-    Files.writeString(clusterDirectory.resolve("history-id"), definition.withObjectProperty("overrides").remove("historyId").asText());
+    Files.writeString(
+        clusterDirectory.resolve("history-id"),
+        definition.withObjectProperty("overrides").remove("historyId").asText());
     Files.writeString(file, definition.toString());
   }
 

@@ -1,6 +1,5 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.server.metrics.CertificateExpiry;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.testing.TestCertificate;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -48,7 +48,10 @@ class DeploymentTest {
       Files.write(nodeDirectory.resolve("https-cert.pem"), Files.readAllBytes(second.certFile()));
       Thread.sleep(Duration.ofSeconds(3)); // The node reads the certificate without its key.
       registerAdmin(config, first);
-      assertThat(new CertificateExpiry(config.tls()).listWarnings()).singleElement().asString().contains("https-cert.pem");
+      assertThat(new CertificateExpiry(config.tls()).listWarnings())
+          .singleElement()
+          .asString()
+          .contains("https-cert.pem");
       Files.write(nodeDirectory.resolve("https-key.pem"), Files.readAllBytes(second.keyFile()));
       Path tokenFile = Files.writeString(directory.resolve("token"), registerAdmin(config, second));
 

@@ -1,10 +1,10 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.core.model.ArchiveProgress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.core.model.AbridgedEvent;
 import com.cireda.ledger.core.model.ActionSummary;
+import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;

@@ -1,15 +1,15 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.testing.KnownIssue;
-import com.cireda.ledger.client.ClusterFile;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,9 +66,13 @@ class RemoteNodesTest {
       assertThat(cluster.readConfig("n1").initialNodes())
           .map(NodeAddress::id)
           .containsExactly("n1", "n3", "n4");
-      assertThat(ClusterFile.read(cluster.getDirectory()).nodes()).map(ClusterFile.Node::id).containsExactly("n1", "n3", "n4");
+      assertThat(ClusterFile.read(cluster.getDirectory()).nodes())
+          .map(ClusterFile.Node::id)
+          .containsExactly("n1", "n3", "n4");
       runCommand(cluster.createCommand(4, "configure")).requireSuccess();
-      assertThat(ClusterFile.read(cluster.getDirectory()).nodes()).map(ClusterFile.Node::id).containsExactly("n1", "n3", "n4");
+      assertThat(ClusterFile.read(cluster.getDirectory()).nodes())
+          .map(ClusterFile.Node::id)
+          .containsExactly("n1", "n3", "n4");
       assertThat(
               cluster.fetchReply(cluster.readConfig("n1"), "/v1/audit?actor=user:ann").toString())
           .contains("n4", "n2");

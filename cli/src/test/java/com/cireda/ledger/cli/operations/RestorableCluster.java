@@ -29,7 +29,11 @@ public final class RestorableCluster implements AutoCloseable {
 
   public RestorableCluster(Path directory, Object... options) throws IOException {
     this.directory = directory;
-    startCluster(ObjectArrays.concat(new Object[] {"configure", "--partitions=2", "--memory-budget-mib=64"}, options, Object.class));
+    startCluster(
+        ObjectArrays.concat(
+            new Object[] {"configure", "--partitions=2", "--memory-budget-mib=64"},
+            options,
+            Object.class));
   }
 
   public AdminClient getAdmin() {

@@ -1,32 +1,33 @@
 package com.cireda.ledger.cli.operations;
 
-import java.nio.file.attribute.PosixFilePermission;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import com.cireda.ledger.server.replica.StoreDirectory;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Order;
+import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.config.NodeConfig;
-import java.util.Map;
-import java.util.List;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.cireda.ledger.client.api.Json;
-import java.time.Instant;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import com.cireda.ledger.client.AdminClient;
-import com.cireda.ledger.client.api.Source;
-import com.cireda.ledger.server.archive.AccessJournals;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a restore takes from the old cluster's backups, settings and disks. */
 @Order(SharedCluster.BEFORE_START)
@@ -40,17 +41,39 @@ class RestoreSetupTest {
       String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
       String replacedToken = cluster.getAdmin().registerDevice("tablet", "first");
       String backup = cluster.createBackup();
-      String payload = syncDevice(cluster, "tablet", replacedToken, Map.of()).requiredAt("/packages/0/payload").asText();
-      Map<String, Object> held = Map.of("held", List.of(Map.of("memberId", "first", "packageId", Json.MAPPER.readTree(payload).required("packageId"))));
+      String payload =
+          syncDevice(cluster, "tablet", replacedToken, Map.of())
+              .requiredAt("/packages/0/payload")
+              .asText();
+      Map<String, Object> held =
+          Map.of(
+              "held",
+              List.of(
+                  Map.of(
+                      "memberId",
+                      "first",
+                      "packageId",
+                      Json.MAPPER.readTree(payload).required("packageId"))));
       String currentToken = cluster.getAdmin().registerDevice("tablet", "second");
       cluster.sendRequest("PUT", "/v1/clinicians/first/access-limit", Map.of("maxCount", 3));
       revokeDevice(cluster, "stolen", backup);
 
       cluster.restoreBackup(backup, "--keep-tokens");
 
-      assertThatThrownBy(() -> syncDevice(cluster, "stolen", revokedToken, Map.of())).hasMessageContaining("401");
-      assertThat(syncDevice(cluster, "tablet", currentToken, held).required("recalls").findValuesAsText("reason")).containsExactly("deviceReassigned");
-      assertThat(cluster.getAdmin().get("/v1/clinicians/first/access-limit").required("maxCount").asInt()).isEqualTo(3);
+      assertThatThrownBy(() -> syncDevice(cluster, "stolen", revokedToken, Map.of()))
+          .hasMessageContaining("401");
+      assertThat(
+              syncDevice(cluster, "tablet", currentToken, held)
+                  .required("recalls")
+                  .findValuesAsText("reason"))
+          .containsExactly("deviceReassigned");
+      assertThat(
+              cluster
+                  .getAdmin()
+                  .get("/v1/clinicians/first/access-limit")
+                  .required("maxCount")
+                  .asInt())
+          .isEqualTo(3);
     }
   }
 
@@ -62,9 +85,12 @@ class RestoreSetupTest {
       String backup = cluster.createBackup();
       revokeDevice(cluster, "stolen", backup);
 
-      cluster.restoreBackup(Files.move(Path.of(backup), directory.resolve("copy")).toString(), "--keep-tokens");
+      cluster.restoreBackup(
+          Files.move(Path.of(backup), directory.resolve("copy")).toString(), "--keep-tokens");
 
-      assertThat(catchThrowable(() -> syncDevice(cluster, "stolen", revokedToken, Map.of()))).as("the refusal of the revoked token").isNotNull();
+      assertThat(catchThrowable(() -> syncDevice(cluster, "stolen", revokedToken, Map.of())))
+          .as("the refusal of the revoked token")
+          .isNotNull();
     }
   }
 
@@ -72,14 +98,21 @@ class RestoreSetupTest {
   @KnownIssue(value = "RC11", failure = "a backup without backupDir")
   void aBackupIsNotInTheDirectoryThatItProtects() throws IOException {
     try (var cluster = new RestorableCluster(directory)) {
-      assertThat(cluster.createBackup()).as("a backup without backupDir").doesNotStartWith(cluster.getDirectory().resolve("n1").toString());
+      assertThat(cluster.createBackup())
+          .as("a backup without backupDir")
+          .doesNotStartWith(cluster.getDirectory().resolve("n1").toString());
     }
   }
 
   /** Returns once the file beside {@code backup} has the revocation. */
   private static void revokeDevice(RestorableCluster cluster, String deviceId, String backup) {
-    JsonNode reply = cluster.getAdmin().post("/v1/credentials/revocations", Map.of("kind", "device", "id", deviceId));
-    long revokedAt = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(reply.required("systemTime").asText()));
+    JsonNode reply =
+        cluster
+            .getAdmin()
+            .post("/v1/credentials/revocations", Map.of("kind", "device", "id", deviceId));
+    long revokedAt =
+        ChronoUnit.MICROS.between(
+            Instant.EPOCH, Instant.parse(reply.required("systemTime").asText()));
     EmbeddedCluster.POLLING.waitUntil(
         "the revocation is beside the backup",
         () -> {
@@ -93,15 +126,21 @@ class RestoreSetupTest {
         });
   }
 
-  private static JsonNode syncDevice(RestorableCluster cluster, String deviceId, String token, Object body) {
-    return cluster.getTransport().execute(Request.of("POST", "/v1/devices/" + deviceId + "/sync", token, body)).parseBody(JsonNode.class);
+  private static JsonNode syncDevice(
+      RestorableCluster cluster, String deviceId, String token, Object body) {
+    return cluster
+        .getTransport()
+        .execute(Request.of("POST", "/v1/devices/" + deviceId + "/sync", token, body))
+        .parseBody(JsonNode.class);
   }
 
   @Test
   void aWriteProtectedBackupIsRestoredBesideTheOldLogAndVoterRecord() throws IOException {
     Path logDirectory = Files.createDirectory(directory.resolve("logs"));
     Path voterRecord = directory.resolve("voters");
-    try (var cluster = new RestorableCluster(directory, "--set=logDir=" + logDirectory, "--set=voterRecordFile=" + voterRecord)) {
+    try (var cluster =
+        new RestorableCluster(
+            directory, "--set=logDir=" + logDirectory, "--set=voterRecordFile=" + voterRecord)) {
       cluster.createCaseload("member");
       String backup = cluster.createBackup();
       for (Path file : StoreDirectory.listFiles(Path.of(backup, "catalog"))) {
@@ -113,7 +152,25 @@ class RestoreSetupTest {
       NodeConfig restored = NodeConfig.read(cluster.getDirectory().resolve("n1/node.json"));
       assertThat(cluster.getAdmin().find("/v1/members/member")).isPresent();
       assertThat(restored.voterRecordFile()).isNotEqualTo(voterRecord);
-      assertThat(Files.getPosixFilePermissions(restored.dataDir().resolve("stores/catalog/LOCK"))).contains(PosixFilePermission.OWNER_WRITE);
+      assertThat(Files.getPosixFilePermissions(restored.dataDir().resolve("stores/catalog/LOCK")))
+          .contains(PosixFilePermission.OWNER_WRITE);
+    }
+  }
+
+  @Test
+  void aStartDeletesTheFilesOfAKilledBackup() throws IOException {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      NodeConfig config = cluster.readConfig("n1");
+      Files.createDirectories(
+          config
+              .backupDir()
+              .resolve(".incomplete-n1-" + config.resolveHistoryId())
+              .resolve("catalog"));
+
+      cluster.startNodes("n1");
+
+      assertThat(config.backupDir()).isEmptyDirectory();
     }
   }
 
@@ -132,13 +189,19 @@ class RestoreSetupTest {
       Files.deleteIfExists(lock);
       Files.createDirectory(lock);
       restored.startNodes("n1");
-      JsonNode serving = restored.waitForStatus("n1", status -> status.at("/nodes/0/servingReplicaCount").asInt() > 0);
+      JsonNode serving =
+          restored.waitForStatus(
+              "n1", status -> status.at("/nodes/0/servingReplicaCount").asInt() > 0);
       Instant repairTime = Instant.parse(serving.required("systemTime").asText()).plusSeconds(2);
-      restored.waitForStatus("n1", status -> Instant.parse(status.required("systemTime").asText()).isAfter(repairTime));
+      restored.waitForStatus(
+          "n1",
+          status -> Instant.parse(status.required("systemTime").asText()).isAfter(repairTime));
       Files.delete(config.dataDir().resolve("stores/partition-0/LOCK"));
       restored.waitUntilHealthy();
 
-      assertThatCode(() -> new AdminClient(restored.getTransport(), config.adminToken()).get("/v1/sources?asOf=" + repairTime))
+      assertThatCode(() ->
+              new AdminClient(restored.getTransport(), config.adminToken())
+                  .get("/v1/sources?asOf=" + repairTime))
           .doesNotThrowAnyException();
     }
   }

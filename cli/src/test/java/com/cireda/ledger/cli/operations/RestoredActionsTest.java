@@ -1,12 +1,12 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.testing.KnownIssue;
-import com.cireda.ledger.client.transport.ApiException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.transport.ApiException;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -106,7 +106,9 @@ class RestoredActionsTest {
     cluster.restoreBackup();
     syncDevice("a", Map.of("actions", List.of(Map.of("sequence", 1))));
 
-    assertThat(catchThrowable(() -> syncDevice("a", Map.of("actions", List.of(createAcceptance(2, shown))))))
+    assertThat(
+            catchThrowable(
+                () -> syncDevice("a", Map.of("actions", List.of(createAcceptance(2, shown))))))
         .as("the reply to the installation that lost action 1")
         .isInstanceOf(ApiException.class);
   }

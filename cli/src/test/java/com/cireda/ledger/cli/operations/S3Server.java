@@ -1,10 +1,5 @@
 package com.cireda.ledger.cli.operations;
 
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.sync.RequestBody;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
@@ -17,8 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -96,7 +94,9 @@ final class S3Server implements AutoCloseable {
 
   byte[] readObject(String name) {
     try (S3Client client = createClient()) {
-      return client.getObjectAsBytes(request -> request.bucket("backups").key("ledger/" + name)).asByteArray();
+      return client
+          .getObjectAsBytes(request -> request.bucket("backups").key("ledger/" + name))
+          .asByteArray();
     }
   }
 
@@ -106,7 +106,9 @@ final class S3Server implements AutoCloseable {
       if (content == null) {
         client.deleteObject(request -> request.bucket("backups").key("ledger/" + name));
       } else {
-        client.putObject(request -> request.bucket("backups").key("ledger/" + name), RequestBody.fromBytes(content));
+        client.putObject(
+            request -> request.bucket("backups").key("ledger/" + name),
+            RequestBody.fromBytes(content));
       }
     }
   }

@@ -1,13 +1,12 @@
 package com.cireda.ledger.cli.operations;
 
-import org.junit.jupiter.api.Test;
-import com.cireda.ledger.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.cli.operations.Fixture.Part;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.catalog;
 
-import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.Member;
@@ -107,7 +107,8 @@ public final class Catalog {
     appliedRequests.applyChange(change, systemTime, writer);
     splitLeases.applyChange(change, systemTime);
     if (change.hasArchiveProgress()) {
-      writer.put(Table.ARCHIVE_PROGRESS, ARCHIVE_PROGRESS_KEY, change.getArchiveProgress().toByteArray());
+      writer.put(
+          Table.ARCHIVE_PROGRESS, ARCHIVE_PROGRESS_KEY, change.getArchiveProgress().toByteArray());
     }
     UnclassifiedCodeHistory.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
@@ -172,7 +173,9 @@ public final class Catalog {
   /** Returns the latest value, which has no history. */
   public ArchiveProgress readArchiveProgress() {
     byte[] stored = reader.get(Table.ARCHIVE_PROGRESS, ARCHIVE_PROGRESS_KEY);
-    return stored == null ? ArchiveProgress.getDefaultInstance() : Messages.parse(ArchiveProgress.parser(), stored);
+    return stored == null
+        ? ArchiveProgress.getDefaultInstance()
+        : Messages.parse(ArchiveProgress.parser(), stored);
   }
 
   public LostIntervals getLostIntervals() {

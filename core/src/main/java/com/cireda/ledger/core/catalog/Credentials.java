@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.catalog;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.cireda.ledger.core.catalog.VersionedTable.Versions;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Credential;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,9 @@ public final class Credentials {
 
   /** Returns a change for each clinician whose access limit a catalog's {@code store} has. */
   public static List<CatalogChange> readAccessLimits(KeyValueReader store) {
-    return store.scan(Table.CLINICIAN_ACCESSES, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false).stream()
+    return store
+        .scan(Table.CLINICIAN_ACCESSES, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)
+        .stream()
         .map(row -> Messages.parse(RecentAccesses.parser(), row.value()))
         .filter(accesses -> accesses.getMaxCount() != 0)
         .map(accesses -> CatalogChange.newBuilder().setRecentAccesses(accesses).build())
@@ -171,7 +173,9 @@ public final class Credentials {
   }
 
   void invalidateCache(CatalogChange change) {
-    if (change.hasCredential() || change.hasSigningKeys() || change.getRecentAccesses().getMaxCount() != 0) {
+    if (change.hasCredential()
+        || change.hasSigningKeys()
+        || change.getRecentAccesses().getMaxCount() != 0) {
       changeCount.incrementAndGet();
     }
     if (change.hasCredential()) {

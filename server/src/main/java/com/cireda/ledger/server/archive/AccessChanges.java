@@ -1,10 +1,9 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.stream.Stream;
-import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.catalog.Credentials;
-import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.AccessChangeLink;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The changes of credentials, signing keys and access limits, which a restore must not undo. The
@@ -34,22 +34,29 @@ final class AccessChanges {
   }
 
   /**
-   * Returns those after {@code systemTime} that a {@code catalog} has. Access limits have no history,
-   * so all are dated to {@code catalogTime}.
+   * Returns those after {@code systemTime} that a {@code catalog} has. Access limits have no
+   * history, so all are dated to {@code catalogTime}.
    */
-  static List<AccessChange> readStoredChanges(KeyValueReader catalog, long systemTime, long catalogTime) {
+  static List<AccessChange> readStoredChanges(
+      KeyValueReader catalog, long systemTime, long catalogTime) {
     return Stream.concat(
             encodeChanges(Credentials.readChangesAfter(catalog, systemTime)).stream(),
-            Credentials.readAccessLimits(catalog).stream().map(change -> encodeChange(catalogTime, change)))
+            Credentials.readAccessLimits(catalog).stream()
+                .map(change -> encodeChange(catalogTime, change)))
         .toList();
   }
 
   static List<AccessChange> encodeChanges(SortedMap<Long, CatalogChange> changesByTime) {
-    return changesByTime.entrySet().stream().map(change -> encodeChange(change.getKey(), change.getValue())).toList();
+    return changesByTime.entrySet().stream()
+        .map(change -> encodeChange(change.getKey(), change.getValue()))
+        .toList();
   }
 
   private static AccessChange encodeChange(long systemTime, CatalogChange change) {
-    return AccessChange.newBuilder().setSystemTime(systemTime).setChange(change.toByteString()).build();
+    return AccessChange.newBuilder()
+        .setSystemTime(systemTime)
+        .setChange(change.toByteString())
+        .build();
   }
 
   /** Returns those of {@code entries} by system time. */

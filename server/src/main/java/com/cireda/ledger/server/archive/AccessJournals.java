@@ -1,28 +1,27 @@
 package com.cireda.ledger.server.archive;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.file.StandardCopyOption;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.Path;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import com.cireda.ledger.server.config.NodeConfig;
-import com.google.common.collect.Iterables;
-import java.io.InputStream;
-import java.io.IOException;
-import com.cireda.ledger.log.HistoryId;
-import java.nio.file.Files;
-import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.core.catalog.Credentials;
-import java.util.Comparator;
-import com.cireda.ledger.server.replica.CatalogReplica;
-import java.io.ByteArrayOutputStream;
-import com.cireda.ledger.server.backup.BackupManifest;
-import java.util.ArrayList;
-import com.cireda.ledger.server.archive.wire.AccessChange;
+import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.archive.wire.AccessJournal;
+import com.cireda.ledger.server.backup.BackupManifest;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.CatalogReplica;
+import com.google.common.collect.Iterables;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the access changes in a file beside this node's backups, so that a restore with the old
@@ -46,10 +45,12 @@ public final class AccessJournals {
   }
 
   /** Starts the file if {@code hasNewBackup}, and rewrites it after a change. */
-  public void updateFile(CatalogReplica replica, boolean hasNewBackup) throws IOException, InterruptedException {
+  public void updateFile(CatalogReplica replica, boolean hasNewBackup)
+      throws IOException, InterruptedException {
     Credentials credentials = replica.getCatalog().getCredentials();
     long changeCount = credentials.getChangeCount();
-    if ((credentials.equals(savedCredentials) && changeCount == savedChangeCount) || !(hasNewBackup || Files.exists(file))) {
+    if ((credentials.equals(savedCredentials) && changeCount == savedChangeCount)
+        || !(hasNewBackup || Files.exists(file))) {
       return;
     }
     long startNanos = System.nanoTime();
@@ -68,7 +69,8 @@ public final class AccessJournals {
     // The file is created for its owner only, because backupDir may be readable by others.
     Path temporary = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
     try {
-      Files.write(temporary, compressed.toByteArray(), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+      Files.write(
+          temporary, compressed.toByteArray(), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporary);
@@ -99,7 +101,9 @@ public final class AccessJournals {
             journal.toBuilder()
                 .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
                 .clearChanges()
-                .addAllChanges(Iterables.filter(journal.getChangesList(), change -> change.getSystemTime() > backupTime))
+                .addAllChanges(
+                    Iterables.filter(
+                        journal.getChangesList(), change -> change.getSystemTime() > backupTime))
                 .build());
   }
 
@@ -107,7 +111,9 @@ public final class AccessJournals {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
       return AccessJournal.parseFrom(input);
     } catch (IOException e) {
-      throw new IOException(file + " cannot be read, so --keep-tokens may revive revoked tokens: " + e.getMessage(), e);
+      throw new IOException(
+          file + " cannot be read, so --keep-tokens may revive revoked tokens: " + e.getMessage(),
+          e);
     }
   }
 }

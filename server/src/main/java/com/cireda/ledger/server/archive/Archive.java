@@ -1,11 +1,10 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.List;
-import com.google.common.collect.Iterables;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.github.luben.zstd.Zstd;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.crypto.tink.StreamingAead;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +14,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -62,13 +62,21 @@ public final class Archive implements AutoCloseable {
   private static String formatSegmentPrefix(long lastSystemTime) {
     String time = Strings.padStart(Long.toString(lastSystemTime), 19, '0');
     return String.join(
-        "/", LOG_DIRECTORY, formatGeneration(Generations.computeNumber(lastSystemTime)), TIME_PREFIX + time.substring(0, 9), time);
+        "/",
+        LOG_DIRECTORY,
+        formatGeneration(Generations.computeNumber(lastSystemTime)),
+        TIME_PREFIX + time.substring(0, 9),
+        time);
   }
 
   /** Spreads {@code fileId}, a hash or a random text, over subdirectories. */
   static String formatPartName(int generation, String fileId, long offset) {
     return String.join(
-        "/", FILE_DIRECTORY, formatGeneration(generation), fileId.substring(0, 2), fileId + '-' + offset);
+        "/",
+        FILE_DIRECTORY,
+        formatGeneration(generation),
+        fileId.substring(0, 2),
+        fileId + '-' + offset);
   }
 
   private static String formatGeneration(int generation) {
@@ -116,7 +124,8 @@ public final class Archive implements AutoCloseable {
     ArchiveSegment newest = findLaterSegment(0).orElse(null);
     return newest != null
             && (newest.getPreviousName().isEmpty()
-                || hasObjectsOf(newest.getHead().toBuilder().setSegmentName(newest.getPreviousName()).build()))
+                || hasObjectsOf(
+                    newest.getHead().toBuilder().setSegmentName(newest.getPreviousName()).build()))
         ? Optional.of(newest.getHead())
         : Optional.empty();
   }
@@ -124,12 +133,14 @@ public final class Archive implements AutoCloseable {
   /** Whether the store has the newest segment of {@code head}, or that of its latest checkpoint. */
   boolean hasObjectsOf(ArchiveHead head) throws IOException {
     return hasObject(head.getSegmentName())
-        || (head.getCheckpointsCount() > 0 && hasObject(head.getCheckpointsList().getLast().getSegmentName()));
+        || (head.getCheckpointsCount() > 0
+            && hasObject(head.getCheckpointsList().getLast().getSegmentName()));
   }
 
   /** Returns the newest intact segment that ends after {@code systemTime}. */
   private Optional<ArchiveSegment> findLaterSegment(long systemTime) throws IOException {
-    for (String name : Iterables.limit(listSegmentsAfter(systemTime).reversed(), MAX_HEAD_CANDIDATE_COUNT)) {
+    for (String name :
+        Iterables.limit(listSegmentsAfter(systemTime).reversed(), MAX_HEAD_CANDIDATE_COUNT)) {
       try {
         ArchiveSegment segment = readSegment(name);
         var _ = checkFormat(segment.getHead());
@@ -144,7 +155,9 @@ public final class Archive implements AutoCloseable {
   /** Lists oldest first those that end after {@code systemTime}, except release 0.4.0's. */
   List<String> listSegmentsAfter(long systemTime) throws IOException {
     return objects.listAfter(LOG_DIRECTORY, formatSegmentPrefix(systemTime + 1)).stream()
-        .filter(name -> name.startsWith(LOG_DIRECTORY + '/' + GENERATION_PREFIX) && name.contains('/' + TIME_PREFIX))
+        .filter(name ->
+            name.startsWith(LOG_DIRECTORY + '/' + GENERATION_PREFIX)
+                && name.contains('/' + TIME_PREFIX))
         .toList();
   }
 
@@ -221,7 +234,8 @@ public final class Archive implements AutoCloseable {
             new ByteArrayInputStream(encrypted), name.getBytes(StandardCharsets.UTF_8))) {
       return input.readAllBytes();
     } catch (GeneralSecurityException | IOException e) {
-      throw new DamagedObjectException(name, "is altered, or was written with another name or key", e);
+      throw new DamagedObjectException(
+          name, "is altered, or was written with another name or key", e);
     }
   }
 }

@@ -1,9 +1,10 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import java.io.IOException;
 import java.time.Duration;
-import com.cireda.ledger.server.archive.wire.ArchiveSegment;
-import com.cireda.ledger.server.archive.wire.ArchiveHead;
+
 /** Reads the objects that a restore to the archive's end needs, at a limited rate. */
 final class ArchiveAudit {
   private static final long BYTES_PER_SECOND = 1 << 20;
@@ -12,14 +13,17 @@ final class ArchiveAudit {
   private ArchiveAudit() {}
 
   /** Throws a {@link DamagedObjectException} for the first damaged one. */
-  static void auditObjects(Archive archive, ArchiveHead head) throws IOException, InterruptedException {
+  static void auditObjects(Archive archive, ArchiveHead head)
+      throws IOException, InterruptedException {
     ArchiveHead.Checkpoint latest = head.getCheckpointsList().getLast();
     for (String name = head.getSegmentName(); !name.isEmpty(); ) {
       ArchiveSegment segment = archive.readSegment(name);
       pauseAfter(segment.getSerializedSize());
-      name = segment.getEntries(0).getIndex() <= latest.getMinIndex() ? "" : segment.getPreviousName();
+      name =
+          segment.getEntries(0).getIndex() <= latest.getMinIndex() ? "" : segment.getPreviousName();
     }
-    for (String partName : RestorePlan.listPartNames(archive.readSegment(latest.getSegmentName()).getCheckpoint())) {
+    for (String partName :
+        RestorePlan.listPartNames(archive.readSegment(latest.getSegmentName()).getCheckpoint())) {
       pauseAfter(archive.readObject(partName).length);
     }
   }

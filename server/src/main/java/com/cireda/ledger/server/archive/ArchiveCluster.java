@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.Optional;
 import com.cireda.ledger.core.model.ArchiveProgress;
+import java.util.Optional;
 
 /** What the archive's tasks need from their cluster. Thread-safe. */
 public interface ArchiveCluster {

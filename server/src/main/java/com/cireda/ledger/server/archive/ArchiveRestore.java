@@ -1,32 +1,33 @@
 package com.cireda.ledger.server.archive;
 
-import java.io.UncheckedIOException;
-import com.cireda.ledger.server.topology.Topology;
-import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.store.Store;
-import com.cireda.ledger.store.StorageEngine;
-import com.cireda.ledger.server.replica.Replica;
-import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.core.Position;
-import java.nio.file.Path;
-import java.util.Map;
-import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.log.LogState;
-import java.util.List;
-import java.io.IOException;
-import java.util.HashMap;
-import java.nio.file.Files;
-import com.cireda.ledger.server.replica.DataDirectory;
-import java.util.Comparator;
-import com.cireda.ledger.server.replica.BackupReplay;
-import com.cireda.ledger.server.backup.BackupManifest;
-import com.cireda.ledger.server.backup.BackupFiles;
-import java.util.ArrayList;
-import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.AccessChange;
-import com.cireda.ledger.server.archive.wire.AccessJournal;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.backup.BackupFiles;
+import com.cireda.ledger.server.backup.BackupManifest;
+import com.cireda.ledger.server.cluster.LogWriter;
+import com.cireda.ledger.server.replica.BackupReplay;
+import com.cireda.ledger.server.replica.DataDirectory;
+import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Replays a part of an archive, or later access changes, into a backup, without a running cluster. */
+/**
+ * Replays a part of an archive, or later access changes, into a backup, without a running cluster.
+ */
 public final class ArchiveRestore {
   private static final long MEMORY_BUDGET_BYTES = 1L << 30;
 
@@ -39,23 +40,37 @@ public final class ArchiveRestore {
   public static List<String> writeBackup(
       Archive archive, RestorePlan latestPlan, boolean keepsTokens, Path directory)
       throws IOException, InterruptedException {
-    try (StorageEngine engine = openEngine(latestPlan.checkpoint().getPartitionCount(), directory)) {
-      RestorePlan.Download download = latestPlan.downloadFiles(archive, directory, /* keepsTables= */ true);
+    try (StorageEngine engine =
+        openEngine(latestPlan.checkpoint().getPartitionCount(), directory)) {
+      RestorePlan.Download download =
+          latestPlan.downloadFiles(archive, directory, /* keepsTables= */ true);
       RestorePlan plan = download.plan();
       ArchiveCheckpoint checkpoint = plan.checkpoint();
       var state =
-          new LogState(checkpoint.getIndex(), checkpoint.getSystemTime(), checkpoint.getClockOffsetMicros(), checkpoint.getRegistersMap());
+          new LogState(
+              checkpoint.getIndex(),
+              checkpoint.getSystemTime(),
+              checkpoint.getClockOffsetMicros(),
+              checkpoint.getRegistersMap());
       var tail =
           new ArchiveTail(
               new Position(0, 0),
               state,
               plan.segmentNames().stream()
-                  .<ArchiveTail.SegmentReader>map(name -> () -> archive.readSegment(name).getEntriesList())
+                  .<ArchiveTail.SegmentReader>map(
+                      name -> () -> archive.readSegment(name).getEntriesList())
                   .toList(),
               plan.systemTime(),
               keepsTokens ? listAccessChanges(archive, plan, engine, directory) : List.of());
       replayTail(
-          new BackupManifest(checkpoint.getClusterId(), plan.historyId(), checkpoint.getPartitionCount(), state, plan.systemTime(), Map.of(), null),
+          new BackupManifest(
+              checkpoint.getClusterId(),
+              plan.historyId(),
+              checkpoint.getPartitionCount(),
+              state,
+              plan.systemTime(),
+              Map.of(),
+              null),
           tail,
           plan.latestTopology(),
           engine,
@@ -64,7 +79,9 @@ public final class ArchiveRestore {
     }
   }
 
-  /** Fills the empty {@code directory} with a copy of {@code backup} that also has {@code changes}. */
+  /**
+   * Fills the empty {@code directory} with a copy of {@code backup} that also has {@code changes}.
+   */
   public static void appendChanges(Path backup, List<AccessChange> changes, Path directory)
       throws IOException, InterruptedException {
     BackupManifest manifest = BackupFiles.verifyBackup(backup);
@@ -75,7 +92,14 @@ public final class ArchiveRestore {
     var end = new Position(state.index(), state.systemTimeMicros());
     try (StorageEngine engine = openEngine(manifest.partitionCount(), directory)) {
       replayTail(
-          new BackupManifest(manifest.clusterId(), manifest.historyId(), manifest.partitionCount(), state, end.systemTime(), Map.of(), null),
+          new BackupManifest(
+              manifest.clusterId(),
+              manifest.historyId(),
+              manifest.partitionCount(),
+              state,
+              end.systemTime(),
+              Map.of(),
+              null),
           new ArchiveTail(end, state, List.of(), end.systemTime(), changes),
           Topology.NONE,
           engine,
@@ -85,24 +109,44 @@ public final class ArchiveRestore {
 
   private static StorageEngine openEngine(int partitionCount, Path directory) throws IOException {
     return new StorageEngine(
-        MEMORY_BUDGET_BYTES, partitionCount, PreemptibleThreads::lowerPriority, directory.resolve(DataDirectory.LIBRARY_DIRECTORY));
+        MEMORY_BUDGET_BYTES,
+        partitionCount,
+        PreemptibleThreads::lowerPriority,
+        directory.resolve(DataDirectory.LIBRARY_DIRECTORY));
   }
 
   /** Writes {@code start} as the manifest, with the log's state at the end of {@code tail}. */
   private static void replayTail(
-      BackupManifest start, ArchiveTail tail, Topology latestTopology, StorageEngine engine, Path directory)
+      BackupManifest start,
+      ArchiveTail tail,
+      Topology latestTopology,
+      StorageEngine engine,
+      Path directory)
       throws IOException, InterruptedException {
     Topology topology;
     try {
-      topology = BackupReplay.replayOffline(tail, latestTopology, new StoreDirectory(directory, engine), start.partitionCount());
+      topology =
+          BackupReplay.replayOffline(
+              tail, latestTopology, new StoreDirectory(directory, engine), start.partitionCount());
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
     var registers = new HashMap<>(tail.getRegisters());
     registers.put(LogWriter.TOPOLOGY_REGISTER, topology.version());
     var state =
-        new LogState(tail.getPosition().index(), tail.getPosition().systemTime(), start.logState().clockOffsetMicros(), registers);
-    new BackupManifest(start.clusterId(), start.historyId(), start.partitionCount(), state, start.lostAfter(), Map.of(), null)
+        new LogState(
+            tail.getPosition().index(),
+            tail.getPosition().systemTime(),
+            start.logState().clockOffsetMicros(),
+            registers);
+    new BackupManifest(
+            start.clusterId(),
+            start.historyId(),
+            start.partitionCount(),
+            state,
+            start.lostAfter(),
+            Map.of(),
+            null)
         .write(directory);
   }
 
@@ -116,15 +160,22 @@ public final class ArchiveRestore {
       var _ =
           CheckpointDownload.downloadFiles(
               archive,
-              later.getFilesList().stream().filter(file -> file.getStoreId() == Replica.CATALOG_ID).toList(),
+              later.getFilesList().stream()
+                  .filter(file -> file.getStoreId() == Replica.CATALOG_ID)
+                  .toList(),
               laterDirectory,
               /* keepsTables= */ true);
-      try (Store catalog = new StoreDirectory(laterDirectory, engine).openStore(Replica.CATALOG_ID)) {
+      try (Store catalog =
+          new StoreDirectory(laterDirectory, engine).openStore(Replica.CATALOG_ID)) {
         changes.addAll(
-            AccessChanges.readStoredChanges(catalog, plan.systemTime(), catalog.getState().position().systemTime()));
+            AccessChanges.readStoredChanges(
+                catalog, plan.systemTime(), catalog.getState().position().systemTime()));
       }
       StoreDirectory.deleteRecursively(laterDirectory);
     }
-    return changes.stream().distinct().sorted(Comparator.comparingLong(AccessChange::getSystemTime)).toList();
+    return changes.stream()
+        .distinct()
+        .sorted(Comparator.comparingLong(AccessChange::getSystemTime))
+        .toList();
   }
 }

@@ -1,10 +1,5 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.server.replica.StoreDirectory;
-import java.util.Set;
-import java.util.Optional;
-import com.google.common.collect.Comparators;
-import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -12,16 +7,20 @@ import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.cluster.RemoteCheckpoints;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +84,11 @@ public final class ArchiveService implements AutoCloseable {
     this.config = config;
     this.log = log;
     this.cluster = cluster;
-    probe = new StoreProbe(archive, config.resolveHistoryId().getOriginal().value(), Objects.requireNonNull(config.archiveUrl()));
+    probe =
+        new StoreProbe(
+            archive,
+            config.resolveHistoryId().getOriginal().value(),
+            Objects.requireNonNull(config.archiveUrl()));
     writer =
         new SegmentWriter(
             archive,
@@ -137,7 +140,9 @@ public final class ArchiveService implements AutoCloseable {
       LogArchiver current = archiver;
       if (current == null) {
         StoreProbe.Result found = requireArchive(progress);
-        current = new LogArchiver(writer, found.head(), log, config.partitionCount(), cluster::awaitsPredecessor);
+        current =
+            new LogArchiver(
+                writer, found.head(), log, config.partitionCount(), cluster::awaitsPredecessor);
         restorableTime = found.state() == ArchiveState.CURRENT ? progress.getRestorableTime() : 0;
         adoptHead(found.head());
         archiver = current;
@@ -155,7 +160,8 @@ public final class ArchiveService implements AutoCloseable {
   /** The last periodic probe may precede the loss of the store. */
   private StoreProbe.Result requireArchive(ArchiveProgress progress) throws IOException {
     StoreProbe.Result found = probe.probeStore(progress);
-    if (found.state() == ArchiveState.LOST || (found.state() == ArchiveState.NEW && state == ArchiveState.CURRENT)) {
+    if (found.state() == ArchiveState.LOST
+        || (found.state() == ArchiveState.NEW && state == ArchiveState.CURRENT)) {
       throw new IOException("its head was removed");
     }
     return found;
@@ -209,11 +215,14 @@ public final class ArchiveService implements AutoCloseable {
     try {
       ArchiveAudit.auditObjects(archive, audited);
       failuresByTask.keySet().removeAll(Set.of(AUDIT_TASK, DAMAGE_KEY));
-      Duration rest = Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(AUDIT_REST_FACTOR);
+      Duration rest =
+          Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(AUDIT_REST_FACTOR);
       Thread.sleep(Comparators.min(Comparators.max(rest, MIN_AUDIT_REST), MAX_AUDIT_REST));
     } catch (DamagedObjectException e) {
       LogArchiver current = archiver;
-      if (current != null && head.getCheckpointSystemTime() != 0 && getGeneration(head) == getGeneration(audited)) {
+      if (current != null
+          && head.getCheckpointSystemTime() != 0
+          && getGeneration(head) == getGeneration(audited)) {
         setWarning(DAMAGE_KEY, e.getMessage() + ", so the archive needs a new checkpoint");
         restorableTime = 0;
         current.discardCheckpoint();
@@ -282,7 +291,10 @@ public final class ArchiveService implements AutoCloseable {
 
   public NodeReport.Builder addProgress(NodeReport.Builder report) {
     return report
-        .setArchiveState(System.nanoTime() - probedAtNanos > PROBE_TIMEOUT.toNanos() ? ArchiveState.FAILED : state)
+        .setArchiveState(
+            System.nanoTime() - probedAtNanos > PROBE_TIMEOUT.toNanos()
+                ? ArchiveState.FAILED
+                : state)
         .setArchivedIndex(head.getLastIndex())
         .setRestorableTime(restorableTime)
         .setHasPredecessorEntries(hasPredecessorEntries);

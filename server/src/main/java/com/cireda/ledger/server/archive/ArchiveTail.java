@@ -1,15 +1,13 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.concurrent.TimeUnit;
-import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTail;
+import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -22,12 +20,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a restore: the archived ones up to the plan's time, an empty one at exactly that
- * time, and then the given changes at their own times. It follows the registers that hold devices' cursors. The others
- * hold indexes, of which a condition needs only an upper bound.
+ * time, and then the given changes at their own times. It follows the registers that hold devices'
+ * cursors. The others hold indexes, of which a condition needs only an upper bound.
  */
 final class ArchiveTail implements LogTail {
   /** A round must fit into a partition's queue, because its imports wait for the round's end. */
@@ -52,7 +51,12 @@ final class ArchiveTail implements LogTail {
    *
    * @param state the log's at the checkpoint
    */
-  ArchiveTail(Position start, LogState state, List<SegmentReader> segments, long endTime, List<AccessChange> appendedChanges) {
+  ArchiveTail(
+      Position start,
+      LogState state,
+      List<SegmentReader> segments,
+      long endTime,
+      List<AccessChange> appendedChanges) {
     position = start;
     this.segments = segments.iterator();
     this.appendedChanges = appendedChanges.iterator();
@@ -60,7 +64,8 @@ final class ArchiveTail implements LogTail {
     checkpointIndex = state.index();
     registers = new HashMap<>(state.registers());
     // A change after a jump of the clock must not move the restored cluster's time.
-    maxChangeTime = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + state.clockOffsetMicros();
+    maxChangeTime =
+        TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + state.clockOffsetMicros();
   }
 
   /** Returns an empty list only after the last entry. */
@@ -113,7 +118,8 @@ final class ArchiveTail implements LogTail {
     }
     AccessChange change = appendedChanges.next();
     return entry
-        .setSystemTime(Math.max(position.systemTime() + 1, Math.min(change.getSystemTime(), maxChangeTime)))
+        .setSystemTime(
+            Math.max(position.systemTime() + 1, Math.min(change.getSystemTime(), maxChangeTime)))
         .setBroadcast(change.getChange())
         .build();
   }

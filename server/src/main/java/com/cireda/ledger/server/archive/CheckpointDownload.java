@@ -1,16 +1,16 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.store.StoreException;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.replica.Replica;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import java.util.List;
+import com.cireda.ledger.store.CheckpointFiles;
+import com.cireda.ledger.store.StoreException;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
-import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
-import com.cireda.ledger.store.CheckpointFiles;
 
 /** Downloads the stores of an archived checkpoint, and checks their own checksums. */
 final class CheckpointDownload {
@@ -30,7 +30,8 @@ final class CheckpointDownload {
         ParallelTransfers.runTransfers(
             THREAD_COUNT,
             files.stream()
-                .<Callable<Long>>map(file -> () -> downloadFile(archive, file, directory, keepsTables))
+                .<Callable<Long>>map(
+                    file -> () -> downloadFile(archive, file, directory, keepsTables))
                 .toList());
     for (ArchiveCheckpoint.StoreFile file : files) {
       if (file.getName().startsWith("MANIFEST")) {
@@ -41,7 +42,8 @@ final class CheckpointDownload {
   }
 
   private static long downloadFile(
-      Archive archive, ArchiveCheckpoint.StoreFile file, Path directory, boolean keepsTables) throws IOException {
+      Archive archive, ArchiveCheckpoint.StoreFile file, Path directory, boolean keepsTables)
+      throws IOException {
     Path path = Files.createDirectories(resolveStore(directory, file)).resolve(file.getName());
     try (OutputStream output = Files.newOutputStream(path)) {
       for (String partName : file.getPartNamesList()) {
@@ -62,13 +64,15 @@ final class CheckpointDownload {
     return directory.resolve(Replica.formatName(file.getStoreId()));
   }
 
-  private static void checkFile(ArchiveCheckpoint.StoreFile file, Runnable check) throws DamagedObjectException {
+  private static void checkFile(ArchiveCheckpoint.StoreFile file, Runnable check)
+      throws DamagedObjectException {
     try {
       check.run();
     } catch (StoreException e) {
       throw new DamagedObjectException(
           Iterables.getFirst(file.getPartNamesList(), file.getName()),
-          "starts the damaged file %s of %s: %s".formatted(file.getName(), Replica.formatName(file.getStoreId()), e.getMessage()),
+          "starts the damaged file %s of %s: %s"
+              .formatted(file.getName(), Replica.formatName(file.getStoreId()), e.getMessage()),
           e);
     }
   }

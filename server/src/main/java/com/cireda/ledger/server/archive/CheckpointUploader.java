@@ -1,35 +1,35 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.store.StoreException;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import com.cireda.ledger.server.config.NodeAddress;
-import java.io.InputStream;
-import java.util.HashSet;
-import java.nio.file.Files;
-import com.cireda.ledger.server.replica.StoreDirectory;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import com.cireda.ledger.store.CheckpointFiles;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.store.CheckpointFiles;
+import com.cireda.ledger.store.StoreException;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies the files of every store that a generation lacks, from the nodes that serve them. A file is
- * checked on this node's disk before its upload.
+ * Copies the files of every store that a generation lacks, from the nodes that serve them. A file
+ * is checked on this node's disk before its upload.
  */
 final class CheckpointUploader {
   private static final int PART_BYTES = 8 << 20;
@@ -62,7 +62,11 @@ final class CheckpointUploader {
   private final StoreDirectory stores;
 
   CheckpointUploader(
-      Archive archive, NodeConfig config, ReplicatedLog log, RemoteCheckpoints checkpoints, StoreDirectory stores) {
+      Archive archive,
+      NodeConfig config,
+      ReplicatedLog log,
+      RemoteCheckpoints checkpoints,
+      StoreDirectory stores) {
     this.stores = stores;
     this.archive = archive;
     this.config = config;
@@ -71,8 +75,8 @@ final class CheckpointUploader {
   }
 
   /**
-   * {@code isUrgent} if the archive cannot restore the present without it. A damaged part may be the
-   * cause, so it then reads the parts that it reuses.
+   * {@code isUrgent} if the archive cannot restore the present without it. A damaged part may be
+   * the cause, so it then reads the parts that it reuses.
    */
   ArchiveCheckpoint uploadCheckpoint(int generation, boolean isUrgent)
       throws IOException, InterruptedException, LogTruncatedException {
@@ -116,10 +120,14 @@ final class CheckpointUploader {
     var failure = new IOException("no node serves " + Replica.formatName(storeId));
     for (NodeAddress source : checkpoints.listSources(storeId)) {
       Path directory = Files.createDirectory(stores.newTemporaryPath());
-      try (RemoteCheckpoints.Checkpoint store = checkpoints.openCheckpoint(source, storeId, isUrgent)) {
+      try (RemoteCheckpoints.Checkpoint store =
+          checkpoints.openCheckpoint(source, storeId, isUrgent)) {
         return new StoreUpload(store, directory, generation, isUrgent).uploadFiles(storeId);
       } catch (ReplicaException e) {
-        failure = new IOException("%s on %s: %s".formatted(Replica.formatName(storeId), source.id(), e.getMessage()), e);
+        failure =
+            new IOException(
+                "%s on %s: %s".formatted(Replica.formatName(storeId), source.id(), e.getMessage()),
+                e);
         LOG.warn("Cannot archive {}", failure.getMessage());
       } finally {
         StoreDirectory.deleteRecursively(directory);
@@ -135,7 +143,11 @@ final class CheckpointUploader {
     private final int generation;
     private final boolean readsReusedParts;
 
-    StoreUpload(RemoteCheckpoints.Checkpoint store, Path directory, int generation, boolean readsReusedParts) {
+    StoreUpload(
+        RemoteCheckpoints.Checkpoint store,
+        Path directory,
+        int generation,
+        boolean readsReusedParts) {
       this.store = store;
       this.directory = directory;
       this.generation = generation;
@@ -159,7 +171,8 @@ final class CheckpointUploader {
       return uploaded.build();
     }
 
-    private List<String> uploadFile(String fileName, long size) throws IOException, InterruptedException {
+    private List<String> uploadFile(String fileName, long size)
+        throws IOException, InterruptedException {
       boolean isTable = CheckpointFiles.isTable(fileName);
       String fileId = isTable ? computeTableId(fileName, size) : UUID.randomUUID().toString();
       var partNames = new ArrayList<String>();
@@ -188,7 +201,8 @@ final class CheckpointUploader {
       return partNames;
     }
 
-    private String computeTableId(String fileName, long size) throws IOException, InterruptedException {
+    private String computeTableId(String fileName, long size)
+        throws IOException, InterruptedException {
       return Hashing.sha256()
           .newHasher()
           .putUnencodedChars(FILE_ID_SALT + fileName)
@@ -215,7 +229,8 @@ final class CheckpointUploader {
       return file;
     }
 
-    private byte[] readRange(String fileName, long start, long end) throws ReplicaException, InterruptedException {
+    private byte[] readRange(String fileName, long start, long end)
+        throws ReplicaException, InterruptedException {
       try {
         return store.readRange(fileName, start, end);
       } catch (IOException e) {

@@ -1,7 +1,8 @@
 package com.cireda.ledger.server.archive;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 /** An archive's object is missing or has the wrong content. Repeating the read would not help. */
 final class DamagedObjectException extends IOException {
   private static final long serialVersionUID = 1;

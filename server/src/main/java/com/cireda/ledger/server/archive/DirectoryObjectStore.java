@@ -1,7 +1,5 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -11,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -56,7 +56,8 @@ record DirectoryObjectStore(Path root) implements ObjectStore {
   }
 
   private void addNames(String directory, String afterName, List<String> names) throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directory), "[!.]*")) {
+    try (DirectoryStream<Path> children =
+        Files.newDirectoryStream(root.resolve(directory), "[!.]*")) {
       for (Path child : children) {
         String name = directory + '/' + child.getFileName();
         if (name.compareTo(afterName) > 0 && !Files.isDirectory(child)) {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,7 +89,8 @@ final class LogArchiver implements AutoCloseable {
       throw createForkException();
     }
     if (isDamaged.getAndSet(false)) {
-      head = head.toBuilder().setFirstIndex(head.getLastIndex()).clearCheckpointSystemTime().build();
+      head =
+          head.toBuilder().setFirstIndex(head.getLastIndex()).clearCheckpointSystemTime().build();
       checkpoint = ArchiveCheckpoint.getDefaultInstance();
     }
     head = writer.writeSegment(head, entries, checkpoint);

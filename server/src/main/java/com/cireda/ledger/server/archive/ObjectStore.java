@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.List;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** Named objects, each of which appears whole or not at all. Thread-safe. */

@@ -1,12 +1,5 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.server.replica.Replica;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.TreeSet;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -14,20 +7,27 @@ import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore to one system time reads from an archive.
  *
  * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
- * @param laterAccessChanges the archived changes of credentials, signing keys and access limits after {@code
- *     systemTime}, by their time
+ * @param laterAccessChanges the archived changes of credentials, signing keys and access limits
+ *     after {@code systemTime}, by their time
  * @param checkpointAfterGap if a gap follows {@code systemTime}, the latest checkpoint, which has
  *     the access changes of the gaps before it
  * @param gapEndTime the end of a later gap that no checkpoint follows, or zero
@@ -51,7 +51,8 @@ public record RestorePlan(
     return read(archive, until, until.orElse(Long.MAX_VALUE));
   }
 
-  private static RestorePlan read(Archive archive, OptionalLong until, long maxCheckpointTime) throws IOException {
+  private static RestorePlan read(Archive archive, OptionalLong until, long maxCheckpointTime)
+      throws IOException {
     ArchiveHead head = archive.readHead();
     long maxTime = until.orElse(Long.MAX_VALUE);
     var names = new ArrayDeque<String>();
@@ -68,7 +69,8 @@ public record RestorePlan(
         damage = e;
         checkpoint = null;
         nextIndex = 0;
-        name = Objects.requireNonNullElse(new TreeSet<>(archive.listSegmentsAfter(0)).lower(name), "");
+        name =
+            Objects.requireNonNullElse(new TreeSet<>(archive.listSegmentsAfter(0)).lower(name), "");
         continue;
       }
       List<ArchiveEntry> entries = segment.getEntriesList();
@@ -89,7 +91,8 @@ public record RestorePlan(
         long systemTime = until.orElse(endTime);
         if (damage != null && maxTime > endTime) {
           throw new IOException(
-              "%s; the nearest earlier time that --until can restore is %s".formatted(damage.getMessage(), Transactions.formatTime(endTime)),
+              "%s; the nearest earlier time that --until can restore is %s"
+                  .formatted(damage.getMessage(), Transactions.formatTime(endTime)),
               damage);
         }
         if (systemTime > endTime) {
@@ -117,7 +120,9 @@ public record RestorePlan(
       }
       name = segment.getPreviousName();
     }
-    throw damage != null ? damage : new IOException("the archive lacks the entries of its checkpoint");
+    throw damage != null
+        ? damage
+        : new IOException("the archive lacks the entries of its checkpoint");
   }
 
   private static String findLastSegment(ArchiveHead head, long maxTime) throws IOException {
@@ -171,15 +176,22 @@ public record RestorePlan(
     var failures = new ArrayList<DamagedObjectException>();
     for (RestorePlan plan = this; ; ) {
       List<String> partNames = listPartNames(plan.checkpoint);
-      if (failures.stream().map(DamagedObjectException::getObjectName).noneMatch(partNames::contains)) {
+      if (failures.stream()
+          .map(DamagedObjectException::getObjectName)
+          .noneMatch(partNames::contains)) {
         try {
           return new Download(
               plan,
-              CheckpointDownload.downloadFiles(archive, plan.checkpoint.getFilesList(), directory, keepsTables),
-              failures.stream().map(failure -> failure.getMessage() + "; using an earlier checkpoint").toList());
+              CheckpointDownload.downloadFiles(
+                  archive, plan.checkpoint.getFilesList(), directory, keepsTables),
+              failures.stream()
+                  .map(failure -> failure.getMessage() + "; using an earlier checkpoint")
+                  .toList());
         } catch (DamagedObjectException e) {
           failures.add(e);
-          for (int storeId = Replica.CATALOG_ID; storeId < checkpoint.getPartitionCount(); storeId++) {
+          for (int storeId = Replica.CATALOG_ID;
+              storeId < checkpoint.getPartitionCount();
+              storeId++) {
             StoreDirectory.deleteRecursively(directory.resolve(Replica.formatName(storeId)));
           }
         }
@@ -194,6 +206,8 @@ public record RestorePlan(
   }
 
   static List<String> listPartNames(ArchiveCheckpoint checkpoint) {
-    return checkpoint.getFilesList().stream().flatMap(file -> file.getPartNamesList().stream()).toList();
+    return checkpoint.getFilesList().stream()
+        .flatMap(file -> file.getPartNamesList().stream())
+        .toList();
   }
 }

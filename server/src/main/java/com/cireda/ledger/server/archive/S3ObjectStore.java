@@ -1,24 +1,23 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.function.BooleanSupplier;
-import java.io.OutputStream;
-import java.time.Duration;
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.FutureTask;
-import com.google.common.io.ByteStreams;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import com.google.common.base.Splitter;
+import com.google.common.io.ByteStreams;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
@@ -28,6 +27,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -100,11 +100,13 @@ final class S3ObjectStore implements ObjectStore {
                 },
             content.length,
             "application/octet-stream");
-    var _ = sendRequest(
-            name,
-            () -> client.putObject(request -> request.bucket(bucket).key(keyPrefix + name), body),
-            () -> System.nanoTime() - lastReadNanos.get() > stallTimeout.toNanos())
-        .orElseThrow(() -> new IOException("the store refused " + name + " with NoSuchKey"));
+    var _ =
+        sendRequest(
+                name,
+                () ->
+                    client.putObject(request -> request.bucket(bucket).key(keyPrefix + name), body),
+                () -> System.nanoTime() - lastReadNanos.get() > stallTimeout.toNanos())
+            .orElseThrow(() -> new IOException("the store refused " + name + " with NoSuchKey"));
   }
 
   @Override
@@ -131,7 +133,10 @@ final class S3ObjectStore implements ObjectStore {
             () ->
                 client
                     .listObjectsV2Paginator(request ->
-                        request.bucket(bucket).prefix(keyPrefix + directory + '/').startAfter(keyPrefix + afterName))
+                        request
+                            .bucket(bucket)
+                            .prefix(keyPrefix + directory + '/')
+                            .startAfter(keyPrefix + afterName))
                     .contents()
                     .stream()
                     .map(object -> object.key().substring(keyPrefix.length()))
@@ -205,7 +210,8 @@ final class S3ObjectStore implements ObjectStore {
           // The loop checks for a stall.
         }
       }
-      throw new IOException(failure + "the store read nothing for " + stallTimeout.toSeconds() + " s");
+      throw new IOException(
+          failure + "the store read nothing for " + stallTimeout.toSeconds() + " s");
     } catch (ExecutionException e) {
       if (e.getCause() instanceof NoSuchKeyException) {
         return Optional.empty();

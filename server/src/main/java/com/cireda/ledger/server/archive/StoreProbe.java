@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import com.cireda.ledger.core.storage.Keys;
-import java.io.IOException;
-import com.cireda.ledger.server.archive.wire.ArchiveHead;
-import com.cireda.ledger.core.model.ArchiveProgress;
-import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 
 /** Finds out whether this node's {@code archiveUrl} holds the archive that the log records. */
 final class StoreProbe {
@@ -32,12 +32,15 @@ final class StoreProbe {
 
   /** {@code progress} must have been read before this call, because a head is written first. */
   Result probeStore(ArchiveProgress progress) throws IOException {
-    ArchiveHead head = archive.findHead().orElse(ArchiveHead.newBuilder().setHistoryId(historyId).build());
+    ArchiveHead head =
+        archive.findHead().orElse(ArchiveHead.newBuilder().setHistoryId(historyId).build());
     if (!head.getHistoryId().equals(historyId)) {
       throw new IOException(
-          "it holds historyId %s instead of %s; set a new archiveUrl".formatted(head.getHistoryId(), historyId));
+          "it holds historyId %s instead of %s; set a new archiveUrl"
+              .formatted(head.getHistoryId(), historyId));
     }
-    if (head.getLastSystemTime() > Math.max(0, progress.getLastSystemTime() - MAX_HEAD_DELAY_MICROS)) {
+    if (head.getLastSystemTime()
+        > Math.max(0, progress.getLastSystemTime() - MAX_HEAD_DELAY_MICROS)) {
       return new Result(ArchiveState.CURRENT, head, null);
     }
     if (progress.getLastSystemTime() == 0) {
@@ -60,7 +63,11 @@ final class StoreProbe {
   /** Returns {@code progress} after this node has written {@code head}. */
   ArchiveProgress advanceProgress(ArchiveProgress progress, ArchiveHead head, long restorableTime) {
     ArchiveProgress.Builder next =
-        progress.toBuilder().setHistoryId(historyId).setLastSystemTime(head.getLastSystemTime()).setRestorableTime(restorableTime);
-    return (progress.getUrlDigestsList().contains(urlDigest) ? next : next.addUrlDigests(urlDigest)).build();
+        progress.toBuilder()
+            .setHistoryId(historyId)
+            .setLastSystemTime(head.getLastSystemTime())
+            .setRestorableTime(restorableTime);
+    return (progress.getUrlDigestsList().contains(urlDigest) ? next : next.addUrlDigests(urlDigest))
+        .build();
   }
 }

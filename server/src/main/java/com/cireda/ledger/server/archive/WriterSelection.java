@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.archive;
 
-import java.util.Optional;
 import com.cireda.ledger.server.transport.wire.NodeReport;
-import java.util.List;
 import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import java.util.List;
+import java.util.Optional;
 
 /** Selects the node that writes the archive, by what each node's store holds. */
 public final class WriterSelection {

@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.backup;
 
-import java.io.InputStream;
-import java.nio.file.Files;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;

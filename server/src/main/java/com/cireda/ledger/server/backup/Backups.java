@@ -137,16 +137,25 @@ public final class Backups implements AutoCloseable {
     return config.backupDir().resolve(name);
   }
 
+  /** Deletes the files of a backup during which this node was killed. */
+  public static void deleteIncompleteBackup(NodeConfig config) {
+    try {
+      StoreDirectory.deleteRecursively(getIncompleteDirectory(config));
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the incomplete backup in {}: {}", config.backupDir(), e.toString());
+    }
+  }
+
+  /** No backup's name starts with a dot, and clusters may share {@code backupDir}. */
+  private static Path getIncompleteDirectory(NodeConfig config) {
+    return config
+        .backupDir()
+        .resolve(
+            ".incomplete-" + config.node().id() + "-" + config.resolveHistoryId().getOriginal());
+  }
+
   private Status runBackup(Path directory) {
-    // No backup's name starts with a dot, so this never deletes one. Clusters may share backupDir.
-    Path incomplete =
-        config
-            .backupDir()
-            .resolve(
-                ".incomplete-"
-                    + config.node().id()
-                    + "-"
-                    + config.resolveHistoryId().getOriginal());
+    Path incomplete = getIncompleteDirectory(config);
     try {
       try {
         StoreDirectory.deleteRecursively(incomplete);

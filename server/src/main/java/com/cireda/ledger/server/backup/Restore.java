@@ -13,7 +13,6 @@ import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

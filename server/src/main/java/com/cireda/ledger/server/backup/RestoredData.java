@@ -33,7 +33,8 @@ public final class RestoredData {
 
   /** Whether the node is restored, and has not started yet. */
   public static boolean hasPendingData(Path dataDirectory) {
-    return Files.exists(getPendingStores(dataDirectory)) && !Files.exists(dataDirectory.resolve(STORES_DIRECTORY));
+    return Files.exists(getPendingStores(dataDirectory))
+        && !Files.exists(dataDirectory.resolve(STORES_DIRECTORY));
   }
 
   /** Moves restored data into place, unless the node has run. The stores are moved last. */

@@ -1,19 +1,18 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.server.topology.Topology;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LocalReplicas;
-import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.CheckpointListing;
 import com.cireda.ledger.server.transport.wire.ChunkRequest;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Reads parts of the checkpoints of any node's stores, within the background budget. */
@@ -80,11 +79,16 @@ public final class RemoteCheckpoints {
     private void sendKeepAlives() {
       Map.Entry<String, Long> file = listing.getFileSizesMap().entrySet().iterator().next();
       var request =
-          ChunkRequest.newBuilder().setCheckpointId(listing.getCheckpointId()).setFileName(file.getKey()).setOffset(file.getValue());
+          ChunkRequest.newBuilder()
+              .setCheckpointId(listing.getCheckpointId())
+              .setFileName(file.getKey())
+              .setOffset(file.getValue());
       try {
         while (true) {
           Thread.sleep(KEEP_ALIVE_INTERVAL);
-          var _ = transport.sendRequest(source, PeerRequest.newBuilder().setReadChunk(request), reply -> reply);
+          var _ =
+              transport.sendRequest(
+                  source, PeerRequest.newBuilder().setReadChunk(request), reply -> reply);
         }
       } catch (InterruptedException _) {
         // The checkpoint is closed.

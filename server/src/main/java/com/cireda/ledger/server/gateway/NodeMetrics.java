@@ -88,7 +88,9 @@ final class NodeMetrics {
             runtime::countUnreachableNodes)
         .forEach((name, value) -> Gauge.builder(name, value).register(meters));
     Gauge.builder(
-            "cireda.archive.lag.seconds", () -> runtime.measureArchiveLag().map(lag -> lag.toMillis() / 1000.0).orElse(Double.NaN))
+            "cireda.archive.lag.seconds",
+            () ->
+                runtime.measureArchiveLag().map(lag -> lag.toMillis() / 1000.0).orElse(Double.NaN))
         .register(meters);
     Gauge.builder(
             "cireda.matcher.lag.seconds",

@@ -1,21 +1,21 @@
 package com.cireda.ledger.server.metrics;
 
-import com.cireda.ledger.io.rpc.TlsFiles;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
-import java.io.IOException;
-import java.util.HashMap;
-import io.micrometer.core.instrument.Gauge;
-import java.time.Duration;
-import java.util.ArrayList;
 import com.cireda.ledger.io.rpc.CertificateFiles;
+import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.server.gateway.http.ServerTls;
 import com.google.common.base.Suppliers;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reports when the certificates in a node's files expire. One that the node cannot load counts as
@@ -41,7 +41,9 @@ public final class CertificateExpiry {
               "cireda.certificate.expiry.timestamp.seconds",
               () -> {
                 Instant expiry = readExpiry(file);
-                return expiry.isAfter(Instant.now()) && problemsByFile.get().containsKey(file) ? 0 : expiry.getEpochSecond();
+                return expiry.isAfter(Instant.now()) && problemsByFile.get().containsKey(file)
+                    ? 0
+                    : expiry.getEpochSecond();
               })
           .tag("file", String.valueOf(file.getFileName()))
           .register(meters);
@@ -55,7 +57,8 @@ public final class CertificateExpiry {
       Instant expiry = readExpiry(file);
       String problem = problemsByFile.get().get(file);
       if (expiry.isBefore(Instant.now().plus(WARNING_PERIOD))) {
-        warnings.add(subject + (expiry.equals(Instant.EPOCH) ? " cannot be read" : " expires at " + expiry));
+        warnings.add(
+            subject + (expiry.equals(Instant.EPOCH) ? " cannot be read" : " expires at " + expiry));
       } else if (problem != null) {
         warnings.add(subject + " cannot be used, so an earlier one stays in use: " + problem);
       }
@@ -80,7 +83,9 @@ public final class CertificateExpiry {
   }
 
   private List<Path> listFiles() {
-    return Stream.of(tls.caFile(), tls.certFile(), tls.selectHttpsFiles().certFile()).distinct().toList();
+    return Stream.of(tls.caFile(), tls.certFile(), tls.selectHttpsFiles().certFile())
+        .distinct()
+        .toList();
   }
 
   private static Instant readExpiry(Path file) {

@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.node;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import org.jspecify.annotations.Nullable;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.store.StoreException;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

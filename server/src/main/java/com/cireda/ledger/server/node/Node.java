@@ -2,6 +2,7 @@ package com.cireda.ledger.server.node;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.Gateway;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -54,7 +55,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void openComponents(NodeConfig config) throws IOException {
-    DataDirectory data = lockDataDirectory(config.dataDir());
+    DataDirectory data = lockDataDirectory(config);
     LogDisk.linkLog(data.getLogPath(), config.logDir(), LogDisk.selectDirectoryName(config));
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
@@ -66,13 +67,15 @@ public final class Node implements AutoCloseable {
     LOG.info("Node {} listens at {}", config.node().id(), config.node().toUrl());
   }
 
-  private DataDirectory lockDataDirectory(Path root) throws IOException {
+  private DataDirectory lockDataDirectory(NodeConfig config) throws IOException {
+    Path root = config.dataDir();
     if (!Files.exists(root)) {
       DiskSpace.awaitUsableBytes(root, MIN_DATA_BYTES);
     }
     DataDirectory data = resources.add(DataDirectory.lock(root));
-    // An unfinished copy of a store may be what has filled the disk.
+    // An unfinished copy of a store, or backup, may be what has filled the disk.
     StoreDirectory.deleteTemporaryFiles(data.getStoresPath());
+    Backups.deleteIncompleteBackup(config);
     DiskSpace.awaitUsableBytes(root, MIN_DATA_BYTES);
     return data;
   }

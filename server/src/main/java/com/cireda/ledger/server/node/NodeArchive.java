@@ -1,31 +1,31 @@
 package com.cireda.ledger.server.node;
 
-import java.util.stream.Stream;
-import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.server.cluster.Reports;
-import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Proposal;
-import java.util.Optional;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import com.cireda.ledger.server.transport.wire.NodeReport;
-import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.archive.Archive;
+import com.cireda.ledger.server.archive.ArchiveCluster;
+import com.cireda.ledger.server.archive.ArchiveService;
 import com.cireda.ledger.server.archive.LogRetention;
+import com.cireda.ledger.server.archive.WriterSelection;
+import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import com.cireda.ledger.server.cluster.Reports;
+import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LocalReplicas;
-import java.util.List;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
-import com.cireda.ledger.core.service.Cluster;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import com.cireda.ledger.server.archive.ArchiveService;
-import com.cireda.ledger.server.archive.Archive;
-import com.cireda.ledger.core.model.ArchiveProgress;
-import com.cireda.ledger.server.archive.ArchiveCluster;
-import com.cireda.ledger.server.archive.WriterSelection;
-import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a node's part in the continuous archive, and follows its progress in all nodes' reports.
@@ -67,7 +67,12 @@ final class NodeArchive implements ArchiveCluster {
             ? null
             : resources.add(
                 new ArchiveService(
-                    new Archive(url, Objects.requireNonNull(config.archiveKeyFile())), config, log, checkpoints, stores, this));
+                    new Archive(url, Objects.requireNonNull(config.archiveKeyFile())),
+                    config,
+                    log,
+                    checkpoints,
+                    stores,
+                    this));
   }
 
   void startTasks(Resources resources) {
@@ -75,9 +80,11 @@ final class NodeArchive implements ArchiveCluster {
       var tasks = resources.add(new BackgroundTasks(CLOSE_TIMEOUT));
       tasks.schedulePeriodicTask("archive-probe", Duration.ofMillis(50), service::probeStore);
       tasks.schedulePeriodicTask("archive-log", Duration.ZERO, service::archiveEntries);
-      tasks.schedulePeriodicTask("archive-checkpoint", Duration.ofSeconds(1), service::archiveCheckpointIfDue);
+      tasks.schedulePeriodicTask(
+          "archive-checkpoint", Duration.ofSeconds(1), service::archiveCheckpointIfDue);
       tasks.schedulePeriodicTask("archive-audit", Duration.ofSeconds(1), service::auditObjects);
-      tasks.schedulePeriodicTask("archive-pruning", Duration.ofSeconds(1), service::deleteExpiredObjects);
+      tasks.schedulePeriodicTask(
+          "archive-pruning", Duration.ofSeconds(1), service::deleteExpiredObjects);
     }
   }
 
@@ -87,10 +94,15 @@ final class NodeArchive implements ArchiveCluster {
 
   /** Returns the highest index to discard, at most {@code index}. */
   long limitTruncationIndex(long index, long usedBytes, long budgetBytes) {
-    return service == null && streamReports().allMatch(report -> report.getArchiveState() == ArchiveState.NO_ARCHIVE)
+    return service == null
+            && streamReports()
+                .allMatch(report -> report.getArchiveState() == ArchiveState.NO_ARCHIVE)
         ? index
         : retention.limitTruncationIndex(
-            index, findLatestReport().getArchivedIndex(), log.getStatus().firstRetainedIndex(), usedBytes > budgetBytes);
+            index,
+            findLatestReport().getArchivedIndex(),
+            log.getStatus().firstRetainedIndex(),
+            usedBytes > budgetBytes);
   }
 
   /**
@@ -105,7 +117,9 @@ final class NodeArchive implements ArchiveCluster {
     return Optional.of(
         restorableTime == 0
             ? Duration.ofNanos(System.nanoTime() - startNanos)
-            : Duration.of(Math.max(0, replicas.getCatalog().getProgress().systemTime() - restorableTime), ChronoUnit.MICROS));
+            : Duration.of(
+                Math.max(0, replicas.getCatalog().getProgress().systemTime() - restorableTime),
+                ChronoUnit.MICROS));
   }
 
   List<String> listWarnings() {
@@ -114,7 +128,10 @@ final class NodeArchive implements ArchiveCluster {
     if (lag != null && findRestorableTime() == 0) {
       warnings.add("the archive cannot be restored until it has a complete checkpoint");
     } else if (lag != null && lag.compareTo(MAX_LAG) > 0) {
-      warnings.add("a restore from the archive would lose the writes of at least the last " + lag.toSeconds() + " s");
+      warnings.add(
+          "a restore from the archive would lose the writes of at least the last "
+              + lag.toSeconds()
+              + " s");
     }
     return warnings;
   }
@@ -125,7 +142,8 @@ final class NodeArchive implements ArchiveCluster {
       return Optional.empty();
     }
     ArchiveProgress logged = cluster.getCatalog().readArchiveProgress();
-    return Optional.of(logged.getHistoryId().equals(historyId) ? logged : ArchiveProgress.getDefaultInstance());
+    return Optional.of(
+        logged.getHistoryId().equals(historyId) ? logged : ArchiveProgress.getDefaultInstance());
   }
 
   @Override
@@ -140,7 +158,9 @@ final class NodeArchive implements ArchiveCluster {
     return findProgress()
         .flatMap(progress ->
             WriterSelection.selectWriter(
-                streamReports().filter(report -> report.getReady() && reports.isReachable(report.getNodeId())).toList(),
+                streamReports()
+                    .filter(report -> report.getReady() && reports.isReachable(report.getNodeId()))
+                    .toList(),
                 progress.getLastSystemTime() != 0));
   }
 
@@ -161,7 +181,9 @@ final class NodeArchive implements ArchiveCluster {
   }
 
   private NodeReport findLatestReport() {
-    return streamReports().max(Comparator.comparingLong(NodeReport::getArchivedIndex)).orElse(NodeReport.getDefaultInstance());
+    return streamReports()
+        .max(Comparator.comparingLong(NodeReport::getArchivedIndex))
+        .orElse(NodeReport.getDefaultInstance());
   }
 
   private Stream<NodeReport> streamReports() {

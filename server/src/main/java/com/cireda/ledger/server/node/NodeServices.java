@@ -1,7 +1,5 @@
 package com.cireda.ledger.server.node;
 
-import java.util.Optional;
-import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -19,6 +17,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
@@ -67,6 +66,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.server.backup.RestoredData;
-import com.cireda.ledger.server.config.NodeConfig;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.server.backup.RestoredData;
+import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +26,8 @@ public final class LogDisk {
     String name = config.node().id() + "-" + config.clusterId();
     return config.logDir() != null
             && (Files.exists(config.logDir().resolve(name))
-                || (RestoredData.hasPendingData(config.dataDir()) && Files.exists(config.logDir().resolve(config.node().id()))
+                || (RestoredData.hasPendingData(config.dataDir())
+                    && Files.exists(config.logDir().resolve(config.node().id()))
                     && !Files.exists(config.dataDir().resolve("log"), NOFOLLOW_LINKS)))
         ? name
         : config.node().id();

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.runtime;
 
-import java.util.Optional;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
@@ -9,6 +8,7 @@ import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Membership;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,9 @@ public interface NodeRuntime {
 
   Backups getBackups();
 
-  /** Returns the writes that a restore would lose; nothing without an archive, or while not ready. */
+  /**
+   * Returns the writes that a restore would lose; nothing without an archive, or while not ready.
+   */
   Optional<Duration> measureArchiveLag();
 
   List<String> listArchiveWarnings();

@@ -1,37 +1,38 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.store.WriteSet;
-import com.cireda.ledger.core.Position;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.core.service.Transactions;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
+import com.cireda.ledger.server.archive.wire.ArchiveEntry;
+import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.store.Store;
-import com.cireda.ledger.store.StorageEngine;
-import com.google.common.base.Splitter;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.OptionalLong;
 import com.cireda.ledger.server.transport.wire.NodeReport;
-import java.util.Map;
-import java.util.List;
+import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.Store;
+import com.cireda.ledger.store.WriteSet;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.util.HashMap;
 import java.nio.file.Files;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import com.cireda.ledger.server.archive.wire.ArchiveHead;
-import com.cireda.ledger.server.archive.wire.ArchiveEntry;
-import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
-import com.cireda.ledger.core.model.ArchiveProgress;
-import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
-import com.cireda.ledger.core.storage.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive with one entry in each segment, whose store loses or rewinds objects. */
 class DamagedArchiveTest {
@@ -46,7 +47,10 @@ class DamagedArchiveTest {
   @BeforeEach
   void createArchive() throws Exception {
     root = Files.createDirectory(directory.resolve("archive"));
-    archive = new Archive(root.toString(), Files.writeString(directory.resolve("key"), ArchiveKeys.generateKey()));
+    archive =
+        new Archive(
+            root.toString(),
+            Files.writeString(directory.resolve("key"), ArchiveKeys.generateKey()));
     appendCheckpoint("first", Map.of("data", new byte[1]));
   }
 
@@ -55,7 +59,8 @@ class DamagedArchiveTest {
     ArchiveHead common = head;
     appendEntries(1);
     ArchiveHead paused = head;
-    Path pausedSegment = Files.move(root.resolve(paused.getSegmentName()), directory.resolve("segment"));
+    Path pausedSegment =
+        Files.move(root.resolve(paused.getSegmentName()), directory.resolve("segment"));
     archive.writeHead(common);
     head = common;
     appendEntries(3);
@@ -96,7 +101,8 @@ class DamagedArchiveTest {
     assertThatThrownBy(this::readLatestPlan)
         .hasMessageContaining(damagedName + " is missing")
         .hasMessageContaining(Transactions.formatTime(intactTime));
-    assertThatThrownBy(() -> ArchiveAudit.auditObjects(archive, head)).hasMessageContaining(damagedName);
+    assertThatThrownBy(() -> ArchiveAudit.auditObjects(archive, head))
+        .hasMessageContaining(damagedName);
   }
 
   /** Release 0.4.0 uploaded such a file, whose objects decrypt. */
@@ -107,13 +113,16 @@ class DamagedArchiveTest {
     try (var engine = new StorageEngine(64 << 20, 1, () -> {}, directory.resolve("lib"));
         Store store = engine.createStore(directory.resolve("store"))) {
       var writes = new WriteSet();
- writes.put(Table.EVENTS, new byte[1], new byte[100]);
- store.commit(new Position(1, 1), writes);
+      writes.put(Table.EVENTS, new byte[1], new byte[100]);
+      store.commit(new Position(1, 1), writes);
       store.createCheckpoint(files);
     }
     appendStore("intact", files);
     long intactTime = readLatestPlan().checkpoint().getSystemTime();
-    Path damaged = Iterables.find(StoreDirectory.listFiles(files), file -> file.getFileName().toString().contains(namePart));
+    Path damaged =
+        Iterables.find(
+            StoreDirectory.listFiles(files),
+            file -> file.getFileName().toString().contains(namePart));
     byte[] content = Files.readAllBytes(damaged);
     content[10] ^= 1;
     Files.write(damaged, content);
@@ -139,7 +148,8 @@ class DamagedArchiveTest {
     Files.copy(volume.resolve(name), root.resolve(name));
 
     assertThat(probe.probeStore(progress).state()).isEqualTo(ArchiveState.LOST);
-    assertThat(new StoreProbe(archive, "history", "another URL").probeStore(progress).state()).isEqualTo(ArchiveState.NEW);
+    assertThat(new StoreProbe(archive, "history", "another URL").probeStore(progress).state())
+        .isEqualTo(ArchiveState.NEW);
   }
 
   @ParameterizedTest
@@ -150,7 +160,11 @@ class DamagedArchiveTest {
   void theWriterHasTheArchiveUnlessNoNodeMayHaveIt(String states, String expectedId) {
     var reports = new ArrayList<NodeReport>();
     for (String state : Splitter.on(' ').split(states)) {
-      reports.add(NodeReport.newBuilder().setNodeId("n" + (reports.size() + 1)).setArchiveState(ArchiveState.valueOf(state)).build());
+      reports.add(
+          NodeReport.newBuilder()
+              .setNodeId("n" + (reports.size() + 1))
+              .setArchiveState(ArchiveState.valueOf(state))
+              .build());
     }
     assertThat(WriterSelection.selectWriter(reports, true).orElse("none")).isEqualTo(expectedId);
   }
@@ -171,7 +185,12 @@ class DamagedArchiveTest {
     long index = Math.max(1, head.getLastIndex());
     int generation = Generations.computeNumber(START_TIME);
     var checkpoint =
-        ArchiveCheckpoint.newBuilder().setPartitionCount(1).setGeneration(generation).setMinIndex(index).setIndex(index).setSystemTime(createEntry(index).getSystemTime());
+        ArchiveCheckpoint.newBuilder()
+            .setPartitionCount(1)
+            .setGeneration(generation)
+            .setMinIndex(index)
+            .setIndex(index)
+            .setSystemTime(createEntry(index).getSystemTime());
     for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
       String partName = Archive.formatPartName(generation, id + file.getKey(), 0);
       archive.writeObject(partName, file.getValue());
@@ -188,10 +207,15 @@ class DamagedArchiveTest {
 
   private void appendSegment(ArchiveCheckpoint checkpoint) throws IOException {
     long index = Math.max(1, head.getLastIndex());
-    head = new SegmentWriter(archive, 2).writeSegment(head, List.of(createEntry(index), createEntry(index + 1)), checkpoint);
+    head =
+        new SegmentWriter(archive, 2)
+            .writeSegment(head, List.of(createEntry(index), createEntry(index + 1)), checkpoint);
   }
 
   private static ArchiveEntry createEntry(long index) {
-    return ArchiveEntry.newBuilder().setIndex(index).setSystemTime(START_TIME + index * MINUTE).build();
+    return ArchiveEntry.newBuilder()
+        .setIndex(index)
+        .setSystemTime(START_TIME + index * MINUTE)
+        .build();
   }
 }

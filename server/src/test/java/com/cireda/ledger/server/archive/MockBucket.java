@@ -1,24 +1,25 @@
 package com.cireda.ledger.server.archive;
 
-import com.google.common.base.Splitter;
-import java.util.regex.Pattern;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.io.IOException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
-import java.io.ByteArrayOutputStream;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
 /**
- * An S3 bucket on the loopback interface. It answers a listing with an empty page first, and refuses
- * a deletion without Content-MD5. This JVM has its credentials until it is closed.
+ * An S3 bucket on the loopback interface. It answers a listing with an empty page first, and
+ * refuses a deletion without Content-MD5. This JVM has its credentials until it is closed.
  */
 public final class MockBucket implements AutoCloseable {
   /** Runs before the body of an upload is read. */
@@ -39,18 +40,21 @@ public final class MockBucket implements AutoCloseable {
     System.setProperty("aws.secretAccessKey", "test");
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(threads);
-    server.createContext("/bucket", exchange -> {
-      try (exchange) {
-        handleRequest(exchange);
-      } catch (InterruptedException _) {
-        // The bucket is closed.
-      }
-    });
+    server.createContext(
+        "/bucket",
+        exchange -> {
+          try (exchange) {
+            handleRequest(exchange);
+          } catch (InterruptedException _) {
+            // The bucket is closed.
+          }
+        });
     server.start();
   }
 
   public String getUrl() {
-    return "s3://bucket?region=us-east-1&endpoint=http://127.0.0.1:" + server.getAddress().getPort();
+    return "s3://bucket?region=us-east-1&endpoint=http://127.0.0.1:"
+        + server.getAddress().getPort();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException, InterruptedException {
@@ -62,7 +66,12 @@ public final class MockBucket implements AutoCloseable {
     } else if (exchange.getRequestMethod().equals("POST")) {
       deleteObjects(exchange);
     } else if (key.isEmpty()) {
-      sendReply(exchange, 200, "<ListBucketResult>" + listPage(exchange.getRequestURI().getQuery()) + "</ListBucketResult>");
+      sendReply(
+          exchange,
+          200,
+          "<ListBucketResult>"
+              + listPage(exchange.getRequestURI().getQuery())
+              + "</ListBucketResult>");
     } else if (objects.containsKey(key)) {
       sendReply(exchange, 200, new String(objects.get(key), ISO_8859_1));
     } else {

@@ -1,12 +1,13 @@
 package com.cireda.ledger.server.archive;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.net.URI;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -18,7 +19,8 @@ class S3ObjectStoreTest {
   void anUploadThatTheStoreStopsReadingFails() throws IOException {
     try (var bucket = new MockBucket(_ -> new CountDownLatch(1).await());
         var store = new S3ObjectStore(URI.create(bucket.getUrl()), Duration.ofSeconds(2))) {
-      assertThatThrownBy(() -> store.putObject("stalled", new byte[STALLED_BYTES])).hasMessageContaining("read nothing for 2 s");
+      assertThatThrownBy(() -> store.putObject("stalled", new byte[STALLED_BYTES]))
+          .hasMessageContaining("read nothing for 2 s");
     }
   }
 
@@ -31,7 +33,8 @@ class S3ObjectStoreTest {
               new CountDownLatch(1).await();
             });
         var store = new S3ObjectStore(URI.create(bucket.getUrl()), Duration.ofHours(1))) {
-      assertThatThrownBy(() -> store.putObject("stalled", new byte[STALLED_BYTES])).hasMessageContaining("interrupted");
+      assertThatThrownBy(() -> store.putObject("stalled", new byte[STALLED_BYTES]))
+          .hasMessageContaining("interrupted");
       assertThat(Thread.interrupted()).isTrue();
     }
   }

@@ -1,17 +1,18 @@
 package com.cireda.ledger.server.gateway;
 
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Tag;
+
+import com.cireda.ledger.server.archive.ArchiveKeys;
+import com.cireda.ledger.server.archive.MockBucket;
 import com.cireda.ledger.testing.Polling;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import com.cireda.ledger.server.archive.ArchiveKeys;
-import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
-import com.cireda.ledger.server.archive.MockBucket;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 class SlowArchiveTest {
@@ -30,12 +31,16 @@ class SlowArchiveTest {
             });
         var node =
             new TestNode(config ->
-                config.withSetting("partitionCount", 1).withSetting("archiveKeyFile", keyFile.toString()).withSetting("archiveUrl", bucket.getUrl()))) {
+                config
+                    .withSetting("partitionCount", 1)
+                    .withSetting("archiveKeyFile", keyFile.toString())
+                    .withSetting("archiveUrl", bucket.getUrl()))) {
       new Polling(Duration.ofMillis(250), Duration.ofMinutes(3))
           .waitUntil(
               "the archive has a checkpoint",
               () -> {
-                String warnings = node.get("/v1/status", ADMIN).json().required("warnings").toString();
+                String warnings =
+                    node.get("/v1/status", ADMIN).json().required("warnings").toString();
                 assertThat(warnings).doesNotContain("cannot write the checkpoint");
                 return !warnings.contains("archive");
               });
