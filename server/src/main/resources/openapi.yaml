@@ -2500,7 +2500,8 @@ components:
           type: boolean
           description: >-
             With status retracted. Also withdraws this patient's lower revisions of every record whose id starts with recordId,
-            whenever they arrive.
+            whenever they arrive. With an instance, it reaches only the records of that groupPrefix that have its patient and time,
+            and disputes others that it may mean.
         groupPrefix:
           type: string
           description: >-
@@ -2521,11 +2522,12 @@ components:
             The revisions from `from` to below `to`, which the source cannot order. If the record's highest is another of them,
             this row is stored above it: always (arrival), or once the record has been both active and retracted (newContent). A row
             that repeats a stored one and would retract or restore the record is quarantined. A prefix retraction follows the row before it.
+            With transaction, the revision is `from` plus 1 for an original, 2 for an adjustment and 3 for a cancellation, and `delivery` orders them.
             With `prefix`, the row keeps its revision, and is quarantined if it follows a prefix retraction with the same tie.
             A row that waited in quarantine from `quarantinedAt` to `replayedAt` also opens an item if it overrides a tied row of that interval, or ends an earlier one.
           type: object
           required: [to]
-          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}, prefix: {type: string}, quarantinedAt: {$ref: "#/components/schemas/Time"}, replayedAt: {$ref: "#/components/schemas/Time"}}
+          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival, transaction]}, prefix: {type: string}, quarantinedAt: {$ref: "#/components/schemas/Time"}, replayedAt: {$ref: "#/components/schemas/Time"}}
         instance:
           description: >-
             Tells apart the records to which one issuer gives the same recordId. The first keeps it; another is stored as `ID~DIGEST`.
@@ -2538,6 +2540,7 @@ components:
             id: {type: string, description: "A second identifier, unique in the source. An update that gives it another recordId retracts the earlier one."}
             label: {type: string}
             time: {$ref: "#/components/schemas/TimeOrDate"}
+            groupTime: {$ref: "#/components/schemas/TimeOrDate", description: "The time that a retraction of groupPrefix states, if it is not `time`."}
             recurring: {type: boolean}
             baseId: {type: string, description: "A prefix of recordId that is followed only by the row's position in its message."}
             count: {type: integer, minimum: 1, description: How many rows of the message have this baseId and time.}
@@ -2578,13 +2581,30 @@ components:
               description: >-
                 End stops an order at validTo, and has status retracted if it states no content. Cancel and clear (a whole list, except items with one of the row's qualifiers) require status
                 retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
-                A mention of an order changes it, but does not undo its end. A change with role correction that makes an ended visit inpatient, without validTo, is disputed.
+                A mention of an order changes it, but does not undo its end. A mention of a visit changes only one that exists. A change with role correction that makes an ended visit inpatient, without validTo, is disputed.
               enum: [start, change, end, reopen, cancel, snapshot, mention, clear]
             listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}
             sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}
             inheritsQualifiers: {type: boolean, description: Whether a visit keeps the qualifiers of its earlier end.}
+            transactionTime: {type: string, description: "Of an order, as it was written. An end that repeats an earlier row's takes effect at the time of `clock`."}
+            supplyDays: {type: integer, minimum: 0, maximum: 36500, description: "For an end, the days from its time to validTo. Otherwise how long the order lasts after its completion."}
+        relation:
+          description: >-
+            What the row says about the other records under `prefix`, which starts its recordId. A change whose own recordId has no earlier
+            version disputes them, also the siblings that arrive later. A line, whose id is `PREFIX` + `LINE/SLOT` or `SLOT`, is part of a
+            version that replaces the lines of an earlier one. A version is the first of the adjacent rows of a whole claim. Not returned by reads.
+          type: object
+          required: [role, prefix]
+          properties:
+            role: {enum: [sibling, change, line, version]}
+            prefix: {type: string, maxLength: 256}
+            codes: {type: array, maxItems: 64, items: {type: string}, description: "A change means only a record with one of them and its instance's time."}
+            aliases: {type: array, maxItems: 64, items: {type: string}, description: "A claim's other names, as `SYSTEM|VALUE` or `TYPE/ID/`."}
+            replaces: {type: array, maxItems: 64, items: {type: string}, description: "Its prior claims. Those named by an alias are retracted; one named by its prefix needs a prefix retraction too."}
+            replacementRevision: {type: integer, minimum: 1, description: "Required with replaces, whose lower revisions it retracts."}
+            time: {$ref: "#/components/schemas/TimeOrDate", description: "When its services start. If no claim has the alias that it replaces, those of this time may be disputed."}
         delivery:
-          description: The position of the row's message in one file or connection, which orders events with equal times. Not returned by reads.
+          description: The position of the row's message in one file or connection, which orders events and transactions with equal times. Not returned by reads.
           type: object
           required: [id, offset]
           properties: {id: {type: string, maxLength: 256}, offset: {type: integer, minimum: 0}}

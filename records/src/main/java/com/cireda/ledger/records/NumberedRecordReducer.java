@@ -33,6 +33,11 @@ abstract class NumberedRecordReducer extends Reducer {
   /** Applies an event other than a cancellation to a record that has an earlier event. */
   abstract void changeRecord(RecordState record, RowEvent event);
 
+  /** Whether {@code event} states too little to be a record, and only changes one that exists. */
+  boolean needsRecord(RowEvent event) {
+    return false;
+  }
+
   void cancelRecord(RecordState record, RowEvent event) {
     record.applyChange(event, _ -> RecordState.WITHDRAWN);
   }
@@ -40,6 +45,10 @@ abstract class NumberedRecordReducer extends Reducer {
   @Override
   final void applyEvent(RowEvent event) {
     List<RecordState> targets = findTargets(event);
+    if (needsRecord(event) && targets.stream().noneMatch(record -> hasSameIssuer(record, event))) {
+      orphanCount++;
+      return;
+    }
     if (targets.isEmpty() || (targets.size() > 1 && event.hasContent())) {
       applyUnmatched(event);
       return;

@@ -191,15 +191,60 @@ final class OrderReducer extends NumberedRecordReducer {
 
   /** An ending never extends an order. */
   private static Fact endOrder(Fact order, RecordState record, RowEvent ending) {
-    Fact row = ending.fact();
+    Fact row = completeEnd(ending, record);
     if (!ending.hasContent()) {
-      return FactContents.isActive(order) ? PartialFacts.applyEnding(row, order) : order;
+      // A completion says that the last fill was dispensed, which a stated end already covers.
+      boolean keepsEnd = order.hasValidTo() && ending.getDetails().getSupplyDays() > 0;
+      return FactContents.isActive(order) && !keepsEnd
+          ? PartialFacts.applyEnding(row, order)
+          : order;
     }
     boolean hasEnded =
         order.hasValidTo()
             && order.getValidTo() < row.getValidTo()
             && order.getCode().equals(row.getCode())
             && (ending.inheritsStart() || row.getValidFrom() <= order.getValidTo());
-    return hasEnded ? order : changeOrder(order, record, ending);
+    return hasEnded
+        ? order
+        : changeOrder(order, record, new RowEvent(row, ending.sending(), ending.key()));
+  }
+
+  /**
+   * Returns the row of {@code ending} with the end that its order gives it. A transaction time that
+   * repeats an earlier row's is not the ending's, and a completion need not repeat the refills.
+   */
+  private static Fact completeEnd(RowEvent ending, RecordState record) {
+    Fact row = ending.fact();
+    RecordEvent details = ending.getDetails();
+    if (!details.hasSupplyDays()) {
+      return row;
+    }
+    List<RowEvent> statements =
+        record.statements.stream()
+            .filter(other -> other.getAction() != RecordEvent.Action.END)
+            .toList();
+    long statedAt = row.getValidTo() - TimeUnit.DAYS.toMicros(details.getSupplyDays());
+    long endedAt =
+        statements.stream().anyMatch(other -> repeatsTransactionTime(ending, statedAt, other))
+            ? Math.max(statedAt, TimeUnit.SECONDS.toMicros(ending.sending().getRecordedSecond()))
+            : statedAt;
+    int supplyDays =
+        details.getSupplyDays() == 0 || statements.isEmpty()
+            ? details.getSupplyDays()
+            : Math.max(details.getSupplyDays(), statements.getLast().getDetails().getSupplyDays());
+    long end = endedAt + TimeUnit.DAYS.toMicros(supplyDays);
+    return end == row.getValidTo()
+        ? row
+        : row.toBuilder().setValidTo(end).clearValidToDate().build();
+  }
+
+  /** Release 0.4.0 kept a transaction time only as the start of an order without a timing. */
+  private static boolean repeatsTransactionTime(RowEvent ending, long endedAt, RowEvent earlier) {
+    String time = ending.getDetails().getTransactionTime();
+    String earlierTime = earlier.getDetails().getTransactionTime();
+    return !time.isEmpty()
+        && (earlierTime.isEmpty()
+            ? earlier.fact().getValidFrom() == endedAt
+            : earlierTime.equals(time));
   }
 }

@@ -3,6 +3,7 @@ package com.cireda.ledger.records;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -12,13 +13,31 @@ final class VisitReducer extends NumberedRecordReducer {
   private static final String NOT_DISCHARGED = "notDischarged";
 
   private static final String INPATIENT_CLASS = "IMP";
+  private static final String UNKNOWN_CLASS = "U";
+  private static final Set<String> OUTPATIENT_CLASSES = Set.of("AMB", "PRENC");
 
   VisitReducer(ReductionContext context) {
     super(context);
   }
 
+  /** Most updates of a patient repeat the number of a visit that was never sent. */
+  @Override
+  boolean needsRecord(RowEvent event) {
+    return isMention(event)
+        || (event.getAction() == RecordEvent.Action.REOPEN
+            && event.inheritsStart()
+            && OUTPATIENT_CLASSES.contains(event.fact().getCode()));
+  }
+
+  private static boolean isMention(RowEvent event) {
+    return event.getAction() == RecordEvent.Action.MENTION;
+  }
+
   @Override
   boolean startsAnotherRecord(RecordState record, RowEvent event) {
+    if (isMention(event)) {
+      return false;
+    }
     if (event.isOriginal()
         && !hasStart(record, event)
         && (!hasSameIssuer(record, event)
@@ -51,6 +70,7 @@ final class VisitReducer extends NumberedRecordReducer {
     return !hasStart(record, event)
         && record
             .streamEffective()
+            .filter(visit -> !isMention(event) || visit.getCode().equals(INPATIENT_CLASS))
             .anyMatch(visit ->
                 !hasSameIssuer(record, event)
                     || endsBefore(row, visit)
@@ -73,6 +93,10 @@ final class VisitReducer extends NumberedRecordReducer {
   void changeRecord(RecordState record, RowEvent event) {
     if (event.isOriginal() && !record.latest.isOriginal() && isResend(record, event)) {
       return;
+    }
+    if (isMention(event)
+        && record.versions.stream().allMatch(visit -> isUnchanged(visit, record, event))) {
+      return; // It decides no dispute.
     }
     if (event.getAction() == RecordEvent.Action.CHANGE
         && !event.fact().hasValidTo()
@@ -97,6 +121,11 @@ final class VisitReducer extends NumberedRecordReducer {
     record.applyChange(event, visit -> changeVisit(visit, record, event));
   }
 
+  private static boolean isUnchanged(Fact visit, RecordState record, RowEvent event) {
+    return !FactContents.isActive(visit)
+        || record.getContent(changeVisit(visit, record, event)).equals(record.getContent(visit));
+  }
+
   private static boolean becomesInpatient(RecordState record, RowEvent event) {
     return event.fact().getCode().equals(INPATIENT_CLASS)
         && record.isEffective()
@@ -105,7 +134,7 @@ final class VisitReducer extends NumberedRecordReducer {
 
   /** A plain update keeps the end. An explicit correction of the class may not. */
   private static boolean omitsDischarge(RecordState record, RowEvent event) {
-    return event.getAction() == RecordEvent.Action.CHANGE
+    return (event.getAction() == RecordEvent.Action.CHANGE || isMention(event))
         && event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.CORRECTION
         && !event.fact().hasValidTo()
         && record.versions.stream().allMatch(Fact::hasValidTo)
@@ -162,9 +191,12 @@ final class VisitReducer extends NumberedRecordReducer {
     }
     if (!FactContents.isActive(visit)) {
       // Senders go on updating a cancelled visit.
-      return event.isOriginal() || row.hasValidTo() ? row : visit;
+      return event.isOriginal() || (row.hasValidTo() && !isMention(event)) ? row : visit;
     }
     Fact.Builder changed = row.toBuilder();
+    if (isMention(event) && row.getCode().equals(UNKNOWN_CLASS)) {
+      changed.setSystem(visit.getSystem()).setCode(visit.getCode());
+    }
     if (visit.hasValidTo() && !row.hasValidTo()) {
       if (event.isOriginal() || isResend(record, event)) {
         // An emergency department may discharge the visit that a ward then admits.

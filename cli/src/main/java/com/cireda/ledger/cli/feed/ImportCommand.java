@@ -4,6 +4,7 @@ import com.cireda.ledger.feeds.hl7.SpoolDirectory;
 import com.cireda.ledger.feeds.load.ExportWatermark;
 import com.cireda.ledger.feeds.load.Format;
 import com.cireda.ledger.feeds.load.ImportPlan;
+import com.cireda.ledger.feeds.load.ImportSession;
 import com.cireda.ledger.feeds.load.Importer;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SessionClient;
@@ -59,22 +60,48 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Files to load; a Bulk Data manifest stands for the files that it lists.")
   private List<Path> paths = List.of();
 
+  /** Whether a failure leaves the cluster reachable, but without an {@link ImportSession}. */
+  private boolean isBeforeSession = true;
+
   @Override
   public Integer call() throws IOException {
     if (paths.isEmpty() && watermark == null) {
       throw new ParameterException(spec.commandLine(), "Specify at least one FILE, or --watermark");
     }
     PrintWriter messages = spec.commandLine().getErr();
-    ReadOptions options = input.createReadOptions(source, false);
-    ImportPlan plan = ImportPlan.create(paths, format, options.getCharset(Format.FHIR));
-    return source.runWithSource(
-        admin -> newSource.configureSource(admin, source.sourceId, messages),
-        session -> importFiles(session, plan, options, messages));
+    try {
+      ReadOptions options = input.createReadOptions(source, false);
+      ImportPlan plan = ImportPlan.create(paths, format, options.getCharset(Format.FHIR));
+      isBeforeSession = false;
+      return source.runWithSource(
+          admin -> newSource.configureSource(admin, source.sourceId, messages),
+          session -> importFiles(session, plan, options, messages));
+    } catch (IOException | RuntimeException e) {
+      if (isBeforeSession && watermark != null && !paths.isEmpty()) {
+        holdWatermark(watermark.toInstant(), e);
+      }
+      throw e;
+    }
+  }
+
+  /** A missing file may be a delivery that failed, which a later watermark must not pass. */
+  private void holdWatermark(Instant time, Exception failure) {
+    try {
+      source.runWithSource(
+          _ -> {},
+          session -> {
+            ImportSession.ofWatermark(session, time).start();
+            return 1;
+          });
+    } catch (IOException | RuntimeException e) {
+      failure.addSuppressed(e);
+    }
   }
 
   private int importFiles(
       SourceSession session, ImportPlan plan, ReadOptions options, PrintWriter messages)
       throws IOException {
+    isBeforeSession = true;
     newSource.requireMatch(session);
     var importer =
         new Importer(
@@ -84,9 +111,20 @@ public final class ImportCommand implements Callable<Integer> {
             source.getStateDirectory().resolve("imports"),
             restart,
             messages);
+    var importSession = ImportSession.ofFiles(session, plan);
+    isBeforeSession = false;
+    if (!paths.isEmpty()) {
+      importSession.start();
+    }
     var exported = ExportWatermark.of(plan, session.source(), session.readWatermark());
     Instant completeThrough = watermark != null ? watermark.toInstant() : exported.time();
     int failedFileCount = importer.importFiles(completeThrough != null);
+    if (!paths.isEmpty()) {
+      importSession.end();
+      if (watermark != null) {
+        ImportSession.ofWatermark(session, watermark.toInstant()).end();
+      }
+    }
     PrintWriter output = spec.commandLine().getOut();
     output.println("Imported " + importer.getCounts().formatTotals());
     if (importer.getCounts().isRepeat()) {
@@ -117,12 +155,16 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException {
     var listeners = new SessionClient(session);
     var spool = new SpoolDirectory(source.resolveSpoolDirectory(session));
-    if (spool.hasFrames() && listeners.readStatus().drainedThroughBySession().isEmpty()) {
+    if (spool.hasFrames() && listeners.listConfirmations(/* isImport= */ false).isEmpty()) {
       throw new IOException(
           spool.path()
               + " has unsaved MLLP messages, so the watermark is unchanged; start `cireda mllp` for this source and repeat the import");
     }
     session.feed().sendWatermark(time);
+    if (listeners.listConfirmations(/* isImport= */ true).stream().anyMatch(time::isAfter)) {
+      output.println(
+          "The watermark takes effect once the source's other imports have finished; repeat one that was interrupted");
+    }
     if (!listeners.awaitConfirmation(time)) {
       output.println(
           "The watermark takes effect once the source's MLLP listeners have saved what they received; start `cireda mllp` again if one has stopped");

@@ -207,18 +207,22 @@ class RecordFilingTest {
   }
 
   @Test
-  void anUndatedOrderResumesAfterAHoldButNotAfterAStop() throws IOException {
+  void anUndatedOrderResumesAfterAHoldAndIsDisputedAfterAStop() throws IOException {
     String order =
         """
         {"resourceType": "MedicationRequest", "id": "o", "status": "STATUS", "subject": {"reference": "Patient/@"}, "authoredOn": "2026", "medicationCodeableConcept": {"text": "drug"}}
         """;
     List<String> negated = new ArrayList<>();
-    for (String status :
-        List.of("active", "on-hold", "active", "on-hold", "active", "stopped", "active")) {
+    for (String status : List.of("active", "on-hold", "active", "on-hold", "active", "stopped")) {
       feed.importText("order.ndjson", order.replace("STATUS", status)).requireSuccess();
       negated.addAll(feed.readFactField("@", "negated"));
     }
-    assertThat(negated).containsExactly("", "true", "", "true", "", "true", "true");
+    assertThat(negated).containsExactly("", "true", "", "true", "", "true");
+
+    assertThat(feed.importText("order.ndjson", order.replace("STATUS", "active")).exitCode())
+        .isOne();
+    assertThat(feed.readFactField("@", "negated")).containsExactlyInAnyOrder("", "true");
+    assertThat(feed.readQuarantine()).hasSize(1);
   }
 
   @Test

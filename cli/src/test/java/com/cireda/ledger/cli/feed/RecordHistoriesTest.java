@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,13 @@ class RecordHistoriesTest {
         feed.cluster.getDirectory(),
         feed.admin,
         feed.sourceId,
-        RecordHistoryCase.readAll().stream().filter(filter).toList());
+        streamCases().filter(filter).toList());
+  }
+
+  private static Stream<RecordHistoryCase> streamCases() throws IOException {
+    return Stream.concat(
+        RecordHistoryCase.readAll().stream(),
+        RecordHistoryCase.readCases("withdrawal-histories.txt").stream());
   }
 
   @ParameterizedTest
@@ -126,7 +133,7 @@ class RecordHistoriesTest {
             feed.cluster.getDirectory(),
             feed.admin,
             feed.sourceId,
-            RecordHistoryCase.readAll().stream()
+            streamCases()
                 .filter(history ->
                     history.records().stream().allMatch(record -> record.matches("[A-Za-z]+ a .*")))
                 .toList());

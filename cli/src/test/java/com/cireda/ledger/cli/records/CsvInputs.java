@@ -8,6 +8,8 @@ final class CsvInputs {
   static final String OBSERVATION_HEADER =
       "patientId,recordId,revision,status,type,system,code,validFrom,unit,value\n";
   static final String FILL_HEADER = "Member,Claim,Processed,Transaction,Drug,Filled,Days\n";
+  static final String CARRIER_HEADER =
+      "BENE_ID,CLM_ID,DML_IND,NCH_WKLY_PROC_DT,LINE_NUM,HCPCS_CD,ICD_DGNS_CD1,ICD_DGNS_VRSN_CD1,PRNCPAL_DGNS_CD,PRNCPAL_DGNS_VRSN_CD,CLM_FROM_DT,LINE_1ST_EXPNS_DT\n";
   static final String FILL_MAPPING =
       """
       layouts:

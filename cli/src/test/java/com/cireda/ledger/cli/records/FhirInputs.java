@@ -64,6 +64,44 @@ final class FhirInputs {
         "'valueQuantity':{'value':%d,'unit':'mL/min'}".formatted(RecordKind.getValue(state)));
   }
 
+  static String formatUndatedOrder(String status, String drug) {
+    return formatLine(
+        "'resourceType':'MedicationRequest','id':'n$patient'",
+        SUBJECT,
+        "'intent':'order','status':'%s','authoredOn':'2026-03-01'".formatted(status),
+        "'medicationCodeableConcept':{'text':'%s'}".formatted(drug));
+  }
+
+  /** Formats a claim whose service has the code {@code cNUMBER}. {@code related} may be empty. */
+  static String formatClaim(int number, int minute, String status, String outcome, String related) {
+    return formatLine(
+        "'resourceType':'ExplanationOfBenefit','id':'e%d$patient'".formatted(number),
+        "'meta':{'lastUpdated':'2026-03-02T10:%02d:00Z'}".formatted(minute),
+        "'identifier':[%s]".formatted(formatClaimNumber(number)),
+        "'claim':{'reference':'Claim/c%d$patient'}".formatted(number),
+        "'patient':{'reference':'Patient/$patient'},'type':{'coding':[{'code':'professional'}]}",
+        "'status':'%s','outcome':'%s'%s".formatted(status, outcome, related),
+        "'billablePeriod':{'start':'2026-03-01'}",
+        "'item':[{'productOrService':{'text':'c%d'}}]".formatted(number));
+  }
+
+  /** {@code style} selects one of the four ways to name the claim {@code number}. */
+  static String formatRelated(String relationship, int number, int style) {
+    String target =
+        switch (style) {
+          case 0 -> "'claim':{'reference':'ExplanationOfBenefit/e%d$patient'}".formatted(number);
+          case 1 -> "'claim':{'reference':'Claim/c%d$patient'}".formatted(number);
+          case 2 -> "'claim':{'identifier':%s}".formatted(formatClaimNumber(number));
+          default -> "'reference':" + formatClaimNumber(number);
+        };
+    return ",'related':[{'relationship':{'coding':[{'code':'%s'}]},%s}]"
+        .formatted(relationship, target);
+  }
+
+  private static String formatClaimNumber(int number) {
+    return "{'system':'urn:claims','value':'%d$patient'}".formatted(number);
+  }
+
   static String formatMerge(String retiredId, String survivorId) {
     return formatLine(
         "'resourceType':'Patient','id':'%s'".formatted(retiredId),

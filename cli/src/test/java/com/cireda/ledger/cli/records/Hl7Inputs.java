@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.records;
 
 import com.cireda.ledger.cli.records.Event.Action;
 import com.cireda.ledger.cli.records.RecordModel.State;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Map;
@@ -104,6 +105,39 @@ final class Hl7Inputs {
     String result =
         "OBX|1|NM|%s||%d|mL/min|||||%s".formatted(code, RecordKind.getValue(state), status);
     return formatMessage(state.time(), "ORU^R01", request + "\r" + result);
+  }
+
+  /**
+   * Formats a potassium that is sent {@code delayHours} after its draw.
+   *
+   * @param resultStatus OBX-11, or empty text for a message without OBX
+   */
+  static String formatDraw(
+      int numberField,
+      Instant drawnAt,
+      int delayHours,
+      String orderStatus,
+      String resultStatus,
+      int value) {
+    Instant sentAt = drawnAt.plus(Duration.ofHours(delayHours));
+    String request =
+        formatSegment(
+            "OBR",
+            Map.of(
+                numberField,
+                "n$patient",
+                7,
+                formatTime(drawnAt),
+                22,
+                formatTime(sentAt),
+                25,
+                orderStatus));
+    return formatMessage(
+        sentAt,
+        "ORU^R01",
+        resultStatus.isEmpty()
+            ? request
+            : request + "\rOBX|1|NM|K||%d||||||%s".formatted(value, resultStatus));
   }
 
   static String formatMerge(Instant time, String retiredId, String survivorId) {

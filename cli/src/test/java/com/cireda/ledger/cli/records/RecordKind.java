@@ -26,7 +26,8 @@ enum RecordKind {
     HL7("hl7", ""),
     FHIR("ndjson", ""),
     OBSERVATION_CSV("csv", CsvInputs.OBSERVATION_HEADER),
-    FILL_CSV("csv", CsvInputs.FILL_HEADER);
+    FILL_CSV("csv", CsvInputs.FILL_HEADER),
+    CARRIER_CSV("csv", CsvInputs.CARRIER_HEADER);
 
     final String extension;
     final String header;

@@ -128,6 +128,18 @@ final class TestSource {
         .toList();
   }
 
+  /** Returns {@code CODE=VALUE}, {@code CODE/DAYS} or the code of each fact that is not negated. */
+  List<String> readSummaries(String memberId) {
+    return readFacts(memberId).stream()
+        .filter(fact -> !fact.path("negated").asBoolean())
+        .map(fact ->
+            fact.required("code").asText()
+                + (fact.has("value") ? "=" + fact.get("value").asText() : "")
+                + (fact.has("daysSupply") ? "/" + fact.get("daysSupply") : ""))
+        .sorted()
+        .toList();
+  }
+
   private List<JsonNode> readFacts(String memberId) {
     return admin.getAllPages("/v1/members/" + memberId + "/facts", "facts");
   }

@@ -57,7 +57,85 @@ public record Observation(
     @Nullable Delivery delivery,
     @Nullable String sentPatientId,
     @Nullable String directions,
-    @Nullable String prescriber) {
+    @Nullable String prescriber,
+    @Nullable Relation relation) {
+
+  /** Creates a row without a relation. */
+  public Observation(
+      String patientId,
+      String recordId,
+      long revision,
+      @Nullable Long reissueRevision,
+      @Nullable String status,
+      @Nullable Boolean prefix,
+      @Nullable String groupPrefix,
+      @Nullable Namespace namespace,
+      @Nullable Tie tie,
+      @Nullable Long restatementRevision,
+      @Nullable String type,
+      @Nullable String system,
+      @Nullable String code,
+      @Nullable String display,
+      @Nullable List<Coding> otherCodings,
+      @Nullable Object value,
+      @Nullable String unit,
+      @Nullable String comparator,
+      @Nullable String validFrom,
+      @Nullable String validTo,
+      @Nullable Integer daysSupply,
+      @Nullable Boolean negated,
+      @Nullable List<String> qualifiers,
+      @Nullable Patient patient,
+      @Nullable Observation formerReading,
+      @Nullable Instance instance,
+      @Nullable Order order,
+      @Nullable String inherits,
+      @Nullable EarlierReading earlierReading,
+      @Nullable Clock clock,
+      @Nullable Event event,
+      @Nullable Delivery delivery,
+      @Nullable String sentPatientId,
+      @Nullable String directions,
+      @Nullable String prescriber) {
+    this(
+        patientId,
+        recordId,
+        revision,
+        reissueRevision,
+        status,
+        prefix,
+        groupPrefix,
+        namespace,
+        tie,
+        restatementRevision,
+        type,
+        system,
+        code,
+        display,
+        otherCodings,
+        value,
+        unit,
+        comparator,
+        validFrom,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers,
+        patient,
+        formerReading,
+        instance,
+        order,
+        inherits,
+        earlierReading,
+        clock,
+        event,
+        delivery,
+        sentPatientId,
+        directions,
+        prescriber,
+        null);
+  }
+
   /** Creates a row without directions or a prescriber. */
   public Observation(
       String patientId,
@@ -270,7 +348,20 @@ public record Observation(
       @Nullable String time,
       @Nullable Boolean recurring,
       @Nullable String baseId,
-      @Nullable Integer count) {
+      @Nullable Integer count,
+      @Nullable String groupTime) {
+    /** Creates an instance whose group has no other time. */
+    public Instance(
+        String role,
+        @Nullable String id,
+        @Nullable String label,
+        @Nullable String time,
+        @Nullable Boolean recurring,
+        @Nullable String baseId,
+        @Nullable Integer count) {
+      this(role, id, label, time, recurring, baseId, count, null);
+    }
+
     /** Creates an instance without a time. Empty texts are not stated. */
     public static Instance of(String role, String id, String label) {
       return new Instance(
@@ -345,13 +436,53 @@ public record Observation(
    * @param listId for a list, the prefix that the record ids of its items share
    * @param sender the facility that sent the row
    * @param inheritsQualifiers whether a visit keeps the qualifiers of its earlier end
+   * @param transactionTime of an order, as it was written, because a change may repeat the first
+   * @param supplyDays for an end, the days from its time to {@code validTo}; otherwise how long the
+   *     order lasts after its completion
    */
   public record Event(
       String kind,
       String action,
       @Nullable String listId,
       @Nullable String sender,
-      @Nullable Boolean inheritsQualifiers) {}
+      @Nullable Boolean inheritsQualifiers,
+      @Nullable String transactionTime,
+      @Nullable Integer supplyDays) {
+    public Event(
+        String kind,
+        String action,
+        @Nullable String listId,
+        @Nullable String sender,
+        @Nullable Boolean inheritsQualifiers) {
+      this(kind, action, listId, sender, inheritsQualifiers, null, null);
+    }
+  }
+
+  /**
+   * What a row says about the records with other ids under {@code prefix}.
+   *
+   * @param role sibling, change, line or version
+   * @param codes of a change, one of which its earlier version has
+   * @param aliases of a version, the other names of its claim
+   * @param replaces the prefixes or aliases that it retracts below {@code replacementRevision}
+   * @param time when the claim's services start
+   */
+  public record Relation(
+      String role,
+      String prefix,
+      @Nullable List<String> codes,
+      @Nullable List<String> aliases,
+      @Nullable List<String> replaces,
+      @Nullable Long replacementRevision,
+      @Nullable String time) {
+    public static Relation of(String role, String prefix) {
+      return new Relation(role, prefix, null, null, null, null, null);
+    }
+
+    public static Relation ofChange(String prefix, List<String> codes) {
+      return new Relation("change", prefix, codes, null, null, null, null);
+    }
+  }
 
   /** The {@code offset} of a row's message in the file or connection {@code id}. */
   public record Delivery(String id, long offset) {}
@@ -363,9 +494,9 @@ public record Observation(
   public record Namespace(String name, String match) {}
 
   /**
-   * The revisions {@code [from, to)}, which the source cannot order. {@code rule} is newContent or
-   * arrival. The row is also tied with a tied retraction of {@code prefix}. A replayed row states
-   * the system times between which it was in quarantine.
+   * The revisions {@code [from, to)}, which the source cannot order. {@code rule} is newContent,
+   * arrival or transaction. The row is also tied with a tied retraction of {@code prefix}. A
+   * replayed row states the system times between which it was in quarantine.
    */
   public record Tie(
       long from,
@@ -480,7 +611,8 @@ public record Observation(
         delivery,
         sentPatientId,
         directions,
-        prescriber);
+        prescriber,
+        relation);
   }
 
   /** Sets the optional fields by name. */
@@ -516,6 +648,7 @@ public record Observation(
     private @Nullable Event event;
     private @Nullable String directions;
     private @Nullable String prescriber;
+    private @Nullable Relation relation;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -661,6 +794,11 @@ public record Observation(
       return this;
     }
 
+    public Builder relation(@Nullable Relation relation) {
+      this.relation = relation;
+      return this;
+    }
+
     public Observation build() {
       return new Observation(
           patientId,
@@ -697,7 +835,8 @@ public record Observation(
           null,
           null,
           directions,
-          prescriber);
+          prescriber,
+          relation);
     }
   }
 }

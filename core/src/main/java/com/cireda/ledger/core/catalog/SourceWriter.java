@@ -86,7 +86,10 @@ record SourceWriter(
         Objects.requireNonNull(environment.sources().get(progress.getSourceId())).toBuilder();
     disputes.applyProgress(progress, environment.engineVersion(), systemTime, writer);
     quarantine.applyProgress(
-        Watermarks.applyStatements(progress, source, systemTime), source, systemTime, writer);
+        Watermarks.applyStatements(progress, source, environment.engineVersion(), systemTime),
+        source,
+        systemTime,
+        writer);
     Watermarks.raiseWatermark(source);
     return source.build();
   }

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 final class Watermarks {
   private static final long CONFIRMATION_TIMEOUT_MICROS = TimeUnit.MINUTES.toMicros(5);
 
+  private static final String IMPORT_SESSION_PREFIX = "import-";
+
   private Watermarks() {}
 
   /**
@@ -25,7 +27,7 @@ final class Watermarks {
    * Returns {@code progress} with the items of sessions that have timed out or recovered.
    */
   static SourceProgress applyStatements(
-      SourceProgress progress, Source.Builder source, long systemTime) {
+      SourceProgress progress, Source.Builder source, int engineVersion, long systemTime) {
     if (progress.hasWatermark()
         && (!source.hasStatedWatermark()
             || progress.getWatermark() > source.getStatedWatermark())) {
@@ -48,7 +50,7 @@ final class Watermarks {
     source.clearListenerSessions();
     for (ListenerSession.Builder session : sessions.values()) {
       if (source.hasStatedWatermark() && getLimit(session) < source.getStatedWatermark()) {
-        checkTimeout(session, systemTime, extended);
+        checkTimeout(session, engineVersion, systemTime, extended);
       }
       source.addListenerSessions(session);
     }
@@ -93,22 +95,30 @@ final class Watermarks {
   }
 
   private static void checkTimeout(
-      ListenerSession.Builder session, long systemTime, SourceProgress.Builder progress) {
+      ListenerSession.Builder session,
+      int engineVersion,
+      long systemTime,
+      SourceProgress.Builder progress) {
     if (session.getBehindSince() == 0) {
       session.setBehindSince(systemTime);
     } else if (session.getQuarantineId().isEmpty()
         && systemTime - session.getBehindSince() > CONFIRMATION_TIMEOUT_MICROS) {
+      boolean isImport =
+          engineVersion >= 5 && session.getSessionId().startsWith(IMPORT_SESSION_PREFIX);
+      String kind = isImport ? "import" : "mllp";
       session.setQuarantineId(
-          "mllp-" + Keys.computeDigest(session.getSessionId() + '/' + systemTime));
+          kind + "-" + Keys.computeDigest(session.getSessionId() + '/' + systemTime));
       progress
           .addQuarantinedBuilder()
           .setQuarantineId(session.getQuarantineId())
-          .setFile("mllp")
+          .setFile(kind)
           .setLine(1)
           .setCause(
-              "the MLLP listener with session "
-                  + session.getSessionId()
-                  + " has not confirmed for 5 minutes that it saved what it received; if it has stopped, start it with the same state directory; if that is lost, have the source resend what it sent since its watermark, then resolve this item");
+              isImport
+                  ? "an import has kept a later watermark waiting for 5 minutes; unless it is still running, repeat it, or import what it lacks and resolve this item"
+                  : "the MLLP listener with session "
+                      + session.getSessionId()
+                      + " has not confirmed for 5 minutes that it saved what it received; if it has stopped, start it with the same state directory; if that is lost, have the source resend what it sent since its watermark, then resolve this item");
     }
   }
 

@@ -112,13 +112,13 @@ public final class DelimitedReader implements FeedReader {
       }
       for (char separator : SEPARATORS) {
         List<String> names = splitLine(line, separator);
+        Optional<Table> table = findTable(separator, names);
+        if (table.isPresent()) {
+          return new Preamble(titleLines, table.get());
+        }
         for (Mapping.Layout layout : mapping.layouts()) {
-          Table table = bindLayout(layout, separator, names);
-          Header header = table.header();
-          if (header.getProblems().isEmpty()) {
-            return new Preamble(titleLines, table);
-          }
-          if (header.getMatchCount() > closestMatchCount) {
+          Header header = bindLayout(layout, separator, names).header();
+          if (!header.getProblems().isEmpty() && header.getMatchCount() > closestMatchCount) {
             closestMatchCount = header.getMatchCount();
             closestMiss =
                 "; line %d is closest to layout %s, but has %s"
@@ -155,10 +155,14 @@ public final class DelimitedReader implements FeedReader {
     return new RowTranslator(mapping, layout, header, dates, claimsSource);
   }
 
+  /** Returns the first layout that has its columns, unless another fits {@code names} better. */
   private Optional<Table> findTable(char separator, List<String> names) {
-    return mapping.layouts().stream()
-        .map(layout -> bindLayout(layout, separator, names))
+    List<Table> tables =
+        mapping.layouts().stream().map(layout -> bindLayout(layout, separator, names)).toList();
+    return tables.stream()
         .filter(table -> table.header().getProblems().isEmpty())
+        .filter(
+            table -> tables.stream().noneMatch(other -> other.header().fitsBetter(table.header())))
         .findFirst();
   }
 

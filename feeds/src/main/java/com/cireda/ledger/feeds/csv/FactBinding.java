@@ -94,6 +94,28 @@ final class FactBinding {
     return !(code.index() < 0 && value.index() >= 0 ? value : code).readValue(row).isEmpty();
   }
 
+  /** Returns the texts from which the fact of {@code row} is read. */
+  List<String> readCells(List<String> row) {
+    return Stream.of(
+            code,
+            type,
+            system,
+            validFrom,
+            validTo,
+            display,
+            value,
+            unit,
+            comparator,
+            daysSupply,
+            quantity,
+            route,
+            negated,
+            qualifiers,
+            disposition)
+        .map(cell -> cell.readValue(row))
+        .toList();
+  }
+
   @Nullable String findType(List<String> row) {
     return TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
   }

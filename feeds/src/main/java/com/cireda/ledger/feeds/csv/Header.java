@@ -1,5 +1,8 @@
 package com.cireda.ledger.feeds.csv;
 
+import com.google.common.collect.Sets;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -10,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds mapping values to the columns of one file. Names ignore case, spaces and punctuation. */
 final class Header {
+  private static final int NUMBER_LENGTH_MAX = 3;
   private static final Pattern IGNORED = Pattern.compile("[^\\p{L}\\p{N}]");
 
   private final List<String> names;
   private final List<String> keys;
   private final Set<String> problems = new LinkedHashSet<>();
+  private final Set<Integer> boundIndexes = new HashSet<>();
+  private final Set<Integer> requiredIndexes = new HashSet<>();
   private int matchCount;
   private boolean lastColumnBound;
 
@@ -43,16 +49,36 @@ final class Header {
       problems.add("two columns named " + name);
     }
     matchCount++;
+    boundIndexes.add(index);
+    if (!value.endsWith("?")) {
+      requiredIndexes.add(index);
+    }
     lastColumnBound |= index == names.size() - 1;
     return new Cell(name, index, "");
   }
 
   /** Returns each number that, put in place of {@code #}, makes {@code value} name a column. */
   List<String> listNumbers(String value) {
-    return IntStream.range(1, 100)
-        .mapToObj(Integer::toString)
-        .filter(number -> keys.contains(toKey(value.replace("#", number))))
+    int start = toKey(value.substring(0, value.indexOf('#'))).length();
+    return keys.stream()
+        .filter(key -> key.length() > start)
+        .flatMap(key ->
+            IntStream.rangeClosed(start + 1, Math.min(key.length(), start + NUMBER_LENGTH_MAX))
+                .mapToObj(end -> key.substring(start, end))
+                .filter(number ->
+                    number.matches("[0-9]+") && key.equals(toKey(value.replace("#", number)))))
+        .distinct()
+        .sorted(Comparator.comparingInt(Integer::parseInt))
         .toList();
+  }
+
+  /**
+   * Whether this layout, although it may lack some columns, explains the file better than {@code
+   * other}, which lacks none. That one would leave the further columns unread.
+   */
+  boolean fitsBetter(Header other) {
+    return Sets.difference(requiredIndexes, other.boundIndexes).size() > problems.size()
+        && (!problems.isEmpty() || boundIndexes.size() > other.boundIndexes.size());
   }
 
   int getColumnCount() {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param version raised when the mapping is corrected, so that its facts replace the earlier ones
  * @param dateFormat a {@link DateTimeFormatter} pattern, for dates that are otherwise ambiguous
  * @param systems replacements for the values of a code system column
- * @param layouts a file takes the first layout whose required columns are in its header
+ * @param layouts a file takes the first layout whose required columns are in its header, unless
+ *     another reads more of them
  */
 public record Mapping(
     int version,

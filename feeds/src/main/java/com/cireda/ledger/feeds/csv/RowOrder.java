@@ -126,7 +126,7 @@ final class RowOrder {
                   + (time == null || Times.isPartialDate(time)
                       ? SAME_DAY_REVISION_COUNT
                       : RANK_COUNT + 1),
-              "newContent",
+              hasLines ? "newContent" : "transaction",
               hasLines ? recordId + "/" : null);
     }
     if (hasLines
@@ -173,7 +173,9 @@ final class RowOrder {
 
   /** Whether the version may follow another, whose facts it then replaces. */
   boolean isReplacement(Version version) {
+    // The ledger itself compares the originals of a record of several lines.
     return version.action() != RowAction.ORIGINAL
+        || (!hasLines && (revision.index() >= 0 || version.time() != null))
         || revisionOffset > 0
         || (actionColumns.isEmpty() && (revision.index() >= 0 || revisedAt.index() >= 0));
   }
@@ -189,6 +191,9 @@ final class RowOrder {
       fact.instance(Observation.Instance.of("update", "", cancelledCode));
     }
     fact.clock(createClock(version, usesPrefix));
+    if (hasLines) {
+      fact.relation(Observation.Relation.of("line", version.recordId() + "/"));
+    }
     if (tracksFills) {
       fact.namespace(
           new Observation.Namespace(

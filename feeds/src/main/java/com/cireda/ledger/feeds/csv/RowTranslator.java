@@ -7,9 +7,11 @@ import com.cireda.ledger.feeds.RecordVersion;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.csv.Mapping.RowAction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,10 +33,18 @@ final class RowTranslator {
 
   private RowOrder.@Nullable Version previousVersion;
 
+  /** The lines of {@link #previousVersion} so far. */
+  private final Set<String> previousLineIds = new HashSet<>();
+
+  private List<String> previousRow = List.of();
+
   /** What earlier rows contributed to the first successful translation of a row. */
   private static final class RowContext {
     RowOrder.@Nullable Version version;
     boolean isContinuation;
+
+    /** The facts of the whole record that an earlier line of its version has stated alike. */
+    Set<FactBinding> repeatedFacts = Set.of();
   }
 
   RowTranslator(
@@ -91,7 +101,7 @@ final class RowTranslator {
       throw new InvalidRecordException(
           "the row has %d fields, but the header has %d".formatted(row.size(), columnCount));
     }
-    String patientKey = patientId.requireIdentifier(row);
+    String patientKey = patientId.requirePatientId(row);
     translation.setSubjectId(patientKey);
     try {
       if (patient != null) {
@@ -136,12 +146,30 @@ final class RowTranslator {
     RowAction action = version.action();
     boolean multiLine = lineId.index() >= 0;
     boolean continuation =
-        isRepeat ? context.isContinuation : (multiLine && version.equals(previousVersion));
+        isRepeat
+            ? context.isContinuation
+            : (multiLine
+                && version.equals(previousVersion)
+                && (lineId.readValue(row).isEmpty()
+                    || !previousLineIds.contains(lineId.readValue(row))));
+    if (!isRepeat) {
+      context.repeatedFacts =
+          facts.stream()
+              .filter(fact ->
+                  continuation
+                      && !fact.perLine
+                      && (!fact.isPresent(row)
+                          || fact.readCells(row).equals(fact.readCells(previousRow))))
+              .collect(Collectors.toSet());
+    }
+    if (multiLine && !isRepeat) {
+      checkAction(version, lineId.readValue(row));
+    }
     boolean usesPrefix = multiLine || (remapped && !singleFact);
     boolean replacing = order.isReplacement(version);
     List<Observation> observations = new ArrayList<>(1);
     for (FactBinding fact : facts) {
-      if (continuation && !fact.perLine) {
+      if (context.repeatedFacts.contains(fact)) {
         continue;
       }
       boolean present = action != RowAction.CANCELLATION && fact.isPresent(row);
@@ -167,9 +195,31 @@ final class RowTranslator {
       translation.addObservation(order.buildPrefixRetraction(version));
     }
     if (!isRepeat) {
+      if (!continuation) {
+        previousLineIds.clear();
+      }
+      previousLineIds.add(lineId.readValue(row));
       previousVersion = version;
+      previousRow = row;
       context.version = version;
       context.isContinuation = continuation;
+    }
+  }
+
+  /** An action applies to a whole version, whose other lines it would withdraw. */
+  private void checkAction(RowOrder.Version version, String line) {
+    if (previousVersion != null
+        && version.time() != null
+        && version.time().equals(previousVersion.time())
+        && version.patientId().equals(previousVersion.patientId())
+        && version.recordId().equals(previousVersion.recordId())
+        && version.action() != previousVersion.action()
+        && !line.isEmpty()
+        && !previousLineIds.contains("")
+        && !previousLineIds.contains(line)) {
+      throw new InvalidRecordException(
+          "%s '%s' has another action than the record's other lines with its %s; send all lines of a version with one action"
+              .formatted(lineId.name(), line, order.revisedAt.name()));
     }
   }
 

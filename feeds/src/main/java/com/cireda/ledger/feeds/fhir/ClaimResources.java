@@ -2,15 +2,19 @@ package com.cireda.ledger.feeds.fhir;
 
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
+import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
+import org.hl7.fhir.r4.model.ExplanationOfBenefit;
+import org.hl7.fhir.r4.model.Identifier;
 import org.hl7.fhir.r4.model.Quantity;
 import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Resource;
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates Claim and ExplanationOfBenefit, which share element names but no Java type. */
 final class ClaimResources {
+  private static final int ALIAS_COUNT_MAX = 16;
+
   private ClaimResources() {}
 
   static void translateClaim(Resource claim, Translation translation) {
@@ -30,10 +36,17 @@ final class ClaimResources {
     String status = ResourceFacts.requireStatus(findCode(claim, "status"));
     String use = Objects.requireNonNullElse(findCode(claim, "use"), "claim");
     if (status.equals("draft") || !use.equals("claim")) {
-      facts.addUnsupported(status.equals("draft") ? status : use);
+      Observation.Relation relation = createRelation(claim, facts, false);
+      facts.setRelation(relation);
+      // The ledger retracts the other lines of an earlier version with the first.
+      facts.addVersionWithoutFacts(status.equals("draft") ? status : use, List.of("/item/1"));
+      retractEarlierVersions(facts, Stage.PROVISIONAL, relation);
       return;
     }
-    boolean active = status.equals("active");
+    boolean active =
+        status.equals("active")
+            && listChildren(claim, "related").stream()
+                .noneMatch(related -> hasCode(related, "relationship", "replacedby"));
     boolean isPharmacy = hasCode(claim, "type", "pharmacy", "PDE");
     String outcome = findCode(claim, "outcome");
     if (active && isPharmacy && "queued".equals(outcome)) {
@@ -41,7 +54,15 @@ final class ClaimResources {
           "outcome queued does not say whether the drug was handed over");
     }
     boolean isRejected = "error".equals(outcome);
-    long revision = facts.getRevision(active ? Stage.CURRENT : Stage.RETRACTED);
+    Stage stage = active ? Stage.CURRENT : Stage.RETRACTED;
+    long revision = facts.getRevision(stage);
+    // A replacement that is entered in error or still queued has not replaced anything.
+    Observation.Relation relation =
+        createRelation(
+            claim,
+            facts,
+            !isRejected && !"queued".equals(outcome) && !status.equals("entered-in-error"));
+    facts.setRelation(relation);
     Type period = findChild(claim, "billablePeriod");
     for (String element : List.of("diagnosis", "procedure", "item")) {
       List<Base> lines = listChildren(claim, element);
@@ -110,31 +131,98 @@ final class ClaimResources {
         facts.addRetraction("/stay");
       }
     }
-    retractEarlierVersions(claim, facts, active);
+    retractEarlierVersions(facts, stage, relation);
   }
 
   /** A later version may have fewer lines, and a replacement has another id. */
-  private static void retractEarlierVersions(Resource claim, ResourceFacts facts, boolean active) {
-    if (!active || facts.mayHaveEarlierVersion()) {
-      facts.addPrefixRetraction(
-          facts.recordId + "/", facts.getRevision(active ? Stage.CURRENT : Stage.RETRACTED));
+  private static void retractEarlierVersions(
+      ResourceFacts facts, Stage stage, Observation.Relation relation) {
+    List<String> priors = Objects.requireNonNullElse(relation.replaces(), List.of());
+    if (stage == Stage.RETRACTED
+        || facts.mayHaveEarlierVersion()
+        || (facts.hasUnstatedRelation() && !priors.isEmpty())) {
+      facts.addPrefixRetraction(relation.prefix(), facts.getRevision(stage));
     }
-    for (Base related : listChildren(claim, "related")) {
-      if (active
-          && hasCode(related, "relationship", "prior", "replaces")
-          && findChild(related, "claim") instanceof Reference prior
-          && prior.getReferenceElement().hasIdPart()) {
-        String prefix = claim.fhirType() + "/" + prior.getReferenceElement().getIdPart() + "/";
-        if (!prefix.equals(facts.recordId + "/")) {
-          // The versionIds of two resources have no order.
-          facts.addReplacement(
-              prefix,
-              facts.findUpdateTime() != null
-                  ? facts.getRevision(Stage.RETRACTED)
-                  : ResourceFacts.FINAL_REVISION);
-        }
+    String type = relation.prefix().substring(0, relation.prefix().indexOf('/') + 1);
+    for (String prior : priors) {
+      if (prior.startsWith(type)) {
+        facts.addReplacement(prior, Objects.requireNonNull(relation.replacementRevision()));
       }
     }
+  }
+
+  /** Names the claim and, if it {@code replacesPrior}, its prior claims. */
+  private static Observation.Relation createRelation(
+      Resource claim, ResourceFacts facts, boolean replacesPrior) {
+    String prefix = facts.recordId + "/";
+    List<String> priors =
+        listChildren(claim, "related").stream()
+            .filter(
+                related -> replacesPrior && hasCode(related, "relationship", "prior", "replaces"))
+            .flatMap(related ->
+                Stream.concat(
+                    streamAliases(findChild(related, "claim"), claim.fhirType()),
+                    streamAliases(findChild(related, "reference"), claim.fhirType())))
+            .filter(alias -> !alias.equals(prefix))
+            .distinct()
+            .toList();
+    Stream<String> claimAliases = streamAliases(findChild(claim, "claim"), "Claim");
+    if (claim instanceof ExplanationOfBenefit benefit && !benefit.hasClaim()) {
+      // A payer that publishes no Claim refers to one by the id of its ExplanationOfBenefit.
+      claimAliases = Stream.of("Claim/" + ResourceFacts.getId(claim) + "/");
+    }
+    List<String> aliases =
+        Stream.concat(
+                claimAliases,
+                listChildren(claim, "identifier").stream()
+                    .flatMap(identifier -> streamAliases(identifier, claim.fhirType())))
+            .distinct()
+            .limit(ALIAS_COUNT_MAX)
+            .toList();
+    if (priors.isEmpty()) {
+      return new Observation.Relation("version", prefix, null, aliases, null, null, null);
+    }
+    return new Observation.Relation(
+        "version",
+        prefix,
+        null,
+        aliases,
+        priors,
+        // The versionIds of two resources have no order.
+        facts.findUpdateTime() != null
+            ? facts.getRevision(Stage.RETRACTED)
+            : ResourceFacts.FINAL_REVISION,
+        ResourceFacts.findTime(
+            Stream.concat(
+                    listChildren(claim, "item").stream()
+                        .map(item -> findChild(item, "serviced[x]")),
+                    Stream.of(findChild(claim, "billablePeriod")))
+                .toArray(Type[]::new)));
+  }
+
+  /** Returns the names in an identifier or a reference, whose type is {@code defaultType}. */
+  private static Stream<String> streamAliases(@Nullable Base element, String defaultType) {
+    return switch (element) {
+      case Identifier identifier when identifier.getValue() != null ->
+          Stream.of(
+              computeDigest(Objects.toString(identifier.getSystem(), ""))
+                  + "|"
+                  + computeDigest(identifier.getValue()));
+      case Reference reference when reference.getReferenceElement().hasIdPart() ->
+          Stream.of(
+              Objects.requireNonNullElse(
+                      reference.getReferenceElement().getResourceType(), defaultType)
+                  + "/"
+                  + reference.getReferenceElement().getIdPart()
+                  + "/");
+      case Reference reference -> streamAliases(reference.getIdentifier(), defaultType);
+      case null, default -> Stream.empty();
+    };
+  }
+
+  /** An identifier may be longer than an alias, or have characters that it may not have. */
+  private static String computeDigest(String text) {
+    return Hashing.murmur3_128().hashUnencodedChars(text).toString();
   }
 
   private static void addRefusal(ResourceFacts facts, String suffix) {

@@ -253,7 +253,7 @@ final class ClinicalResources {
     String status = requireStatus(encounter.getStatusElement().getValueAsString());
     switch (status) {
       case "cancelled", "entered-in-error" -> facts.addRetraction("");
-      case "planned" -> facts.addUnsupported(status);
+      case "planned" -> facts.addVersionWithoutFact(status);
       default ->
           facts.addFact(
               addDisposition(
@@ -300,7 +300,7 @@ final class ClinicalResources {
     String status = requireStatus(procedure.getStatusElement().getValueAsString());
     switch (status) {
       case "entered-in-error" -> facts.addRetraction("");
-      case "preparation" -> facts.addUnsupported(status);
+      case "preparation" -> facts.addVersionWithoutFact(status);
       case "unknown" ->
           throw new InvalidRecordException(
               "status unknown does not say whether the procedure was performed");

@@ -39,9 +39,6 @@ public final class FhirReader implements FeedReader {
   public static final String TEST_BUNDLE_CAUSE =
       "the label HTEST marks its bundle as test data, which is not loaded";
 
-  /** Jackson's words for a document that ends too early. */
-  public static final String TRUNCATION_MESSAGE = "Unexpected end-of-input";
-
   /** What the default heap can copy a few times. */
   private static final int STRING_LENGTH_MAX = 48_000_000;
 

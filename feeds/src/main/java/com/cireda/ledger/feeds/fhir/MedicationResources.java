@@ -50,7 +50,7 @@ final class MedicationResources {
     } else if (status.equals("draft")
         || request.getIntent() == MedicationRequest.MedicationRequestIntent.PROPOSAL
         || request.getIntent() == MedicationRequest.MedicationRequestIntent.OPTION) {
-      facts.addUnsupported("draft, proposal or option");
+      facts.addVersionWithoutFact("draft, proposal or option");
     } else {
       Type validity = request.getDispenseRequest().getValidityPeriod();
       Course course = Dosages.readCourse(request.getDosageInstruction());
@@ -153,7 +153,7 @@ final class MedicationResources {
     String status = requireStatus(statement.getStatusElement().getValueAsString());
     switch (status) {
       case "entered-in-error" -> facts.addRetraction("");
-      case "intended" -> facts.addUnsupported(status);
+      case "intended" -> facts.addVersionWithoutFact(status);
       default -> {
         String start =
             getTime(
@@ -191,7 +191,7 @@ final class MedicationResources {
     }
     boolean isPartial = Set.of("preparation", "in-progress", "on-hold").contains(status);
     if (isPartial && findTime(dispense.getWhenHandedOverElement()) == null) {
-      facts.addUnsupported(status);
+      facts.addVersionWithoutFact(status);
       return;
     }
     requirePositive(dispense.getQuantity());

@@ -8,6 +8,7 @@ import com.cireda.ledger.feeds.Translation;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -65,6 +66,7 @@ final class ResourceFacts {
   final String recordId;
   private final Resource resource;
   final Translation translation;
+  private Observation.@Nullable Relation relation;
 
   ResourceFacts(Resource resource, Reference patient, Translation translation) {
     this.resource = resource;
@@ -116,11 +118,11 @@ final class ResourceFacts {
   }
 
   /** A counter, or no version at all, cannot be compared with a time or with a final status. */
-  private Observation.Order createOrder(long revision) {
+  private Observation.Order createOrder(long revision, boolean isUnranked) {
     String updatedAt = findUpdateTime();
     boolean hasScale = getVersion() > getCounter();
     return new Observation.Order(
-        hasScale
+        hasScale || isUnranked
             ? 0
             : Math.max(
                 revision + 1,
@@ -159,8 +161,18 @@ final class ResourceFacts {
                 : null);
   }
 
+  /** The next row, which is the first of its version, states {@code next}. */
+  void setRelation(Observation.Relation next) {
+    relation = next;
+  }
+
+  boolean hasUnstatedRelation() {
+    return relation != null;
+  }
+
   void addFact(Observation.Builder fact) {
-    Observation row = fact.namespace(translation.getNamespace()).build();
+    Observation row = fact.namespace(translation.getNamespace()).relation(relation).build();
+    relation = null;
     if (origin.isPosted() && row.prefix() == null) {
       boolean isChange = row.revision() % 4 >= Stage.AMENDED.rank;
       fact.instance(
@@ -173,7 +185,10 @@ final class ResourceFacts {
               null,
               null));
     }
-    row = fact.order(createOrder(row.revision())).build();
+    // A version without a fact may come before or after any status.
+    row =
+        fact.order(createOrder(row.revision(), row.status() != null && row.revision() == 0))
+            .build();
 
     translation.addObservation(
         row.status() != null
@@ -213,8 +228,21 @@ final class ResourceFacts {
             .build());
   }
 
-  void addUnsupported(String status) {
+  /** Counts a version that states no fact, and withdraws the earlier versions. */
+  void addVersionWithoutFact(String status) {
+    addVersionWithoutFacts(status, List.of(""));
+  }
+
+  /** As {@link #addVersionWithoutFact}, for the records with {@code recordIdSuffixes}. */
+  void addVersionWithoutFacts(String status, List<String> recordIdSuffixes) {
     translation.addUnsupported(resource.fhirType() + " (" + status + ")");
+    if (!origin.isPosted()) {
+      for (String suffix : recordIdSuffixes) {
+        addFact(
+            Observation.builder(patientId, recordId + suffix, getRevision(Stage.PROVISIONAL))
+                .status("retracted"));
+      }
+    }
   }
 
   /** Returns the first of {@code ends} or, if it follows {@code start}, the last update. */

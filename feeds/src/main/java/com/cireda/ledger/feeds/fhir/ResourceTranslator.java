@@ -198,7 +198,7 @@ final class ResourceTranslator {
   }
 
   /** A deletion without a time follows the version that the ledger has. */
-  private static Observation.Builder startDeletion(
+  private Observation.Builder startDeletion(
       String recordId, @Nullable Instant deletedAt, Translation translation) {
     String time =
         deletedAt == null
@@ -215,7 +215,11 @@ final class ResourceTranslator {
             deletedAt == null
                 ? new Observation.Tie(0, ResourceFacts.FINAL_REVISION, "arrival")
                 : null)
-        .order(new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time))
+        .order(
+            exportedAt == null || exportedAt.equals(deletedAt)
+                ? new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time)
+                // Its own time orders it like a version's, and its export's may contradict that.
+                : new Observation.Order(0, 0, null, true, null, exportedAt.toString()))
         .namespace(translation.getNamespace());
   }
 

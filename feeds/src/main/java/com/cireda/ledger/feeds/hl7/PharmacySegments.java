@@ -55,6 +55,14 @@ final class PharmacySegments {
     long revision = context.getEventRevision();
     String action;
     Observation.Builder fact;
+    String refills = drug.getText(drug.name().equals("RXO") ? 13 : 12);
+    int refillCount = refills.matches("\\d{1,3}") ? Integer.parseInt(refills) : 0;
+    Integer supplyDays = null;
+    if (control == OrderControl.STOPPED) {
+      supplyDays = 0;
+    } else if (control == OrderControl.COMPLETED || refillCount > 0) {
+      supplyDays = (int) Course.DEFAULT_SUPPLY.multipliedBy(refillCount + 1L).toDays();
+    }
     if (control == OrderControl.CANCELLED) {
       action = "cancel";
       fact = Observation.builder(context.getPatientId(), recordId, revision).status("retracted");
@@ -91,21 +99,31 @@ final class PharmacySegments {
       addRoute(fact, following, context);
       fact.directions(readDirections(drug))
           .prescriber(Directions.joinName(Stream.of(order.getText(12, 3), order.getText(12, 2))));
-      String refills = drug.getText(drug.name().equals("RXO") ? 13 : 12);
-      setPeriod(
-          fact,
-          Timings.readCourses(order, listGroup(following)),
-          refills.matches("\\d{1,3}") ? Integer.parseInt(refills) : 0,
-          control,
-          effectiveAt,
-          context);
+      boolean statesEnd =
+          setPeriod(
+              fact,
+              Timings.readCourses(order, listGroup(following)),
+              refillCount,
+              control,
+              effectiveAt,
+              context);
+      supplyDays = ended && statesEnd ? null : supplyDays;
     }
     if (control == OrderControl.STOPPED) {
       fact.qualifier(Qualifiers.STOPPED);
     }
+    boolean usesTransactionTime =
+        !order.getText(9).isEmpty() && !(ended && order.findTime(15).isPresent());
     context.addEvent(
         fact.namespace(namespace).instance(instance),
-        new Observation.Event("order", action, null, null, null));
+        new Observation.Event(
+            "order",
+            action,
+            null,
+            null,
+            null,
+            usesTransactionTime ? order.getText(9) : null,
+            supplyDays));
   }
 
   /** Reads RXE-7 or RXO-7. Many senders put the text in the code's component. */
@@ -130,7 +148,8 @@ final class PharmacySegments {
     return courses.stream().flatMap(course -> course.findStart().stream()).findFirst();
   }
 
-  private static void setPeriod(
+  /** Returns whether the end is that of the order's timings. */
+  private static boolean setPeriod(
       Observation.Builder fact,
       List<Course> courses,
       int refillCount,
@@ -158,6 +177,7 @@ final class PharmacySegments {
                     .flatMap(course -> course.findEnd(durationStart, refillCount).stream())
                     .findFirst())
             .orElse(null);
+    String statedEnd = end;
     if (control == OrderControl.STOPPED
         && (end == null || context.toSecond(effectiveAt) < context.toSecond(end))) {
       end = context.toSecond(effectiveAt) < context.toSecond(start) ? start : effectiveAt;
@@ -179,6 +199,7 @@ final class PharmacySegments {
     fact.validFrom(start)
         .validTo(end)
         .inherits(statedStart.isEmpty() || startsWithChange ? "start" : null);
+    return statedEnd != null && statedEnd.equals(end);
   }
 
   /** Refuses a drug segment that no order or fill reads. */
@@ -232,14 +253,13 @@ final class PharmacySegments {
             .findTime(3)
             .orElseThrow(() -> new InvalidRecordException("RXD-3 (dispense time) is blank"));
     // Refills may repeat RXD-1, and one prescription number may cover several drugs.
+    String prefix =
+        "RXD/" + dispense.requireText(7, "prescription number") + "/" + dispense.getText(1) + "/";
     String recordId =
-        String.join(
-            "/",
-            "RXD",
-            dispense.requireText(7, "prescription number"),
-            dispense.getText(1),
-            drug.code(),
-            dispense.getText(3).substring(0, Math.min(8, dispense.getText(3).length())));
+        prefix
+            + drug.code()
+            + "/"
+            + dispense.getText(3).substring(0, Math.min(8, dispense.getText(3).length()));
     String revisedAt = context.findPastTime(order, 9).orElseGet(context::getRecordedTime);
     boolean isTimeRepeated = !order.getText(9).isEmpty();
     OrderControl control = OrderControl.readControl(order);
@@ -253,6 +273,7 @@ final class PharmacySegments {
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
               .namespace(namespace)
+              .relation(Observation.Relation.of("change", prefix))
               .clock(context.createClock(order, 9)),
           revision,
           isTimeRepeated);
@@ -285,6 +306,7 @@ final class PharmacySegments {
                 revision,
                 context)
             .namespace(namespace)
+            .relation(Observation.Relation.of(rank == 0 ? "sibling" : "change", prefix))
             .validFrom(filledAt)
             .daysSupply(findDaysSupply(dispense, filledAt, order, ordered));
     addRoute(fact, following, context);

@@ -189,7 +189,22 @@ final class ResultSegments {
                   // The lines of a text may be fewer in its correction.
                   result.getCode(2).equals("NM") || result.getCode(2).equals("SN")
                       ? Integer.valueOf(counts.count(result.getText(14)))
-                      : null));
+                      : null,
+                  order.getText(7).equals(result.getText(14)) || result.getText(14).isEmpty()
+                      ? null
+                      : findOrderTime(order)));
+      if (Set.of("C", "D").contains(status)) {
+        // The corrected result may have another panel, sub-id or first coding, or a filler number.
+        Coding coding = result.getCoding(3);
+        fact.relation(
+            Observation.Relation.ofChange(
+                getOrderNumber().isPlacerNumber()
+                    ? "OBX/"
+                    : "OBX/" + getOrderNumber().value() + "/",
+                Stream.concat(Stream.of(coding), coding.others().stream())
+                    .map(Coding::code)
+                    .toList()));
+      }
     }
     Observation.Clock clock = context.createClock(order, 22);
     String localTime =
@@ -200,6 +215,15 @@ final class ResultSegments {
         fact.clock(clock.withLocalRecordTime(localTime)),
         getRevision(status),
         !order.getText(22).isEmpty());
+  }
+
+  /** A result with a time of its own is loaded even if OBR-7 is unreadable. */
+  private static @Nullable String findOrderTime(Hl7Segment order) {
+    try {
+      return order.findTime(7).orElse(null);
+    } catch (InvalidRecordException _) {
+      return null;
+    }
   }
 
   private @Nullable String findLocalTime(TimeField time) {

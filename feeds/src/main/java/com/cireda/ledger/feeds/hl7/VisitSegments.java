@@ -17,11 +17,12 @@ final class VisitSegments {
   private static final Map<String, String> ENCOUNTER_CLASSES =
       Map.of("I", "IMP", "E", "EMER", "O", "AMB", "R", "AMB", "P", "PRENC");
 
+  private static final String UNKNOWN_CLASS = "U";
   private static final Pattern VISIT_EVENTS = Pattern.compile("A(0[1-46-8]|11|13)");
 
   private VisitSegments() {}
 
-  /** A blank PV1-45 or PV1-36 means "unchanged". */
+  /** A blank PV1-44, PV1-45 or PV1-36 means "unchanged". */
   static void translateVisit(Hl7Segment visit, MessageContext context) {
     String event = context.getEvent();
     if (!VISIT_EVENTS.matcher(event).matches() || visit.getCode(2).equals("N")) {
@@ -33,8 +34,12 @@ final class VisitSegments {
     boolean changesEnd =
         event.equals("A03") || event.equals("A13") || !visit.getText(45).isEmpty() || deletesEnd;
     boolean isOutpatient = Set.of("O", "R", "P").contains(visit.getCode(2));
-    if (!event.equals("A11")
-        && (hasStart ? isOutpatient && visitId.isEmpty() : isOutpatient || !changesEnd)) {
+    // Such a message may change a visit, but is no evidence of one.
+    boolean isMention = !event.equals("A11") && !hasStart && (isOutpatient || !changesEnd);
+    boolean statesNothing = visit.getText(2).isEmpty() && visit.getText(36).isEmpty();
+    if (isMention
+        ? visitId.isEmpty() || statesNothing
+        : hasStart && isOutpatient && visitId.isEmpty() && !event.equals("A11")) {
       context.translation.addUnsupported("PV1 that neither starts nor ends a stay");
       return;
     }
@@ -66,7 +71,10 @@ final class VisitSegments {
         event.equals("A13")
             ? null
             : visit.findTime(45).orElse(event.equals("A03") ? occurredAt : null);
-    String patientClass = visit.requireText(2, "patient class").toUpperCase(Locale.ROOT);
+    String patientClass =
+        isMention && visit.getText(2).isEmpty()
+            ? UNKNOWN_CLASS
+            : visit.requireText(2, "patient class").toUpperCase(Locale.ROOT);
     Coding coding =
         ENCOUNTER_CLASSES.containsKey(patientClass)
             ? Coding.of(Coding.ACT_CODE, ENCOUNTER_CLASSES.get(patientClass), null)
@@ -84,7 +92,7 @@ final class VisitSegments {
     disposition.ifPresent(fact::qualifier);
     boolean statesDisposition =
         disposition.isPresent() || !visit.getText(36).isEmpty() || visit.isNull(36);
-    String action = reopens ? "reopen" : isAdmission ? "start" : "change";
+    String action = reopens ? "reopen" : isAdmission ? "start" : isMention ? "mention" : "change";
     context.addEvent(fact, new Observation.Event("visit", action, null, null, !statesDisposition));
   }
 

@@ -6,7 +6,6 @@ import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.UnterminatedRecord;
-import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.load.ImportPlan.InputFile;
@@ -38,6 +37,14 @@ public final class Importer {
   /** With this many errors in a file, most of them among its records, the options are wrong. */
   private static final int ERROR_COUNT_MAX = 1000;
 
+  /** The file was read to its end, and its last record has an item if it needs one. */
+  @SuppressWarnings("serial")
+  private static final class UnterminatedFileException extends IOException {
+    UnterminatedFileException(String message) {
+      super(message);
+    }
+  }
+
   private final SourceSession session;
   private final ReadOptions options;
   private final ImportPlan plan;
@@ -60,6 +67,8 @@ public final class Importer {
       Suppliers.memoize(this::findWatermarkSegment);
   private long readCount;
   private int failedFileCount;
+  private String fileId = "";
+  private long fileSize;
   private long fileRecordCount;
   private long fileErrorCount;
   private @Nullable LoadItem lastItem;
@@ -147,9 +156,12 @@ public final class Importer {
         try {
           importFile(file, references.selectFile(file), setsWatermark);
         } catch (IOException | UncheckedIOException e) {
-          messages.println(
-              file.path() + ": " + TextFiles.describeFailure(e, options.getCharset(file.format())));
+          String cause = TextFiles.describeFailure(e, options.getCharset(file.format()));
+          messages.println(file.path() + ": " + cause);
           failedFileCount++;
+          if (!(e instanceof UnterminatedFileException)) {
+            reportUnreadRecords(file, cause);
+          }
         }
         loader.finishFile();
       }
@@ -159,6 +171,9 @@ public final class Importer {
           && (setsWatermark || hasWatermarkSegment.get())) {
         messages.println("The download is incomplete: " + failure.get());
         failedFileCount++;
+        unterminatedFiles.keepItemsOpen();
+        selectFile(plan.files().getLast());
+        reportUnreadRecords(plan.files().getLast(), "the download is incomplete: " + failure.get());
       }
       references.reportMedicationChanges(
           dependencies,
@@ -208,11 +223,19 @@ public final class Importer {
     }
   }
 
+  private void selectFile(InputFile file) {
+    // What a writer appends from now on may end inside a record, so it is not read.
+    fileSize = file.path().toFile().length();
+    fileId = ImportPlan.computeFileId(file.path().toFile());
+    fileRecordCount = 0;
+    fileErrorCount = 0;
+    lastItem = null;
+  }
+
   private void importFile(InputFile file, References references, boolean setsWatermark)
       throws IOException {
     Charset charset = options.getCharset(file.format());
-    // What a writer appends from now on may end inside a record, so it is not read.
-    long fileSize = Files.size(file.path());
+    selectFile(file);
     TextEnd end = TextEnd.COMPLETE;
     if (file.isUnterminated(charset, fileSize)) {
       if (Boolean.TRUE.equals(session.source().unterminatedFiles())) {
@@ -221,11 +244,7 @@ public final class Importer {
         end = setsWatermark || hasWatermarkSegment.get() ? TextEnd.UNTRUSTED : TextEnd.UNTERMINATED;
       }
     }
-    fileRecordCount = 0;
-    fileErrorCount = 0;
-    lastItem = null;
     String name = file.path().toString();
-    String fileId = ImportPlan.computeFileId(file.path().toFile());
     try (var input = BoundedInputStream.builder().setPath(file.path()).setMaxCount(fileSize).get();
         BufferedReader text = TextFiles.openText(input, charset);
         var queue =
@@ -240,10 +259,7 @@ public final class Importer {
                 })) {
       options
           .createReader(file, session, references, end)
-          .readRecords(text, addDeliveries(file, fileSize, queue::addRecord));
-    } catch (IOException | UncheckedIOException e) {
-      reportUnreadRecords(file, fileId, fileSize, TextFiles.describeFailure(e, charset));
-      throw e;
+          .readRecords(text, addDeliveries(file, queue::addRecord));
     }
     // Only a manifest can say that an export has no resources of a type.
     if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
@@ -252,47 +268,64 @@ public final class Importer {
     if (end == TextEnd.UNTERMINATED || end == TextEnd.UNTRUSTED) {
       String problem = "the last line has no line break, so the file may be truncated";
       if (end == TextEnd.UNTRUSTED) {
-        throw new IOException(problem + "; " + UnterminatedRecord.REMEDY);
+        throw new UnterminatedFileException(problem + "; " + UnterminatedRecord.REMEDY);
       }
       messages.println(name + ": warning: " + problem);
       if (lastItem != null && file.format() != Format.FHIR) {
         unterminatedFiles.addLastRecord(file.path(), fileSize, fileRecordCount, lastItem);
       }
     }
-    unterminatedFiles.finishFile(
-        file.path(), fileSize, lastItem != null && lastItem.mayBeTruncated());
     if (Files.size(file.path()) != fileSize) {
       throw new IOException(
           "the file's size changed while it was read; import it again once it is complete");
     }
+    unterminatedFiles.finishFile(
+        file.path(), fileSize, lastItem != null && lastItem.mayBeTruncated());
     if (fileRecordCount == 0) {
       messages.println(name + ": the file has no records");
     }
   }
 
   /**
-   * Numbers the messages of an HL7 file, whose times may not order them. The id depends only on the
-   * content, so a copy of the file is the same delivery.
+   * Numbers the messages or rows of a file, whose times may not order them. A copy of an HL7 file
+   * is the same delivery, but a rebill may have the bytes of its bill.
    */
-  private static Consumer<FeedRecord> addDeliveries(
-      InputFile file, long fileSize, Consumer<FeedRecord> consumer) {
-    if (file.format() != Format.HL7V2) {
+  private Consumer<FeedRecord> addDeliveries(InputFile file, Consumer<FeedRecord> consumer) {
+    if (file.format() == Format.FHIR) {
       return consumer;
     }
     String id =
-        LoadItem.computeDigest(UnterminatedFiles.computeRangeDigest(file.path(), 0, fileSize));
+        file.format() == Format.CSV
+            ? fileId
+            : LoadItem.computeDigest(
+                UnterminatedFiles.computeRangeDigest(file.path(), 0, fileSize));
     var offset = new AtomicLong();
-    return record ->
-        consumer.accept(
-            record.withDelivery(new Observation.Delivery(id, offset.getAndIncrement())));
+    return record -> {
+      var delivery = new Observation.Delivery(id, offset.getAndIncrement());
+      consumer.accept(
+          file.format() == Format.CSV
+              ? addRowDelivery(record, delivery)
+              : record.withDelivery(delivery));
+    };
   }
 
-  /** Keeps later watermarks from passing the rest of a file that was read in part. */
-  private void reportUnreadRecords(InputFile file, String fileId, long fileSize, String failure) {
-    boolean isReported =
-        fileErrorCount >= ERROR_COUNT_MAX || (lastItem != null && lastItem.mayBeTruncated());
-    if (isReported || (fileRecordCount == 0 && !failure.contains(FhirReader.TRUNCATION_MESSAGE))) {
-      return;
+  /** The ledger compares only the positions of tied rows and of lines. */
+  private static FeedRecord addRowDelivery(FeedRecord row, Observation.Delivery delivery) {
+    return row.withTranslator(
+        row.translator()
+            .andThen(translation ->
+                translation
+                    .getObservations()
+                    .replaceAll(fact ->
+                        fact.tie() == null && fact.relation() == null
+                            ? fact
+                            : fact.withDelivery(delivery))));
+  }
+
+  /** Keeps later watermarks from passing the records of a file that were not read. */
+  private void reportUnreadRecords(InputFile file, String failure) {
+    if (lastItem != null && lastItem.mayBeTruncated()) {
+      return; // The item of that record holds the watermark.
     }
     var item =
         new QuarantineItem(

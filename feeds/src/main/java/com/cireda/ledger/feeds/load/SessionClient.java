@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +58,19 @@ public final class SessionClient implements SessionRegistry {
     source.feed().sendBatch(new ObservationBatch(List.of(), null, List.of(item), null));
   }
 
-  /** Returns whether every session confirmed {@code watermark} within a few seconds. */
+  /** Returns what each listener, or else each import, has confirmed. */
+  public List<Instant> listConfirmations(boolean isImport) {
+    return readStatus().drainedThroughBySession().entrySet().stream()
+        .filter(session -> ImportSession.isImport(session.getKey()) == isImport)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns whether every listener confirmed {@code watermark} within a few seconds. */
   public boolean awaitConfirmation(Instant watermark) {
     Instant stored = watermark.truncatedTo(ChronoUnit.MICROS);
     var stopwatch = Stopwatch.createStarted();
-    while (readStatus().drainedThroughBySession().values().stream().anyMatch(stored::isAfter)) {
+    while (listConfirmations(/* isImport= */ false).stream().anyMatch(stored::isAfter)) {
       if (stopwatch.elapsed().compareTo(CONFIRMATION_TIMEOUT) > 0) {
         return false;
       }

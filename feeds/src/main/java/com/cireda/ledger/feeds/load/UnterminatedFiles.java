@@ -158,6 +158,11 @@ final class UnterminatedFiles {
     }
   }
 
+  /** Call if the files, although each was read to its end, are not the whole input. */
+  void keepItemsOpen() {
+    closedIds.clear();
+  }
+
   /** Call once the files' records are saved. */
   void updateItems() {
     if (!closedIds.isEmpty() || !disputes.isEmpty()) {

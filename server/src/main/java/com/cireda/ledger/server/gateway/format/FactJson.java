@@ -97,6 +97,7 @@ public final class FactJson {
       case "order" -> FilingJson.readOrder(reader, fact.getFilingBuilder(), zone);
       case "clock" -> FilingJson.readClock(reader, fact.getFilingBuilder(), zone);
       case "event" -> FilingJson.readEvent(reader, fact.getFilingBuilder());
+      case "relation" -> FilingJson.readRelation(reader, fact.getFilingBuilder(), zone);
       case "delivery" -> FilingJson.readDelivery(reader, fact.getFilingBuilder());
       case "sentPatientId" ->
           fact.getFilingBuilder()

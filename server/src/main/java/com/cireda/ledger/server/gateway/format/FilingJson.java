@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Inheritance;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.Relation;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.server.gateway.json.EnumNames;
@@ -24,10 +25,14 @@ import java.util.EnumSet;
 final class FilingJson {
   private static final int MAX_NAMESPACE_BYTES = 256;
   private static final int MAX_PRECISION_SECONDS = 3600;
+  private static final int MAX_RELATED_COUNT = 64;
+  private static final int MAX_SUPPLY_DAYS = 36_500;
   private static final EnumNames<Filing.Match> MATCHES =
       new EnumNames<>(EnumSet.range(Filing.Match.EXACT, Filing.Match.STRICT));
   private static final EnumNames<Filing.TieRule> TIE_RULES =
-      new EnumNames<>(EnumSet.of(Filing.TieRule.NEW_CONTENT, Filing.TieRule.ARRIVAL));
+      new EnumNames<>(EnumSet.range(Filing.TieRule.NEW_CONTENT, Filing.TieRule.TRANSACTION));
+  private static final EnumNames<Relation.Role> RELATION_ROLES =
+      new EnumNames<>(EnumSet.range(Relation.Role.SIBLING, Relation.Role.VERSION));
 
   private static final EnumNames<RecordInstance.Role> ROLES =
       new EnumNames<>(
@@ -86,6 +91,7 @@ final class FilingJson {
         case "id" -> instance.setId(readRecordId(reader));
         case "label" -> instance.setLabel(Texts.checkNote(reader.getString()));
         case "time" -> instance.setTime(readStart(reader, zone));
+        case "groupTime" -> instance.setGroupTime(readStart(reader, zone));
         case "count" -> instance.setCount((int) reader.getLong(1, Integer.MAX_VALUE));
         case "baseId" -> instance.setBaseId(readRecordId(reader));
         case "recurring" -> instance.setRecurring(reader.getBoolean());
@@ -137,6 +143,8 @@ final class FilingJson {
         case "kind" -> event.setKind(EVENT_KINDS.parse(reader.getString()));
         case "action" -> event.setAction(EVENT_ACTIONS.parse(reader.getString()));
         case "listId" -> event.setListId(readRecordId(reader));
+        case "transactionTime" -> event.setTransactionTime(Texts.checkLabel(reader.getString()));
+        case "supplyDays" -> event.setSupplyDays((int) reader.getLong(0, MAX_SUPPLY_DAYS));
         case "sender" -> event.setSender(Texts.checkNote(reader.getString()));
         case "inheritsQualifiers" -> event.setInheritsQualifiers(reader.getBoolean());
         default -> throw InvalidValueException.ofUnknownField();
@@ -144,6 +152,34 @@ final class FilingJson {
     }
     reader.requireField(event.getKind() != RecordEvent.Kind.KIND_UNSPECIFIED, "kind");
     reader.requireField(event.getAction() != RecordEvent.Action.ACTION_UNSPECIFIED, "action");
+  }
+
+  static void readRelation(JsonReader reader, Filing.Builder filing, ZoneId zone)
+      throws IOException {
+    Relation.Builder relation = filing.getRelationBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "role" -> relation.setRole(RELATION_ROLES.parse(reader.getString()));
+        case "prefix" -> relation.setPrefix(readRecordId(reader));
+        case "codes" ->
+            reader.readArray(
+                MAX_RELATED_COUNT, () -> relation.addCodes(FactJson.checkCode(reader.getString())));
+        case "aliases" ->
+            reader.readArray(MAX_RELATED_COUNT, () -> relation.addAliases(readRecordId(reader)));
+        case "replaces" ->
+            reader.readArray(MAX_RELATED_COUNT, () -> relation.addReplaces(readRecordId(reader)));
+        case "replacementRevision" ->
+            relation.setReplacementRevision(reader.getLong(1, Long.MAX_VALUE));
+        case "time" -> relation.setTime(readStart(reader, zone));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(relation.getRole() != Relation.Role.ROLE_UNSPECIFIED, "role");
+    reader.requireField(!relation.getPrefix().isEmpty(), "prefix");
+    reader.requireField(
+        relation.getReplacesCount() == 0 || relation.getReplacementRevision() != 0,
+        "replacementRevision");
   }
 
   static void readDelivery(JsonReader reader, Filing.Builder filing) throws IOException {
@@ -185,6 +221,9 @@ final class FilingJson {
     if (!fact.getRecordId().startsWith(filing.getTiePrefix())) {
       reader.failField("tie", "prefix must be a prefix of recordId");
     }
+    if (!fact.getRecordId().startsWith(filing.getRelation().getPrefix())) {
+      reader.failField("relation", "prefix must be a prefix of recordId");
+    }
     if (filing.getInherits() == Inheritance.START && fact.getStatus() != Fact.Status.ACTIVE) {
       reader.failField("inherits", "start requires status active");
     }
@@ -212,14 +251,14 @@ final class FilingJson {
         switch (event.getAction()) {
           case END -> event.getKind() == RecordEvent.Kind.ORDER;
           case REOPEN -> event.getKind() == RecordEvent.Kind.VISIT;
-          case MENTION -> event.getKind() != RecordEvent.Kind.VISIT;
+
           case SNAPSHOT, CLEAR -> isList;
           default -> true;
         };
     if (!isActionOfKind) {
       reader.failField(
           "event",
-          "action end requires kind order, reopen kind visit, mention kind order or list, and snapshot and clear kind list");
+          "action end requires kind order, reopen kind visit, and snapshot and clear kind list");
     }
     boolean hasExpectedStatus =
         switch (event.getAction()) {

@@ -9,6 +9,9 @@ import com.cireda.ledger.core.service.legacy.EncodedEvents;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.claims.ClaimMoves;
 import com.cireda.ledger.core.service.records.claims.MergedClaimComparer;
+import com.cireda.ledger.core.service.records.relations.ClaimReplacements;
+import com.cireda.ledger.core.service.records.relations.LineVersions;
+import com.cireda.ledger.core.service.records.relations.UnmatchedChanges;
 import com.cireda.ledger.core.service.records.versions.FutureVersions;
 import com.cireda.ledger.core.service.records.versions.GroupVersions;
 import com.cireda.ledger.core.service.records.versions.RecordVersions;
@@ -48,8 +51,14 @@ public final class ClaimDirectory {
     var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
     var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ true);
-    List<Fact> facts = zoneChanges.compareWithStored(zoneChanges.alignRows(rows), proposal);
-    facts = RevisionTies.breakClaimTies(facts, entries, releases, proposal);
+    List<Fact> facts =
+        new ClaimReplacements(snapshot, rows.getFirst().getSourceId(), entries, proposal)
+            .addRetractions(rows);
+    facts = zoneChanges.compareWithStored(zoneChanges.alignRows(facts), proposal);
+    new UnmatchedChanges(facts, entries, proposal).disputeRecords();
+    facts =
+        new LineVersions(snapshot, entries, proposal).compareVersions(facts, ClaimMoves::formatKey);
+    facts = RevisionTies.breakClaimTies(snapshot, facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     facts = new FutureVersions(snapshot, entries, proposal).disputeClaims(facts);
     facts = RecordVersions.orderClaimVersions(snapshot, facts, entries, releases, proposal);

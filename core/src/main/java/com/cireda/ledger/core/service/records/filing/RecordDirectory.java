@@ -11,6 +11,9 @@ import com.cireda.ledger.core.service.records.PatientConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.service.records.events.RowLogs;
+import com.cireda.ledger.core.service.records.relations.ClaimReplacements;
+import com.cireda.ledger.core.service.records.relations.LineVersions;
+import com.cireda.ledger.core.service.records.relations.UnmatchedChanges;
 import com.cireda.ledger.core.service.records.splits.AliasedRecords;
 import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.service.records.versions.AmbiguousReports;
@@ -47,9 +50,12 @@ public final class RecordDirectory {
   }
 
   /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
-  public static List<Fact> trackRecords(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
-    ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
-    var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
+  public static List<Fact> trackRecords(Snapshot snapshot, List<Fact> sent, Proposal proposal) {
+    ImplausibleDates.checkRows(sent, snapshot.asOf(), proposal);
+    String sourceId = sent.getFirst().getSourceId();
+    var entries = new RecordEntries(snapshot, sourceId, proposal);
+    List<Fact> rows =
+        new ClaimReplacements(snapshot, sourceId, entries, proposal).addRetractions(sent);
     var recordIds = new ArrayList<String>(rows.size());
     boolean hasFiling = false;
     for (Fact row : rows) {
@@ -60,8 +66,8 @@ public final class RecordDirectory {
       hasFiling |= row.hasFiling();
     }
     entries.loadEntries(recordIds);
-    var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
-    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
+    var zones = new SourceZones(snapshot, sourceId);
+    var releases = new EarlierReleases(snapshot, sourceId, zones);
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
     List<Fact> events = List.of();
     List<Fact> versions;
@@ -146,7 +152,9 @@ public final class RecordDirectory {
     List<Fact> facts = zoneChanges.alignRows(releases.withdrawUnqualified(rows, entries));
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
     facts = zoneChanges.compareWithStored(facts, proposal);
-    facts = RevisionTies.breakTies(facts, entries, releases, proposal);
+    new UnmatchedChanges(facts, entries, proposal).disputeRecords();
+    facts = new LineVersions(snapshot, entries, proposal).compareVersions(facts, Fact::getRecordId);
+    facts = RevisionTies.breakTies(snapshot, facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     facts = new FutureVersions(snapshot, entries, proposal).disputeRecords(facts);
     return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);

@@ -14,6 +14,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.records.FactContents;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -188,8 +189,9 @@ final class RecordNamespaces {
         recordIds.stream()
             .flatMap(id -> entries.getEntry(id).getHoldersList().stream())
             .map(RecordHolders.Holder::getPatientId),
-        Stream.concat(
+        Streams.concat(
             Stream.of(entry.getPrefixRetraction().getPatientId()),
+            entry.getCancellationsList().stream().map(Fact::getPatientId),
             batchPatientIds.get(getScopeId(fact)).stream()));
   }
 

@@ -15,6 +15,7 @@ import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The instances that are stored for each base id. On first use it derives those of a record that an
@@ -147,6 +149,14 @@ public final class InstanceDirectory {
                 : 0);
   }
 
+  /** Returns the instances of each record, by its stored suffix. */
+  static Map<String, List<RecordInstance>> groupBySuffix(List<RecordInstance> instances) {
+    return instances.stream()
+        .collect(
+            Collectors.groupingBy(
+                RecordInstance::getStoredSuffix, LinkedHashMap::new, Collectors.toList()));
+  }
+
   List<String> listGroupedIds(String groupId) {
     return groupId.isEmpty() ? List.of() : entries.getEntry(groupId).getGroupedRecordIdsList();
   }
@@ -154,6 +164,19 @@ public final class InstanceDirectory {
   boolean isOwn(RecordInstance instance, Fact row) {
     return instance.getPatientId().equals(row.getPatientId())
         || getHolder(instance.getPatientId(), row).equals(getHolder(row.getPatientId(), row));
+  }
+
+  /**
+   * Returns {@code withdrawal} with the latest time at which it may have been sent, compared with
+   * the stored rows. A sender's clock may have been set back with its source's time zone.
+   */
+  RecordInstance allowForZoneChange(RecordInstance withdrawal, Fact row) {
+    return withdrawal.getSentAt() == 0
+            || snapshot.getSource(row.getSourceId()).getEarlierTimeZonesCount() == 0
+        ? withdrawal
+        : withdrawal.toBuilder()
+            .setSentAt(withdrawal.getSentAt() + InstanceMatcher.TIME_TOLERANCE_MICROS)
+            .build();
   }
 
   boolean isLinked(String patientId, Fact row) {

@@ -27,8 +27,9 @@ import com.cireda.ledger.records.WithdrawalPolicy.Order;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.records.versions.Reissues;
+import com.cireda.ledger.records.versions.WithdrawalMatcher;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,8 +52,7 @@ public final class RecordInstances {
   private final InstanceDirectory directory;
   private final EqualDraws equalDraws;
 
-  /** The base ids of the batch's rows so far, by group. */
-  private final Map<String, Set<String>> batchBaseIds = new HashMap<>();
+  private final GroupCancellations cancellations;
 
   /** The records that a row reached under another id of its member. */
   private final Set<String> joinedIds = new LinkedHashSet<>();
@@ -65,6 +65,7 @@ public final class RecordInstances {
     this.proposal = proposal;
     directory = new InstanceDirectory(snapshot, entries, releases);
     equalDraws = new EqualDraws(entries, proposal, result);
+    cancellations = new GroupCancellations(entries, directory, proposal, this::fileRetraction);
   }
 
   /** The entries of {@code rows} must be loaded, and those of the result will be. */
@@ -88,7 +89,7 @@ public final class RecordInstances {
       if (!row.getFiling().hasInstance()) {
         result.add(row);
       } else if (row.getPrefix()) {
-        addPrefixRetraction(row);
+        cancellations.addCancellation(row);
       } else {
         addRow(row);
       }
@@ -112,7 +113,7 @@ public final class RecordInstances {
           row, "has " + RecordLimits.MAX_INSTANCE_COUNT + " instances", proposal);
       return;
     }
-    batchBaseIds.computeIfAbsent(row.getGroupPrefix(), _ -> new LinkedHashSet<>()).add(baseId);
+
     for (String suffix :
         known.isEmpty()
             ? List.of(instance.getSentSuffix())
@@ -120,6 +121,7 @@ public final class RecordInstances {
       select(known, other -> other.getStoredSuffix().equals(suffix))
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
+      int rowIndex = result.size();
       result.add(filed);
       if (instance.getRole() == Role.CORRECTION && row.getType() == Fact.Type.LAB) {
         equalDraws.separateEqualDraws(
@@ -134,7 +136,80 @@ public final class RecordInstances {
       } else if (known.size() > 1) {
         equalDraws.separateUndeletedDraws(filed, baseId, suffix);
       }
+      int rowCount = result.size() - rowIndex;
+      cancellations.addRecord(filed, baseId, suffix);
+      // The stored cancellations arrived first, so their retractions precede the row.
+      Collections.rotate(result.subList(rowIndex, result.size()), -rowCount);
     }
+  }
+
+  private void fileRetraction(Fact retraction, String baseId, RecordInstance instance) {
+    entries.loadEntries(List.of(retraction.getRecordId()));
+    String suffix = instance.getStoredSuffix();
+    select(
+            entries.getEntry(baseId).getInstancesList(),
+            other -> other.getStoredSuffix().equals(suffix))
+        .forEach(other -> trackJoin(baseId, other, retraction));
+    result.add(retraction);
+    directory.addInstance(baseId, instance);
+    equalDraws.separateUndeletedDraws(retraction, baseId, suffix);
+    RecordLimits.checkDerivedRowCount(result.size());
+  }
+
+  /**
+   * Whether a withdrawal, in the row or among the {@code instances} of one record, identifies the
+   * other's report. It is true if neither has one.
+   */
+  private static boolean fitsWithdrawal(InstanceMatcher matcher, List<RecordInstance> instances) {
+    RecordInstance stated = matcher.row();
+    if (WithdrawalMatcher.isWithdrawal(stated)) {
+      return new WithdrawalMatcher(stated, matcher.isRecurring()).decide(instances, true, false)
+          == Decision.WITHDRAW;
+    }
+    List<RecordInstance> withdrawals = select(instances, WithdrawalMatcher::isWithdrawal);
+    return withdrawals.isEmpty()
+        || stated.getContentDigest() == 0
+        || instances.stream()
+            .filter(known -> !WithdrawalMatcher.isWithdrawal(known))
+            .anyMatch(known -> matcher.hasSameTime(known) || matcher.isChange())
+        || withdrawals.stream()
+            .map(known -> new WithdrawalMatcher(known, matcher.isRecurring()))
+            .anyMatch(other -> other.decide(List.of(stated), true, false) == Decision.WITHDRAW);
+  }
+
+  /**
+   * Disputes the records that a withdrawal without a record of its own may be meant for. Either the
+   * row, which starts the record {@code suffix}, is that withdrawal, or one of {@code known} is.
+   */
+  private void disputeUnmatched(
+      Fact row, String suffix, InstanceMatcher matcher, List<RecordInstance> known) {
+    RecordInstance stated = matcher.row();
+    boolean isWithdrawal = WithdrawalMatcher.isWithdrawal(stated);
+    InstanceDirectory.groupBySuffix(select(known, matcher::hasSameSentId))
+        .forEach((otherSuffix, record) -> {
+          List<RecordInstance> withdrawals = select(record, WithdrawalMatcher::isWithdrawal);
+          boolean hasReport = withdrawals.size() < record.size();
+          // A withdrawal that has found its record can only mean another stage of that one.
+          if (isWithdrawal
+              ? !hasReport
+              : withdrawals.isEmpty()
+                  || (hasReport && record.stream().noneMatch(matcher::isNear))) {
+            return;
+          }
+          RecordInstance withdrawal =
+              isWithdrawal ? directory.allowForZoneChange(stated, row) : withdrawals.getLast();
+          List<RecordInstance> reports = isWithdrawal ? record : List.of(stated);
+          boolean isOwn = record.stream().anyMatch(other -> directory.isOwn(other, row));
+          if (new WithdrawalMatcher(withdrawal, matcher.isRecurring())
+                  .decide(reports, isOwn, !isOwn && !isWithdrawal && hasReport)
+              == Decision.DISPUTE) {
+            Fact disputed =
+                row.toBuilder()
+                    .setRecordId(getBaseId(row) + (isWithdrawal ? otherSuffix : suffix))
+                    .build();
+            cancellations.disputeRecord(disputed, withdrawal, reports);
+          }
+        });
   }
 
   private void trackJoin(String baseId, RecordInstance known, Fact row) {
@@ -150,15 +225,23 @@ public final class RecordInstances {
   private static boolean mayReplace(
       Fact row, InstanceMatcher matcher, List<RecordInstance> instances) {
     RecordInstance stated = matcher.row();
-    if (matcher.isChange()
-        || stated.getContentDigest() == 0
-        || !stated.hasTime()
-        || instances.stream()
-            .noneMatch(known ->
+    boolean precedesProvisional =
+        stated.getRole() == Role.ORIGINAL
+            && stated.getSentAt() != 0
+            && instances.stream()
+                .allMatch(known ->
+                    known.getRole() == Role.PROVISIONAL && known.getSentAt() > stated.getSentAt());
+    boolean hasOtherFinal =
+        instances.stream()
+            .anyMatch(known ->
                 known.getRole() == Role.ORIGINAL
                     && known.getSentAt() != 0
                     && (stated.getRole() == Role.ORIGINAL
-                        || known.getSentAt() < stated.getSentAt()))) {
+                        || known.getSentAt() < stated.getSentAt()));
+    if (matcher.isChange()
+        || stated.getContentDigest() == 0
+        || !stated.hasTime()
+        || !(hasOtherFinal || precedesProvisional)) {
       return true;
     }
     // A value that a correction has replaced does not identify the record.
@@ -166,6 +249,11 @@ public final class RecordInstances {
         instances.stream()
             .anyMatch(known -> known.getRole() == Role.CORRECTION && known.getContentDigest() != 0);
     return instances.stream()
+        // A final may have replaced the preliminary result of another draw.
+        .filter(known ->
+            !hasOtherFinal
+                || stated.getRole() != Role.ORIGINAL
+                || known.getRole() != Role.PROVISIONAL)
         .anyMatch(known ->
             ((!isCorrected || known.getRole() == Role.CORRECTION)
                     && known.getContentDigest()
@@ -234,13 +322,14 @@ public final class RecordInstances {
     RecordInstance instance = matcher.row();
     boolean isActive = row.getStatus() == Fact.Status.ACTIVE;
     List<RecordInstance> own = select(known, other -> directory.isOwn(other, row));
-    Map<String, List<RecordInstance>> ownBySuffix =
-        own.stream().collect(Collectors.groupingBy(RecordInstance::getStoredSuffix));
+    Map<String, List<RecordInstance>> ownBySuffix = InstanceDirectory.groupBySuffix(own);
     List<RecordInstance> candidates = matcher.matchOwn(own);
     Set<String> replaceable =
         listSuffixes(candidates).stream()
-            .filter(candidate ->
-                mayReplace(row, matcher, ownBySuffix.getOrDefault(candidate, List.of())))
+            .filter(candidate -> {
+              List<RecordInstance> record = ownBySuffix.getOrDefault(candidate, List.of());
+              return mayReplace(row, matcher, record) && fitsWithdrawal(matcher, record);
+            })
             .collect(Collectors.toSet());
     List<RecordInstance> matches =
         InstanceMatcher.selectPreferred(
@@ -286,7 +375,17 @@ public final class RecordInstances {
           ? List.of()
           : suffixes.subList(0, 1);
     }
-    List<RecordInstance> others = select(known, other -> !directory.isOwn(other, row));
+    // A result's deletion names its patient, and neither moves nor reaches another's record.
+    boolean isDeletion =
+        row.getStatus() == Fact.Status.RETRACTED && WithdrawalMatcher.isWithdrawal(instance);
+    List<RecordInstance> others =
+        select(
+            known,
+            other ->
+                !directory.isOwn(other, row)
+                    && !isDeletion
+                    && !(instance.getContentDigest() != 0
+                        && WithdrawalMatcher.isWithdrawal(other)));
     // A withdrawal may precede the link or merge that joins two ids, so it needs no equal content.
     suffixes =
         listSuffixes(
@@ -320,8 +419,15 @@ public final class RecordInstances {
     if (listSuffixes(known).contains(suffix)) {
       suffix += formatSuffix(instance);
     }
+    if (instance.getContentDigest() != 0 && listSuffixes(known).contains(suffix)) {
+      // A preliminary result of this time has taken that id, and another draw's final after it.
+      suffix += formatSuffix(Integer.toString(instance.getContentDigest()));
+    }
     if (isActive) {
       checkReuse(row, suffix, matcher, own, others);
+    }
+    if (isDeletion || instance.getContentDigest() != 0) {
+      disputeUnmatched(row, suffix, matcher, known);
     }
     return List.of(suffix);
   }
@@ -417,50 +523,6 @@ public final class RecordInstances {
           row,
           proposal);
     }
-  }
-
-  /** Retracts records one by one if the prefix also covers another use of the number. */
-  private void addPrefixRetraction(Fact row) {
-    RecordInstance stated = row.getFiling().getInstance();
-    var matcher = new InstanceMatcher(stated, stated.getRecurring());
-    var baseIds = new LinkedHashSet<>(directory.listGroupedIds(row.getRecordId()));
-    baseIds.addAll(batchBaseIds.getOrDefault(row.getRecordId(), Set.of()));
-    var allIds = new HashSet<String>();
-    var coveredIds = new LinkedHashSet<String>();
-    for (String baseId : baseIds) {
-      if (allIds.contains(baseId)) {
-        continue;
-      }
-      List<RecordInstance> known = directory.listInstances(baseId, row);
-      List<RecordInstance> own = select(known, other -> directory.isOwn(other, row));
-      boolean isReused =
-          stated.getRecurring()
-              || listSuffixes(own).size()
-                  > own.stream().map(RecordInstance::getSentSuffix).distinct().count();
-      for (RecordInstance other : known) {
-        allIds.add(baseId + other.getStoredSuffix());
-        if (directory.isOwn(other, row)
-            ? !isReused || matcher.isNear(other)
-            : own.isEmpty() && matcher.isNear(other)) {
-          coveredIds.add(baseId + other.getStoredSuffix());
-          trackJoin(baseId, other, row);
-        }
-      }
-    }
-    entries.loadEntries(List.copyOf(allIds));
-    // Revisions of another scale can be compared only record by record.
-    if (coveredIds.equals(allIds)
-        && (allIds.isEmpty() || !row.getFiling().getEarlierReading().hasRevision())) {
-      result.add(row);
-      return;
-    }
-    coveredIds.forEach(id ->
-        result.add(
-            row.toBuilder()
-                .clearPrefix()
-                .setGroupPrefix(row.getRecordId())
-                .setRecordId(id)
-                .build()));
   }
 
   /**

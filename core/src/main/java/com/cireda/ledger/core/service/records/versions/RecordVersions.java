@@ -26,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,9 @@ public final class RecordVersions {
   private @Nullable List<Fact> revisions;
   private long highestRevision;
   private @Nullable LatestVersion latest;
+
+  /** A repeat that a later row of the batch follows is part of a resent history. */
+  private Fact lastRow = Fact.getDefaultInstance();
 
   private RecordVersions(
       Snapshot snapshot,
@@ -89,6 +94,7 @@ public final class RecordVersions {
     var records = new HashMap<String, RecordVersions>();
     // The entries do not show the batch's prefix retractions yet.
     var prefixRetractions = new HashMap<String, Fact>();
+    Map<String, Fact> lastRows = indexLastRows(rows, Fact::getRecordId);
     for (Fact row : rows) {
       if (row.getPrefix()) {
         prefixRetractions.merge(
@@ -99,9 +105,13 @@ public final class RecordVersions {
       records
           .computeIfAbsent(
               row.getRecordId(),
-              _ ->
-                  new RecordVersions(
-                      snapshot, entries, releases, proposal, row, row.getRecordId(), result))
+              _ -> {
+                var record =
+                    new RecordVersions(
+                        snapshot, entries, releases, proposal, row, row.getRecordId(), result);
+                record.lastRow = lastRows.getOrDefault(row.getRecordId(), row);
+                return record;
+              })
           .addRow(
               row, prefixRetractions.getOrDefault(row.getGroupPrefix(), Fact.getDefaultInstance()));
     }
@@ -125,6 +135,7 @@ public final class RecordVersions {
             .toList());
     var result = new ArrayList<Fact>(rows.size());
     var records = new HashMap<String, RecordVersions>();
+    Map<RecordKey, Fact> lastRows = indexLastRows(rows, RecordKey::of);
     for (Fact row : rows) {
       if (!row.getFiling().hasOrder()) {
         result.add(row);
@@ -136,12 +147,21 @@ public final class RecordVersions {
               entryId -> {
                 var record =
                     new RecordVersions(snapshot, entries, releases, proposal, row, entryId, result);
+                record.lastRow = lastRows.getOrDefault(RecordKey.of(row), row);
                 record.loadClaimRevisions();
                 return record;
               })
           .addRow(row, Fact.getDefaultInstance());
     }
     return result;
+  }
+
+  private static <K> Map<K, Fact> indexLastRows(List<Fact> rows, Function<Fact, K> getKey) {
+    var lastRows = new HashMap<K, Fact>();
+    rows.stream()
+        .filter(row -> isUndated(row.getFiling().getOrder()))
+        .forEach(row -> lastRows.put(getKey.apply(row), row));
+    return lastRows;
   }
 
   private void loadClaimRevisions() {
@@ -167,6 +187,10 @@ public final class RecordVersions {
       addFact(sent);
       return;
     }
+    if (mayFollowWithdrawal(sent)) {
+      UnorderedRows.disputeOrder(sent, listRevisions(), proposal).ifPresent(this::addFact);
+      return;
+    }
     if (highestRevision < 0) {
       addLatest(sent, sent.getRevision(), filing.getOrder());
       return;
@@ -181,7 +205,9 @@ public final class RecordVersions {
     Relation relation = compareVersions(row, current);
     if (prefixRetraction.getRevision() > current.getSentRevision()
         ? mayFollowCancellation(row, prefixRetraction)
-        : relation == Relation.OLDER && isTiedWithChange(row, current)) {
+        : relation == Relation.OLDER
+            && (mayReturnToContent(row, current)
+                || (isTiedWithChange(row, current) && !isPartOfCancellation(row)))) {
       relation = Relation.UNKNOWN;
     }
     switch (relation) {
@@ -201,6 +227,74 @@ public final class RecordVersions {
                   proposal)
               .ifPresent(this::addFact);
     }
+  }
+
+  /**
+   * Whether {@code row} is a new preliminary result that was sent after the withdrawal that
+   * outranks it. An earlier release stored a cancellation as a prefix, whose arrival bounds its
+   * sending.
+   */
+  private boolean mayFollowWithdrawal(Fact row) {
+    long sentAt = row.getFiling().getOrder().getSentAt();
+    if (!isActive(row)
+        || !row.getFiling().hasInstance()
+        || row.getFiling().getInstance().getRole() != RecordInstance.Role.PROVISIONAL
+        || sentAt == 0
+        || !entryId.equals(row.getRecordId())
+        || (highestRevision <= row.getRevision()
+            && (row.getGroupPrefix().isEmpty()
+                || !entries.getEntry(row.getGroupPrefix()).hasPrefixRetraction()))) {
+      return false;
+    }
+    long topRevision = listRevisions().stream().mapToLong(Fact::getRevision).max().orElse(-1);
+    List<Fact> variants =
+        listRevisions().stream()
+            .filter(stored -> stored.getRevision() == topRevision && !stored.hasDerivation())
+            .toList();
+    if (topRevision <= row.getRevision()
+        || variants.isEmpty()
+        || variants.stream().anyMatch(FactContents::isActive)) {
+      return false;
+    }
+    long withdrawnAt =
+        latest != null && latest.getStoredRevision() == topRevision
+            ? latest.getOrder().getSentAt()
+            : variants.getFirst().getSystemTime();
+    return withdrawnAt != 0
+        && withdrawnAt < sentAt
+        && !hasContent(row, stored -> !UnorderedRows.isReading(stored));
+  }
+
+  /**
+   * Whether nothing but its status ranks {@code row} below {@code current}, and a resend or a late
+   * delivery is not the only explanation. A source cannot take back a result's or a visit's
+   * progress, but it can undo a stop, a refutation or a withdrawal.
+   */
+  private boolean mayReturnToContent(Fact row, LatestVersion current) {
+    VersionOrder order = row.getFiling().getOrder();
+    if (!isUndated(order)
+        || !row.equals(lastRow)
+        || !current.hasOrder()
+        || hasExportOrder(order, current.getOrder())
+        || hasContent(
+            row, stored -> stored.getRevision() == highestRevision && !stored.hasDerivation())) {
+      return false;
+    }
+    return covers(order, current.getSentRevision())
+        || (!isRepeat(row)
+            && row.getRevision() > 0
+            && listRevisions().stream()
+                .anyMatch(stored -> isActive(stored) && stored.getRevision() == row.getRevision()));
+  }
+
+  /** Whether {@code row} repeats a result, or is a text, in the message that cancels its order. */
+  private boolean isPartOfCancellation(Fact row) {
+    return added.stream()
+        .anyMatch(fact ->
+            !isActive(fact)
+                && fact.getFiling().hasInstance()
+                && fact.getFiling().getInstance().getBaseId().isEmpty()
+                && !mayFollowCancellation(row, fact));
   }
 
   /**
@@ -352,10 +446,8 @@ public final class RecordVersions {
     Relation relation = compareNumbers(row.getRevision(), current.getSentRevision());
     boolean isIncomparable =
         covers(own, current.getSentRevision()) || covers(other, row.getRevision());
-    if ((isIncomparable || relation == Relation.SAME)
-        && own.getCurrentAt() != 0
-        && other.getCurrentAt() != 0
-        && own.getCurrentAt() != other.getCurrentAt()) {
+    if ((isIncomparable || relation == Relation.SAME || (isUndated(own) && isUndated(other)))
+        && hasExportOrder(own, other)) {
       return hasContent(row, stored -> stored.getRevision() == highestRevision)
           ? Relation.SAME
           : compareNumbers(own.getCurrentAt(), other.getCurrentAt());
@@ -371,6 +463,13 @@ public final class RecordVersions {
             || !hasContent(row, stored -> stored.getRevision() == current.getStoredRevision()))) {
       // A later version was already stored above this one.
       return Relation.OLDER;
+    }
+    if (relation == Relation.SAME
+        && isIncomparable
+        && row.getRevision() == 0
+        && !hasContent(row, stored -> stored.getRevision() == highestRevision)) {
+      // One of the two states no fact, and the other has the lowest status.
+      return isActive(row) ? Relation.NEWER : Relation.UNKNOWN;
     }
     if (relation == Relation.SAME) {
       return comparePatients(row, current);
@@ -404,7 +503,7 @@ public final class RecordVersions {
   private boolean contradictsTimeOrder(Fact row, LatestVersion current, Relation timeRelation) {
     VersionOrder own = row.getFiling().getOrder();
     VersionOrder other = current.getOrder();
-    if (!own.getDated() || !other.getDated()) {
+    if (!current.hasOrder() || !hasOwnTime(own) || !hasOwnTime(other)) {
       return false;
     }
     boolean hasOppositeExportOrder =
@@ -721,6 +820,25 @@ public final class RecordVersions {
 
   private static Fact renumberRow(Fact row, long revision) {
     return revision == row.getRevision() ? row : row.toBuilder().setRevision(revision).build();
+  }
+
+  /** Whether a version has neither a time nor a number, so that only its status ranks it. */
+  private static boolean isUndated(VersionOrder order) {
+    return order.getTo() != 0
+        && order.getCounter() == 0
+        && order.getSentAt() == 0
+        && !order.getDated();
+  }
+
+  /** Whether the revision comes from a time in the version, and not from that of its message. */
+  private static boolean hasOwnTime(VersionOrder order) {
+    return order.getDated() || (order.getTo() == 0 && order.getSentAt() == 0);
+  }
+
+  private static boolean hasExportOrder(VersionOrder own, VersionOrder other) {
+    return own.getCurrentAt() != 0
+        && other.getCurrentAt() != 0
+        && own.getCurrentAt() != other.getCurrentAt();
   }
 
   private static boolean covers(VersionOrder order, long revision) {

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
@@ -110,7 +111,19 @@ public final class RevisionTies {
    * nothing.
    */
   public static List<Fact> breakTies(
-      List<Fact> facts, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+      Snapshot snapshot,
+      List<Fact> sent,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
+    List<Fact> facts =
+        new TieLogs(snapshot, entries, proposal, /* isClaimsSource= */ false)
+            .orderTransactions(
+                sent,
+                row ->
+                    RecordEntries.findHighestRevision(entries.getEntry(row.getRecordId()))
+                            .orElse(-1)
+                        >= row.getFiling().getTieFrom());
     return assignRevisions(
         disputePrefixTies(facts, entries, proposal),
         Fact::getRecordId,
@@ -121,25 +134,34 @@ public final class RevisionTies {
   }
 
   /**
-   * For a claims source, whose directory has only the tied records that were retracted, by patient.
+   * For a claims source, whose directory has only the tied records that were changed, by patient.
    */
   public static List<Fact> breakClaimTies(
-      List<Fact> facts, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+      Snapshot snapshot,
+      List<Fact> sent,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
     Function<Fact, String> getKey = fact -> fact.getPatientId() + '\0' + fact.getRecordId();
-    List<Fact> tied = facts.stream().filter(RevisionTies::hasTie).toList();
+    List<Fact> tied = sent.stream().filter(RevisionTies::hasTie).toList();
     entries.loadEntries(tied.stream().map(getKey).toList());
     for (Fact row : tied) {
-      if (!isActive(row)) {
+      if (!isActive(row) || TieLogs.isChange(row)) {
         markWithdrawn(getKey.apply(row), row, entries);
       }
     }
+    // Earlier releases marked only the retractions that they read with a tie.
+    Predicate<Fact> isContested =
+        row ->
+            entries.getStoredEntry(getKey.apply(row)).getHoldersCount() > 0
+                || (row.getFiling().hasEarlierReading() && releases.hasUpgraded());
+    List<Fact> facts =
+        new TieLogs(snapshot, entries, proposal, /* isClaimsSource= */ true)
+            .orderTransactions(sent, isContested.or(TieLogs::isChange));
     return assignRevisions(
         disputePrefixTies(facts, entries, proposal),
         getKey,
-        // Earlier releases marked only the retractions that they read with a tie.
-        row ->
-            entries.getStoredEntry(getKey.apply(row)).getHoldersCount() > 0
-                || (row.getFiling().hasEarlierReading() && releases.hasUpgraded()),
+        isContested,
         rows -> entries.readRecords(rows.stream().map(RecordKey::of).toList()),
         releases,
         proposal);
@@ -227,7 +249,7 @@ public final class RevisionTies {
     }
     Map<String, List<Fact>> contested =
         facts.stream()
-            .filter(fact -> !fact.getPrefix())
+            .filter(fact -> !fact.getPrefix() && !TieLogs.isTransaction(fact))
             .collect(Collectors.groupingBy(getKey, LinkedHashMap::new, Collectors.toList()));
     contested
         .values()
@@ -257,7 +279,7 @@ public final class RevisionTies {
       if (!(fact.getPrefix() && hasTie(fact) && isRelated)) {
         previousId = fact.getRecordId();
         revision =
-            record == null || fact.getPrefix()
+            record == null || fact.getPrefix() || TieLogs.isTransaction(fact)
                 ? OptionalLong.of(fact.getRevision())
                 : record.addRow(fact);
       }
@@ -284,6 +306,9 @@ public final class RevisionTies {
       // too.
       RecordConflicts.proposeResolution(formatItemId(row, latest), row, proposal);
       revision = OptionalLong.of(Math.max(row.getRevision(), latest.getRevision() + 1));
+    } else if (isRepeat && remainingRowCount > 0 && !isActive(row) && row.getRevision() == 0) {
+      // A version without a fact has no tie, and would be compared without the rows that follow it.
+      revision = OptionalLong.empty();
     } else if (latest != null && isTied(row, latest.getRevision())) {
       revision = chooseRevision(row, latest);
     }
@@ -327,6 +352,12 @@ public final class RevisionTies {
   }
 
   private OptionalLong chooseRevision(Fact row, Fact current) {
+    if (row.getFiling().getOrder().getCurrentAt() != 0
+        && !row.getFiling().getOrder().getDated()
+        && (isRepeat || getContent(row).equals(getContent(current)))) {
+      // The time of its export tells a return to earlier content from a resend.
+      return OptionalLong.of(row.getRevision());
+    }
     if ((isRepeat && remainingRowCount > 0) || getContent(row).equals(getContent(current))) {
       return OptionalLong.empty();
     }
