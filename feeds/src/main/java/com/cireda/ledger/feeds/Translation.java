@@ -189,7 +189,7 @@ public final class Translation {
   public void refuseRecord(String cause) {
     discardEffects();
     instructions.replaceAll(
-        patient -> new Instruction.Patient(((Instruction.Patient) patient).statement().toLookup()));
+        patient -> new Instruction.Patient(((Instruction.Patient) patient).statement().toHint()));
     addError(cause);
   }
 

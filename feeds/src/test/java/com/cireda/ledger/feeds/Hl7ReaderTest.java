@@ -265,7 +265,7 @@ class Hl7ReaderTest {
     Translated result = translateMessages(createResult(9, "", "^1", "F").replace("|P|", "|T|"));
     assertThat(result.errors()).singleElement().asString().contains("MSH-11 'T'");
     assertThat(result.observations()).isEmpty();
-    assertThat(result.getSinglePatient().purpose()).isEqualTo("lookup");
+    assertThat(result.getSinglePatient().purpose()).isEqualTo("hint");
   }
 
   @ParameterizedTest

@@ -120,6 +120,7 @@ public final class Catalog {
           change,
           Lists.transform(routed, HolderFacts::getHolder),
           systemTime,
+          environment.engineVersion(),
           new HistoryArchiver(reader, writer, systemTime, HistoryArchiver.STRONG_ID_TABLES));
       unlinkedPatients.applyChange(change, routed, systemTime, writer);
       indexBuilds.applyChange(change, systemTime, writer);

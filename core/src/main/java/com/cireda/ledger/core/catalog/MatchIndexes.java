@@ -65,8 +65,12 @@ public final class MatchIndexes {
 
   /** {@code routedHolders} are those of the entry's facts that the catalog routed. */
   void applyChange(
-      CatalogChange change, List<String> routedHolders, long systemTime, KeyValueWriter writer) {
-    new Update(change, systemTime, writer)
+      CatalogChange change,
+      List<String> routedHolders,
+      long systemTime,
+      int engineVersion,
+      KeyValueWriter writer) {
+    new Update(change, systemTime, engineVersion, writer)
         .applyChange(probableMatches.applyChange(change, routedHolders, systemTime, writer));
   }
 
@@ -75,14 +79,20 @@ public final class MatchIndexes {
     private final CatalogChange change;
     private final long systemTime;
     private final KeyValueWriter writer;
+
+    /** Whether to queue what an existing link, or a member's probable patients, depend on. */
+    private final boolean checksLinks;
+
     private final PatientGrades.Editor gradeEditor;
     private final StrongIdIndex.Editor strongIdEditor;
     private final Map<Identifier, String> newLinks = new HashMap<>();
     private final Set<Identifier> queuedPatients = new LinkedHashSet<>();
     private final Set<String> queuedMemberIds = new LinkedHashSet<>();
     private final Set<String> queuedStrongIds = new TreeSet<>();
+    private final Set<String> checkedStrongIds = new HashSet<>();
 
-    Update(CatalogChange change, long systemTime, KeyValueWriter writer) {
+    Update(CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
+      checksLinks = engineVersion >= 5;
       this.change = change;
       this.systemTime = systemTime;
       this.writer = writer;
@@ -106,12 +116,16 @@ public final class MatchIndexes {
       }
       if (change.getDistinctPatient().hasIdentifier()) {
         queuedPatients.add(change.getDistinctPatient().getIdentifier());
+        if (checksLinks) {
+          queuedMemberIds.add(change.getDistinctPatient().getMemberId());
+        }
       }
       gradeEditor.writeCounts();
       strongIdEditor.writeHolders(this::getHolder, writer);
       queue.removeTasks(change.getMatchProgress().getTaskKeysList(), systemTime, writer);
       // A number that has lost holders may no longer count as a placeholder.
       queuedStrongIds.forEach(strongId -> probableMatches.invalidateKey(strongId, systemTime));
+      queuedStrongIds.addAll(checkedStrongIds);
       if (!patients.isEmpty()) {
         queue.addTasks(queuedPatients, queuedMemberIds, queuedStrongIds, systemTime, writer);
       }
@@ -134,6 +148,9 @@ public final class MatchIndexes {
         PatientGrade previous = hasUnlinked ? grades.findGrade(identifier) : null;
         if (previous != null) {
           gradeEditor.replaceGrade(identifier, previous, null);
+          if (checksLinks && previous.getGrade() == MatchGrade.PROBABLE) {
+            queuedPatients.add(identifier);
+          }
           for (String strongId : getStoredPatient(identifier).getStrongIdsList()) {
             strongIdEditor.markLinked(strongId);
             queuedStrongIds.add(strongId);
@@ -154,6 +171,7 @@ public final class MatchIndexes {
       strongIdEditor.replaceMember(previous, member);
       if (hasOtherDemographics
           || !member.getStrongIdsList().equals(previous.getStrongIdsList())
+          || !member.getRemovedStrongIdsList().equals(previous.getRemovedStrongIdsList())
           || member.getIdentityVersion() != previous.getIdentityVersion()) {
         queuedMemberIds.add(member.getMemberId());
       }
@@ -178,6 +196,14 @@ public final class MatchIndexes {
             isLinked
                 ? Sets.symmetricDifference(previousIds, nextIds)
                 : Sets.difference(previousIds, nextIds));
+        if (checksLinks
+            && !patient.equals(previous)
+            && !Person.of(patient).equals(Person.of(previous))) {
+          checkedStrongIds.addAll(nextIds);
+          if (isLinked && !nextIds.containsAll(previousIds)) {
+            queuedMemberIds.add(holder);
+          }
+        }
         if (isLinked) {
           probableMatches.invalidateKey(holder, systemTime);
         } else if (patient.getAliasOf().isEmpty() || newCharts.contains(identifier)) {
@@ -192,17 +218,27 @@ public final class MatchIndexes {
       if (isNew) {
         gradeEditor.replaceGrade(identifier, null, MatchGrade.UNMATCHED);
       }
-      Person person = Person.of(patient);
-      Person indexed = isNew ? null : patient.equals(previous) ? person : Person.of(previous);
-      boolean isChanged = !person.equals(indexed);
-      if (isChanged && !person.isAnonymous()) {
-        List<String> indexedKeys =
-            indexed == null || indexed.isAnonymous() ? List.of() : BlockingKeys.listKeys(indexed);
-        patients.addPatient(identifier, person, indexedKeys, systemTime, writer);
+      List<Person> descriptions = Person.listDescriptions(patient);
+      boolean isChanged =
+          isNew
+              || (!patient.equals(previous)
+                  && !descriptions.equals(Person.listDescriptions(previous)));
+      boolean isAnonymous = descriptions.stream().allMatch(Person::isAnonymous);
+      if (isChanged && !isAnonymous) {
+        patients.addPatient(
+            identifier,
+            patient,
+            isNew ? List.of() : BlockingKeys.listKeys(previous),
+            systemTime,
+            writer);
+      }
+      if (isAnonymous
+          ? checksLinks && isChanged && !isNew
+          : isChanged || (checksLinks && isNewChart)) {
         queuedPatients.add(identifier);
       }
       if (isNewChart || (isChanged && probableMatches.hasFacts(identifier, systemTime))) {
-        probableMatches.invalidateMatches(person, systemTime);
+        descriptions.forEach(person -> probableMatches.invalidateMatches(person, systemTime));
       }
     }
 

@@ -59,6 +59,10 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
     var strongIds = new LinkedHashSet<String>();
     mergeTree.forEach(merged -> strongIds.addAll(merged.getStrongIdsList()));
     patients.forEach(patient -> strongIds.addAll(patient.getStrongIdsList()));
+    mergeTree.stream()
+        .flatMap(merged -> merged.getRemovedStrongIdsList().stream())
+        .filter(id -> !member.getStrongIdsList().contains(id))
+        .forEach(strongIds::remove);
     // A member who was enrolled from HL7 has no middle name of its own.
     String middleName =
         patients.stream()
@@ -101,6 +105,15 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
   public Comparison compareWith(Person other) {
     return Collections.max(
         persons.stream().map(person -> Comparison.of(person, other)).toList(),
+        Comparator.comparingInt(MatchPolicy::computeScore));
+  }
+
+  /**
+   * Returns the comparison with the highest score, among the patient's description and its hints.
+   */
+  public Comparison compareWith(SourcePatient patient) {
+    return Collections.max(
+        Lists.transform(Person.listDescriptions(patient), this::compareWith),
         Comparator.comparingInt(MatchPolicy::computeScore));
   }
 }

@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.matching.BlockingKeys;
-import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -63,12 +63,12 @@ public final class PatientIndex {
 
   void addPatient(
       Identifier identifier,
-      Person person,
+      SourcePatient patient,
       List<String> indexedKeys,
       long systemTime,
       KeyValueWriter writer) {
     markUsed(writer);
-    for (String blockingKey : BlockingKeys.listKeys(person)) {
+    for (String blockingKey : BlockingKeys.listKeys(patient)) {
       if (!indexedKeys.contains(blockingKey)) {
         writer.put(Table.MATCH_CANDIDATES, Keys.encode(blockingKey), NO_VALUE);
         writer.put(

@@ -85,7 +85,8 @@ public final class ProbableMatches {
                     .map(id -> directory.getStrongIds().getHolders(id, asOf))
                     .filter(holders -> holders.getOmittedCount() == 0)
                     .flatMap(holders -> holders.getIdentifiersList().stream()),
-                dateKeys.stream().flatMap(key -> patients.streamPatients(key, asOf)))
+                Stream.concat(dateKeys.stream(), identity.getStrongIds().stream())
+                    .flatMap(key -> patients.streamPatients(key, asOf)))
             .distinct()
             .flatMap(id -> findMatch(identity, id, asOf).stream())
             .limit(MAX_MATCH_COUNT)
@@ -139,7 +140,7 @@ public final class ProbableMatches {
       return Optional.empty();
     }
     Comparison comparison =
-        identity.compareWith(Person.of(directory.getSourcePatients().getVersion(id, asOf)));
+        identity.compareWith(directory.getSourcePatients().getVersion(id, asOf));
     return MatchPolicy.gradeComparison(comparison) == MatchGrade.PROBABLE
             && !isDistinct(identity, id, asOf)
         ? Optional.of(new Match(id, comparison, createdAt))

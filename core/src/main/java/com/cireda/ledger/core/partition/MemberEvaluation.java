@@ -12,6 +12,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.rules.Assessment;
 import com.cireda.ledger.core.rules.Rule;
@@ -122,7 +123,10 @@ final class MemberEvaluation {
     List<Fact> unloadedFacts = listUnloadedEvidence();
     List<Fact> relevantFacts = StandingEvidence.putRecords(loadedFacts, unloadedFacts);
     RuleBundle bundle = environment.rules();
-    Assessment assessment = evaluateRules(relevantFacts, freshness.getBehindKinds());
+    Assessment assessment =
+        evaluateRules(
+            UnlinkedMarkers.addMarkers(relevantFacts, member, environment),
+            freshness.getBehindKinds());
     var evaluation =
         Evaluation.newBuilder()
             .setRulesActivatedAt(environment.rulesActivatedAt())
@@ -134,13 +138,13 @@ final class MemberEvaluation {
     for (int i = 0; i < rules.size(); i++) {
       Rule rule = rules.get(i);
       RuleOutcome outcome = assessment.outcomes().get(i);
-      if (!outcome.unknownRecords().isEmpty()) {
-        UnknownRecordTable.addRecords(
-            evaluation.getUnknownBuilder(), rule.id(), outcome.unknownRecords());
+      List<UnknownRecords.Item> records = UnlinkedMarkers.removeMarkers(outcome.unknownRecords());
+      if (!records.isEmpty()) {
+        UnknownRecordTable.addRecords(evaluation.getUnknownBuilder(), rule.id(), records);
       }
       switch (outcome) {
         case RuleOutcome.Fires fires -> {
-          if (fires.indeterminate()) {
+          if (fires.indeterminate() || records.size() < outcome.unknownRecords().size()) {
             evaluation.addIndeterminateRuleIds(rule.id());
           }
           // A rule whose input is unchanged repeats its version, which need not be read.

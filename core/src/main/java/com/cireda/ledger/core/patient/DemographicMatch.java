@@ -57,7 +57,7 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
   }
 
   /** Whether both have a given and a family name, and share neither. */
-  static boolean hasUnrelatedNames(Demographics first, Demographics second) {
+  public static boolean hasUnrelatedNames(Demographics first, Demographics second) {
     return compareNames(first.getName(), second.getName()) == Agreement.DIFFERENT
         && splitName(first.getName()).size() > 1
         && splitName(second.getName()).size() > 1;

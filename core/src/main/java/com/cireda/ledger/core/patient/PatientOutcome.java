@@ -7,7 +7,10 @@ package com.cireda.ledger.core.patient;
  * @param cause why a steward is needed, or empty
  */
 public record PatientOutcome(String patientId, Status status, String cause) {
-  /** With {@code CONTRADICTED} nothing was saved, and the record must not reach the chart. */
+  /**
+   * With {@code CONTRADICTED} at most a hint for matching was saved, and the record must not reach
+   * the chart.
+   */
   public enum Status {
     LINKED,
     ENROLLED,

@@ -1,7 +1,10 @@
 package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.PatientDescription;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.SourcePatientOrBuilder;
+import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -9,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -23,6 +27,9 @@ import java.util.regex.Pattern;
  * @param version if not 0, orders two statements unless both have {@code statedAt}
  * @param middleName further given names that the name omits, or empty
  * @param isMultipleBirth whether the record states that the patient is a twin or a triplet
+ * @param removedIdTypes the types of strong identifier of which the patient has at most the stated
+ *     one
+ * @param aliases each has a further or former name, or such strong identifiers
  */
 public record PatientStatement(
     List<Id> identifiers,
@@ -34,7 +41,11 @@ public record PatientStatement(
     boolean isLocalTime,
     long version,
     String middleName,
-    boolean isMultipleBirth) {
+    boolean isMultipleBirth,
+    List<String> removedIdTypes,
+    List<PatientDescription> aliases) {
+  private static final int MAX_HINT_COUNT = 12;
+
   /** These are never issued, and usually mask or replace a number. */
   private static final Pattern UNISSUED_SSN = Pattern.compile("(000|99999)\\d+|\\d{5}0000");
 
@@ -51,7 +62,53 @@ public record PatientStatement(
       VitalStatus vitalStatus,
       OptionalLong statedAt,
       List<String> strongIds) {
-    this(identifiers, purpose, demographics, vitalStatus, statedAt, strongIds, false, 0, "", false);
+    this(
+        identifiers,
+        purpose,
+        demographics,
+        vitalStatus,
+        statedAt,
+        strongIds,
+        false,
+        0,
+        "",
+        false,
+        List.of(),
+        List.of());
+  }
+
+  /**
+   * Returns the patient's strong identifiers after this statement. An outdated one only fills in
+   * those that no later one can have removed.
+   */
+  public List<String> mergeStrongIds(SourcePatientOrBuilder known, boolean isOutdated) {
+    Predicate<String> isKept = id -> !removedIdTypes.contains(getStrongIdType(id));
+    return isOutdated
+        ? mergeStrongIds(known.getStrongIdsList(), strongIds.stream().filter(isKept).toList())
+        : mergeStrongIds(strongIds, known.getStrongIdsList().stream().filter(isKept).toList());
+  }
+
+  /**
+   * Returns {@code known} with a hint for each alias, and with {@code includesSelf}, for this
+   * description. It omits those that it has.
+   */
+  public SourcePatient addHints(SourcePatient known, boolean includesSelf) {
+    SourcePatient.Builder hinted = known.toBuilder();
+    for (PatientDescription alias :
+        Iterables.concat(
+            includesSelf ? List.of(PatientDescription.getDefaultInstance()) : List.of(), aliases)) {
+      Demographics described =
+          demographics.toBuilder().clearDeceasedAt().mergeFrom(alias.getDemographics()).build();
+      List<String> numbers = mergeStrongIds(alias.getStrongIdsList(), strongIds);
+      Person person = Person.of(described, numbers);
+      if (!person.isAnonymous() && !Person.listDescriptions(hinted.build()).contains(person)) {
+        hinted.addHintsBuilder().setDemographics(described).addAllStrongIds(numbers);
+      }
+      if (hinted.getHintsCount() > MAX_HINT_COUNT) {
+        hinted.removeHints(0);
+      }
+    }
+    return hinted.build();
   }
 
   /** Returns the patient's middle name after this statement. */
@@ -78,6 +135,11 @@ public record PatientStatement(
   public enum Purpose {
     /** Only the patient id is needed. Nothing is saved. */
     LOOKUP,
+    /**
+     * As a lookup, for a quarantined record. It can make an unlinked patient a candidate, and links
+     * nobody.
+     */
+    HINT,
     /** The demographics identify the subject of other content, such as a result. */
     REFERENCE,
     /** The demographics are the content, and may correct the member's. */

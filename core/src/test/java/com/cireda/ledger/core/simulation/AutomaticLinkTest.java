@@ -268,7 +268,8 @@ class AutomaticLinkTest {
   @CsvSource({
     "Margaret Okafor; 1941-11-23; female; 7TR4NA2CD58, 2",
     "Margaret Okafor; 1941-11-24, 2",
-    "Margaret Brandt; 1941-11-23, 0"
+    "Margaret Brandt; 1941-11-23, 0",
+    "Margaret Rose; 1941-11-23, 0"
   })
   void anEditThatRemovesTheEvidenceFlagsEachPatientOnce(String edited, int itemCount) {
     match.putMember("m", MARGARET);

@@ -46,7 +46,9 @@ class UnenrolledTwinTest {
         false,
         0,
         "",
-        isMultipleBirth);
+        isMultipleBirth,
+        List.of(),
+        List.of());
   }
 
   private Status sendStatement(String sourceId, PatientStatement statement) {

@@ -5,7 +5,9 @@ import com.cireda.ledger.feeds.Times;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The demographics of a layout, bound to the columns of a file. */
@@ -54,7 +56,21 @@ final class PatientBinding {
         statedAt != null && !Times.isPartialDate(statedAt) && dates.isLocal(revisedAt, row),
         null,
         null,
-        isMultipleBirth(row) ? true : null);
+        isMultipleBirth(row) ? true : null,
+        updates ? listNumberTypes() : null,
+        null);
+  }
+
+  /** A patient's own row states each mapped number, or that there is none. */
+  private @Nullable List<String> listNumberTypes() {
+    List<String> types =
+        Stream.of(
+                Map.entry(PatientStatement.MEDICARE_NUMBER, medicareNumber),
+                Map.entry(PatientStatement.SOCIAL_SECURITY_NUMBER, socialSecurityNumber))
+            .filter(column -> column.getValue().index() >= 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    return types.isEmpty() ? null : types;
   }
 
   private boolean isMultipleBirth(List<String> row) {

@@ -3,12 +3,17 @@ package com.cireda.ledger.feeds.fhir;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
+import com.google.common.collect.Iterables;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.hl7.fhir.r4.model.BooleanType;
 import org.hl7.fhir.r4.model.HumanName;
+import org.hl7.fhir.r4.model.Identifier;
 import org.hl7.fhir.r4.model.IntegerType;
 import org.hl7.fhir.r4.model.Patient;
-import org.jspecify.annotations.Nullable;
+import org.hl7.fhir.r4.model.Period;
 
 /** Translates demographics and the links between patients. */
 final class PatientResources {
@@ -25,15 +30,24 @@ final class PatientResources {
 
   static void translatePatient(Patient patient, Translation translation) {
     String patientId = ResourceFacts.getId(patient);
-    HumanName name =
+    List<String> names =
         patient.getName().stream()
-            .filter(candidate -> candidate.getUse() == HumanName.NameUse.OFFICIAL)
-            .findFirst()
-            .orElseGet(patient::getNameFirstRep);
-    String fullName =
-        name.hasFamily() || name.hasGiven()
-            ? (name.getGivenAsSingleString() + " " + Objects.toString(name.getFamily(), "")).strip()
-            : Objects.toString(name.getText(), "");
+            .sorted(
+                Comparator.comparingInt(PatientResources::rankUse)
+                    .thenComparing(name -> getEnd(name.getPeriod()), Comparator.reverseOrder())
+                    .thenComparing(name -> name.getUse() != HumanName.NameUse.OFFICIAL))
+            .map(PatientResources::formatName)
+            .filter(name -> !name.isEmpty())
+            .distinct()
+            .toList();
+    List<String> medicareNumbers =
+        listNumbers(patient, "MC", ".*/us-(mbi|medicare)|urn:oid:2.16.840.1.113883.4.927");
+    List<String> socialSecurityNumbers =
+        listNumbers(patient, "SS", ".*/us-ssn|urn:oid:2.16.840.1.113883.4.1");
+    List<PatientStatement.Alias> aliases =
+        PatientStatement.Alias.listAll(names, medicareNumbers, socialSecurityNumbers);
+    boolean isSubset =
+        patient.getMeta().getTag().stream().anyMatch(tag -> "SUBSETTED".equals(tag.getCode()));
     String deceasedAt = ResourceFacts.findTime(patient.getDeceased());
     // A resource is a whole version, so one without a death withdraws an earlier version's.
     String vitalStatus = deceasedAt == null ? "unknown" : "deceased";
@@ -47,19 +61,23 @@ final class PatientResources {
                 null,
                 null,
                 "update",
-                fullName,
+                Iterables.getFirst(names, ""),
                 ResourceFacts.findTime(patient.getBirthDateElement()),
                 patient.getGenderElement().getValueAsString(),
                 vitalStatus,
                 deceasedAt,
                 ResourceFacts.findTime(patient.getMeta().getLastUpdatedElement()),
-                findIdentifier(
-                    patient, "MC", ".*/us-(mbi|medicare)|urn:oid:2.16.840.1.113883.4.927"),
-                findIdentifier(patient, "SS", ".*/us-ssn|urn:oid:2.16.840.1.113883.4.1"),
+                Iterables.getFirst(medicareNumbers, null),
+                Iterables.getFirst(socialSecurityNumbers, null),
                 null,
                 ResourceFacts.readCounter(patient),
                 null,
-                isMultipleBirth(patient) ? true : null)));
+                isMultipleBirth(patient) ? true : null,
+                isSubset
+                    ? null
+                    : List.of(
+                        PatientStatement.MEDICARE_NUMBER, PatientStatement.SOCIAL_SECURITY_NUMBER),
+                aliases.isEmpty() ? null : aliases)));
     for (Patient.PatientLinkComponent link : patient.getLink()) {
       boolean survives = link.getType() == Patient.LinkType.REPLACES;
       if (survives || link.getType() == Patient.LinkType.REPLACEDBY) {
@@ -75,15 +93,37 @@ final class PatientResources {
     }
   }
 
-  private static @Nullable String findIdentifier(
-      Patient patient, String type, String systemPattern) {
+  private static int rankUse(HumanName name) {
+    return switch (name.getUse()) {
+      case OLD, MAIDEN -> 2;
+      case NICKNAME, ANONYMOUS, TEMP -> 1;
+      case null, default -> 0;
+    };
+  }
+
+  private static String formatName(HumanName name) {
+    return name.hasFamily() || name.hasGiven()
+        ? (name.getGivenAsSingleString() + " " + Objects.toString(name.getFamily(), "")).strip()
+        : Objects.toString(name.getText(), "");
+  }
+
+  /** A period without an end is the latest. */
+  private static Instant getEnd(Period period) {
+    return period.getEnd() == null ? Instant.MAX : period.getEnd().toInstant();
+  }
+
+  /** Lists the current number first. */
+  private static List<String> listNumbers(Patient patient, String type, String systemPattern) {
     return patient.getIdentifier().stream()
         .filter(id ->
             id.getValue() != null
                 && (ResourceFacts.hasCode(id.getType(), type)
                     || String.valueOf(id.getSystem()).matches(systemPattern)))
-        .map(id -> id.getValue())
-        .findFirst()
-        .orElse(null);
+        .sorted(
+            Comparator.comparing((Identifier id) -> id.getUse() == Identifier.IdentifierUse.OLD)
+                .thenComparing(id -> getEnd(id.getPeriod()), Comparator.reverseOrder()))
+        .map(Identifier::getValue)
+        .distinct()
+        .toList();
   }
 }

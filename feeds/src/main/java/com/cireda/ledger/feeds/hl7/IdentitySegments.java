@@ -8,7 +8,9 @@ import com.cireda.ledger.feeds.Instruction.IdentityEvent.Kind;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates PID segments and the events that relate two patient ids. */
@@ -47,6 +50,17 @@ final class IdentitySegments {
 
   private static final Pattern LATER_BIRTH_ORDER = Pattern.compile("0*[2-8]");
   private static final int OTHER_ID_COUNT_MAX = 8;
+
+  /**
+   * The types of table 0200 for an alias, a birth or maiden name, a nickname, a pseudonym, and a
+   * name that is no longer used.
+   */
+  private static final Set<String> FURTHER_NAME_TYPES =
+      Set.of("A", "B", "M", "N", "S", "BAD", "NOUSE");
+
+  /** Compares expiration dates, of which a blank one is the latest. */
+  private static final Comparator<String> LATEST_END_FIRST =
+      Comparator.comparing(String::isEmpty).thenComparing(Comparator.naturalOrder()).reversed();
 
   private IdentitySegments() {}
 
@@ -94,15 +108,21 @@ final class IdentitySegments {
                       number.patientId(),
                       number.authority(),
                       numbers,
-                      "lookup",
+                      "hint",
                       readName(segment),
                       findValidBirthDate(segment),
                       SEXES.get(segment.getCode(8)),
                       null,
                       null,
                       null,
+                      Iterables.getFirst(listStrongIds(segment, "MC"), null),
+                      Iterables.getFirst(listStrongIds(segment, "SS"), null),
                       null,
-                      null)));
+                      null,
+                      null,
+                      null,
+                      null,
+                      listAliases(segment))));
     }
   }
 
@@ -115,7 +135,34 @@ final class IdentitySegments {
   }
 
   private static @Nullable String readName(Hl7Segment patient) {
-    return toNullable((patient.getText(5, 2) + " " + patient.getText(5)).strip());
+    return Iterables.getFirst(listNames(patient), null);
+  }
+
+  private static List<String> listNames(Hl7Segment patient) {
+    return streamNameIndexes(patient).map(index -> formatName(patient, index)).distinct().toList();
+  }
+
+  /** Streams the repetitions of PID-5, with the current name first. */
+  private static Stream<Integer> streamNameIndexes(Hl7Segment patient) {
+    return IntStream.range(0, patient.countRepetitions(5))
+        .boxed()
+        .filter(index -> !formatName(patient, index).isEmpty())
+        .sorted(
+            Comparator.comparing((Integer index) ->
+                    FURTHER_NAME_TYPES.contains(
+                        patient.getText(5, index, 7).toUpperCase(Locale.ROOT)))
+                .thenComparing(index -> patient.getText(5, index, 13), LATEST_END_FIRST));
+  }
+
+  private static String formatName(Hl7Segment patient, int index) {
+    return (patient.getText(5, index, 2) + " " + patient.getText(5, index, 1)).strip();
+  }
+
+  private static @Nullable List<PatientStatement.Alias> listAliases(Hl7Segment patient) {
+    var aliases =
+        PatientStatement.Alias.listAll(
+            listNames(patient), listStrongIds(patient, "MC"), listStrongIds(patient, "SS"));
+    return aliases.isEmpty() ? null : aliases;
   }
 
   private static List<PatientNumber> listOtherIds(Hl7Segment patient) {
@@ -164,15 +211,18 @@ final class IdentitySegments {
                 vitalStatus,
                 deceasedAt,
                 statedAt,
-                toNullable(findId(patient, "MC")),
-                toNullable(
-                    MessageContext.getFirstNonEmpty(findId(patient, "SS"), patient.getText(19))),
+                Iterables.getFirst(listStrongIds(patient, "MC"), null),
+                Iterables.getFirst(listStrongIds(patient, "SS"), null),
                 statedAt != null
                     && !Times.isPartialDate(statedAt)
                     && context.createRecordedClock().isLocal(),
                 null,
-                toNullable(patient.getText(5, 3)),
-                isMultipleBirth(patient) ? true : null)));
+                toNullable(patient.getText(5, streamNameIndexes(patient).findFirst().orElse(0), 3)),
+                isMultipleBirth(patient) ? true : null,
+                updates && patient.isNull(19)
+                    ? List.of(PatientStatement.SOCIAL_SECURITY_NUMBER)
+                    : null,
+                listAliases(patient))));
   }
 
   /** Some senders give every patient the birth order 1 in PID-25. */
@@ -225,12 +275,18 @@ final class IdentitySegments {
     return patient.getText(3, repetition, 5).toUpperCase(Locale.ROOT);
   }
 
-  private static String findId(Hl7Segment patient, String type) {
-    return IntStream.range(0, patient.countRepetitions(3))
-        .filter(index -> getIdType(patient, index).equals(type))
-        .mapToObj(index -> patient.getText(3, index, 1))
-        .findFirst()
-        .orElse("");
+  /** Lists the current number first. */
+  private static List<String> listStrongIds(Hl7Segment patient, String type) {
+    Stream<String> listed =
+        IntStream.range(0, patient.countRepetitions(3))
+            .boxed()
+            .filter(index -> getIdType(patient, index).equals(type))
+            .sorted(Comparator.comparing(index -> patient.getText(3, index, 8), LATEST_END_FIRST))
+            .map(index -> patient.getText(3, index, 1));
+    return Stream.concat(listed, Stream.of(type.equals("SS") ? patient.getText(19) : ""))
+        .filter(number -> !number.isEmpty())
+        .distinct()
+        .toList();
   }
 
   private static @Nullable String toNullable(String text) {

@@ -197,7 +197,9 @@ final class PatientRegistrar {
     // Every HL7 message has its own demographics; other formats describe a patient once.
     boolean isUnchecked =
         registrations.stream()
-            .allMatch(registration -> "lookup".equals(registration.statement.purpose()));
+            .allMatch(registration ->
+                Set.of("lookup", "hint")
+                    .contains(String.valueOf(registration.statement.purpose())));
     String disputeId =
         item.record().describesPatient()
             ? updateDisputes(item, contradicted || (isUnchecked && item.hasErrors()))

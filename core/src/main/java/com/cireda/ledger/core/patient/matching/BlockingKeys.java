@@ -1,11 +1,13 @@
 package com.cireda.ledger.core.patient.matching;
 
+import com.cireda.ledger.core.model.SourcePatient;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.codec.language.Soundex;
 
 /**
@@ -39,6 +41,21 @@ public final class BlockingKeys {
       }
     }
     return List.copyOf(keys);
+  }
+
+  /**
+   * Lists the keys of all of the patient's descriptions. The numbers of a hint are keys too,
+   * because it does not hold them.
+   */
+  public static List<String> listKeys(SourcePatient patient) {
+    List<Person> descriptions = Person.listDescriptions(patient);
+    return Stream.concat(
+            descriptions.stream()
+                .filter(person -> !person.isAnonymous())
+                .flatMap(person -> listKeys(person).stream()),
+            descriptions.stream().skip(1).flatMap(person -> person.strongIds().stream()))
+        .distinct()
+        .toList();
   }
 
   /** Returns the keys of which a probable match without a common strong identifier has one. */

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.Placeholders;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The fields that matching compares, without placeholders. */
 public record Person(
@@ -16,6 +17,15 @@ public record Person(
   public static Person of(SourcePatient patient) {
     return of(patient.getCurrent(), patient.getStrongIdsList())
         .addDetails(patient.getMiddleName(), patient.getMultipleBirth());
+  }
+
+  /** Lists the patient as its source describes it, and then its hints. */
+  public static List<Person> listDescriptions(SourcePatient patient) {
+    return Stream.concat(
+            Stream.of(of(patient)),
+            patient.getHintsList().stream()
+                .map(hint -> of(hint.getDemographics(), hint.getStrongIdsList())))
+        .toList();
   }
 
   /** Adds the fields that only a source's patients have. */

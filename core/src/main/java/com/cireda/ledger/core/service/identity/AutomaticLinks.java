@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.service.identity;
 
-import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.catalog.MemberIndex;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.LinkRule;
@@ -23,17 +23,20 @@ import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Finds the one member to whom an unlinked patient may be linked without a steward. */
+/**
+ * Decides whether a patient may be linked to a member without a steward. The same conditions make a
+ * link and keep it, so the order of arrival does not matter. For one thread.
+ */
 public final class AutomaticLinks {
+  private static final String UNSUPPORTED =
+      "their numbers, names, birth dates or multiple birth no longer support that";
+
   /** {@code holders} has one element per strong identifier of the patient. */
   public record Decision(Link link, Person person, List<StrongIdHolders> holders) {
     /** Voids the entry if one of the numbers has meanwhile come to be shared. */
@@ -51,17 +54,37 @@ public final class AutomaticLinks {
     }
   }
 
+  /**
+   * Why a link does not hold.
+   *
+   * @param rivals the members whose name fits the patient as well
+   */
+  record Doubt(String cause, List<Member> rivals) {
+    static Optional<Doubt> of(String cause) {
+      return Optional.of(new Doubt(cause, List.of()));
+    }
+  }
+
   private final Snapshot snapshot;
-  private final Directory directory;
+  private final MatchView view;
 
   public AutomaticLinks(Snapshot snapshot) {
+    this(snapshot, CatalogChange.getDefaultInstance());
+  }
+
+  /** Decides as after the entry that has {@code planned}. */
+  AutomaticLinks(Snapshot snapshot, CatalogChange planned) {
     this.snapshot = snapshot;
-    directory = snapshot.catalog().getDirectory();
+    view = new MatchView(snapshot, planned);
+  }
+
+  MatchView getView() {
+    return view;
   }
 
   /**
-   * No claim guards the names of other members. So the snapshot must have every write that was
-   * acknowledged before the patient's statement, and the member index must be complete.
+   * The member index must be complete. No claim guards the names of other members, so the matcher
+   * checks each new link again.
    */
   public Optional<Decision> findLink(SourcePatient patient) {
     return findLink(patient, true);
@@ -73,88 +96,200 @@ public final class AutomaticLinks {
       return Optional.empty();
     }
     Person person = Person.of(patient);
-    List<StrongIdHolders> allHolders =
-        person.strongIds().stream()
-            .map(id -> directory.getStrongIds().getHolders(id, snapshot.asOf()))
-            .toList();
-    List<Set<String>> allMemberIds =
-        allHolders.stream()
-            .map(holders -> directory.listMemberIds(holders, snapshot.asOf()))
-            .toList();
-    for (int index = 0; index < allHolders.size(); index++) {
-      StrongIdHolders holders = allHolders.get(index);
-      if (allMemberIds.get(index).size() != 1 || holders.getOmittedCount() > 0) {
-        continue;
-      }
-      String memberId = allMemberIds.get(index).iterator().next();
-      MemberIdentity identity = readIdentity(memberId);
-      Comparison comparison = identity.compareWith(person);
-      if (MatchPolicy.permitsLink(comparison)
-          && (comparison.name().isAtLeast(NameAgreement.VARIANT) || !mayBeMasked(holders, patient))
-          && (comparison.name() == NameAgreement.SAME
-              || !hasOtherPatient(holders, patient.getIdentifier()))
-          && (comparison.isNameExact() || !hasMultipleBirth(holders))
-          && !isDistinct(identity, patient.getIdentifier())
-          && !isShared(holders, identity, patient.getIdentifier())
-          && !hasOtherOwner(allMemberIds, memberId, person)
-          && (hasSameWords(identity, person)
-              || (mayReadOtherMembers && isUnambiguous(identity, person)))) {
-        var rule =
-            LinkRule.newBuilder()
-                .setIdentifierType(PatientStatement.getStrongIdType(holders.getStrongId()))
-                .setPolicyVersion(MatchPolicy.VERSION);
-        var link =
-            Link.newBuilder()
-                .setIdentifier(patient.getIdentifier())
-                .setMemberId(memberId)
-                .setRule(rule);
-        return Optional.of(new Decision(link.build(), person, allHolders));
+    List<StrongIdHolders> allHolders = person.strongIds().stream().map(view::getHolders).toList();
+    for (StrongIdHolders holders : allHolders) {
+      List<Member> members = view.listMembers(holders, patient.getIdentifier());
+      if (members.size() == 1) {
+        MemberIdentity identity = readEvidence(members.getFirst(), patient);
+        if ((mayReadOtherMembers || hasSameWords(identity, person))
+            && findDoubt(patient, identity, holders).isEmpty()) {
+          var rule =
+              LinkRule.newBuilder()
+                  .setIdentifierType(PatientStatement.getStrongIdType(holders.getStrongId()))
+                  .setPolicyVersion(MatchPolicy.VERSION);
+          var link =
+              Link.newBuilder()
+                  .setIdentifier(patient.getIdentifier())
+                  .setMemberId(members.getFirst().getMemberId())
+                  .setRule(rule);
+          return Optional.of(new Decision(link.build(), person, allHolders));
+        }
       }
     }
     return Optional.empty();
   }
 
-  /** A source that gives one number two ids and two names may know two people. */
-  private static boolean hasOtherPatient(StrongIdHolders holders, Identifier own) {
-    return holders.getIdentifiersList().stream()
-        .anyMatch(id -> id.getSourceId().equals(own.getSourceId()) && !id.equals(own));
+  /** Returns why {@code patient} would not be linked to {@code member} if it were unlinked. */
+  Optional<Doubt> findDoubt(SourcePatient patient, Member member) {
+    return findDoubt(patient, readEvidence(member, patient));
   }
 
-  /** Covers the patients that are linked in the same entry, and those that stay unlinked. */
-  private boolean hasMultipleBirth(StrongIdHolders holders) {
-    return holders.getIdentifiersList().stream()
-        .anyMatch(
-            id -> directory.getSourcePatients().getVersion(id, snapshot.asOf()).getMultipleBirth());
+  private Optional<Doubt> findDoubt(SourcePatient patient, MemberIdentity identity) {
+    List<StrongIdHolders> allHolders =
+        Person.of(patient).strongIds().stream().map(view::getHolders).toList();
+    Optional<Doubt> first = Optional.empty();
+    for (StrongIdHolders holders : allHolders) {
+      if (identity.getStrongIds().contains(holders.getStrongId())) {
+        Optional<Doubt> doubt = findDoubt(patient, identity, holders);
+        if (doubt.isEmpty()) {
+          return doubt;
+        }
+        first = first.or(() -> doubt);
+      }
+    }
+    return first.or(() -> Doubt.of(UNSUPPORTED));
+  }
+
+  /** Checks every condition of a link by the number of {@code holders}. */
+  private Optional<Doubt> findDoubt(
+      SourcePatient patient, MemberIdentity identity, StrongIdHolders holders) {
+    Person person = Person.of(patient);
+    Identifier own = patient.getIdentifier();
+    Comparison comparison = identity.compareWith(person);
+    if (!identity.getStrongIds().contains(holders.getStrongId())
+        || !MatchPolicy.permitsLink(comparison)
+        || (!comparison.name().isAtLeast(NameAgreement.VARIANT) && mayBeMasked(holders, patient))) {
+      return Doubt.of(UNSUPPORTED);
+    }
+    if (holders.getOmittedCount() > 0) {
+      return Doubt.of("so many patients have its number that it is a placeholder");
+    }
+    if (isDistinct(identity, own)) {
+      return Doubt.of("a steward has stated that they are different people");
+    }
+    Optional<Member> owner =
+        view.listMembers(holders, own).stream()
+            .filter(other -> !identity.memberIds().contains(other.getMemberId()))
+            .findFirst()
+            .or(() -> findOtherOwner(patient, identity, holders));
+    if (owner.isPresent()) {
+      return Doubt.of("member '" + owner.get().getMemberId() + "' has its number too");
+    }
+    for (Identifier other : holders.getIdentifiersList()) {
+      if (!other.equals(own)
+          && (mayBeRelative(view.getPatient(other), patient, identity, comparison)
+              || findOtherOwner(view.getPatient(other), identity, holders).isPresent())) {
+        return Doubt.of(
+            "a patient of source '"
+                + other.getSourceId()
+                + "' has its number too, and may be another person");
+      }
+    }
+    return hasSameWords(identity, person) ? Optional.empty() : findNameDoubt(identity, person);
+  }
+
+  /**
+   * Returns whether {@code other}, which has the number of {@code patient}, shows that two people
+   * may present it.
+   */
+  private boolean mayBeRelative(
+      SourcePatient other, SourcePatient patient, MemberIdentity identity, Comparison comparison) {
+    Person otherPerson = Person.of(other);
+    Comparison withMember = identity.compareWith(otherPerson);
+    boolean isUnlinked = view.findMemberId(other.getIdentifier()) == null;
+    if (isUnlinked
+        && (isDistinct(identity, other.getIdentifier())
+            || MatchPolicy.indicatesTwoPeople(withMember))) {
+      return true;
+    }
+    if (comparison.isNameExact()) {
+      return false;
+    }
+    Comparison withPatient = Comparison.of(Person.of(patient), otherPerson);
+    return other.getMultipleBirth()
+        || !withPatient.differentIdTypes().isEmpty()
+        || (isUnlinked && withMember.name() == NameAgreement.SIMILAR)
+        || (comparison.name() == NameAgreement.SAME
+            // Both may have a middle name that the member lacks.
+            ? withMember.name() == NameAgreement.SAME
+                && !withPatient.name().isAtLeast(NameAgreement.VARIANT)
+            // A source that gives one number two ids and two names may know two people.
+            : other.getIdentifier().getSourceId().equals(patient.getIdentifier().getSourceId())
+                && !withPatient.isNameExact());
+  }
+
+  /**
+   * Returns the member without what {@code patient} has given it. Another automatically linked
+   * patient's numbers count only once its own link holds, so that two never support each other.
+   */
+  private MemberIdentity readEvidence(Member member, SourcePatient patient) {
+    List<SourcePatient> others =
+        view.listPatients(member).stream()
+            .filter(other -> !other.getIdentifier().equals(patient.getIdentifier()))
+            .toList();
+    Member described = revertName(member, patient);
+    MemberIdentity identity = view.readIdentity(described, others);
+    var unsupported =
+        new ArrayList<>(
+            others.stream().filter(other -> view.isUnconfirmed(other, member)).toList());
+    while (!unsupported.isEmpty()) {
+      MemberIdentity known =
+          identity.withStrongIds(
+              view.readIdentity(
+                      described,
+                      others.stream().filter(other -> !unsupported.contains(other)).toList())
+                  .getStrongIds());
+      if (!unsupported.removeIf(
+          other ->
+              !known.getStrongIds().containsAll(other.getStrongIdsList())
+                  && findDoubt(other, known).isEmpty())) {
+        return known;
+      }
+    }
+    return identity;
+  }
+
+  /** Returns {@code member} with its name before {@code patient} corrected that. */
+  private Member revertName(Member member, SourcePatient patient) {
+    List<SourcePatient.Correction> renames =
+        patient.getCorrectionsList().stream()
+            .filter(correction -> !correction.getValues().getName().isEmpty())
+            .toList();
+    Member earlier =
+        view.isUnconfirmed(patient, member)
+                && renames.stream()
+                    .anyMatch(rename ->
+                        rename.getValues().getName().equals(member.getDemographics().getName()))
+            ? snapshot
+                .catalog()
+                .getDirectory()
+                .readMember(member.getMemberId(), renames.getFirst().getSystemTime())
+            : null;
+    return earlier == null
+        ? member
+        : member.toBuilder()
+            .setDemographics(
+                member.getDemographics().toBuilder().setName(earlier.getDemographics().getName()))
+            .build();
   }
 
   /** Releases before 0.4.0 stored the digests of values such as XXX-XX-1234 too. */
   private boolean mayBeMasked(StrongIdHolders holders, SourcePatient patient) {
     long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(4);
-    return directory
+    return snapshot
+        .catalog()
+        .getDirectory()
         .getStrongIds()
         .getHolders(holders.getStrongId(), upgradedAt - 1)
         .getIdentifiersList()
         .contains(patient.getIdentifier());
   }
 
-  /** Returns whether another unlinked patient has the number and is not this member. */
-  private boolean isShared(StrongIdHolders holders, MemberIdentity identity, Identifier own) {
-    return holders.getIdentifiersList().stream()
-        .filter(id -> !id.equals(own) && directory.getLinkedMemberId(id, snapshot.asOf()) == null)
-        .anyMatch(id ->
-            isDistinct(identity, id)
-                || MatchPolicy.indicatesTwoPeople(
-                    identity.compareWith(
-                        Person.of(directory.getSourcePatients().getVersion(id, snapshot.asOf())))));
-  }
-
-  /** Returns whether another number of the patient belongs to a twin or a duplicate. */
-  private boolean hasOtherOwner(List<Set<String>> allMemberIds, String memberId, Person person) {
-    return allMemberIds.stream()
-        .flatMap(Set::stream)
-        .anyMatch(id ->
-            !id.equals(memberId)
-                && readIdentity(id).compareWith(person).birthDate() != DateAgreement.DIFFERENT);
+  /**
+   * Finds a twin or a duplicate who has another number of {@code patient} than that of {@code
+   * holders}. A spouse's does not count.
+   */
+  private Optional<Member> findOtherOwner(
+      SourcePatient patient, MemberIdentity identity, StrongIdHolders holders) {
+    Person person = Person.of(patient);
+    return person.strongIds().stream()
+        .filter(id -> !id.equals(holders.getStrongId()))
+        .flatMap(id -> view.listMembers(view.getHolders(id), patient.getIdentifier()).stream())
+        .filter(other ->
+            !identity.memberIds().contains(other.getMemberId())
+                && view.readIdentity(other).compareWith(person).birthDate()
+                    != DateAgreement.DIFFERENT)
+        .findFirst();
   }
 
   private static boolean hasSameWords(MemberIdentity identity, Person person) {
@@ -163,6 +298,45 @@ public final class AutomaticLinks {
   }
 
   /** A twin may have been registered with this member's number. */
+  private Optional<Doubt> findNameDoubt(MemberIdentity identity, Person person) {
+    List<String> keys =
+        Stream.of(identity.persons().getFirst(), person)
+            .flatMap(named -> BlockingKeys.findFamilyKey(named).stream())
+            .distinct()
+            .toList();
+    List<Member> rivals =
+        view.listNamesakes(keys).stream()
+            .filter(other -> isRival(other, identity, person))
+            .toList();
+    if (!rivals.isEmpty()) {
+      return Optional.of(
+          new Doubt("it may be member '" + rivals.getFirst().getMemberId() + "'", rivals));
+    }
+    return hasFormerName(identity, person) || isUnambiguous(identity, person)
+        ? Optional.empty()
+        : Doubt.of("its name may be a twin's");
+  }
+
+  /** Returns whether the member had the name of {@code person} before its family name changed. */
+  private boolean hasFormerName(MemberIdentity identity, Person person) {
+    return identity.compareWith(person).name() == NameAgreement.OTHER_FAMILY_NAME
+        && snapshot
+            .catalog()
+            .getDirectory()
+            .streamVersions(identity.member().getMemberId(), snapshot.asOf())
+            .map(version -> version.member().getDemographics())
+            .filter(former ->
+                !former
+                    .getName()
+                    .equals(
+                        view.getMember(identity.member().getMemberId())
+                            .getDemographics()
+                            .getName()))
+            .anyMatch(former ->
+                former.getBirthDate().equals(person.birthDate())
+                    && Person.of(former, List.of()).name().equals(person.name()));
+  }
+
   private boolean isUnambiguous(MemberIdentity identity, Person person) {
     Person own = identity.persons().getFirst();
     NameAgreement ownName = identity.compareWith(person).name();
@@ -185,49 +359,9 @@ public final class AutomaticLinks {
         && !own.name().endWithFamilyNames(person.name(), isFamilyName)) {
       return false;
     }
-    if (identity.persons().stream()
+    return identity.persons().stream()
         .flatMap(known -> GivenNameError.listErrors(known.name(), person.name()).stream())
-        .anyMatch(error -> error.mayBeOtherName(isUsed))) {
-      return false;
-    }
-    return listNamesakes(own, person).stream().noneMatch(other -> isRival(other, identity, person));
-  }
-
-  /** Lists the automatic links that {@code rival} would have prevented. */
-  List<Link> listDoubtedLinks(Member rival) {
-    var links = new ArrayList<Link>();
-    for (Member member : listNamesakes(Person.of(rival.getDemographics(), List.of()))) {
-      if (member.getMemberId().equals(rival.getMemberId()) || !rival.getMergedInto().isEmpty()) {
-        continue;
-      }
-      for (SourcePatient patient :
-          directory.getSourcePatients().listStored(member.getIdentifiersList(), snapshot.asOf())) {
-        if (AutomaticLinkCheck.isUnconfirmed(snapshot, patient, member)) {
-          MemberIdentity identity = readIdentity(member.getMemberId());
-          Person person = Person.of(patient);
-          if (!hasSameWords(identity, person) && isRival(rival, identity, person)) {
-            links.add(
-                Link.newBuilder()
-                    .setIdentifier(patient.getIdentifier())
-                    .setMemberId(member.getMemberId())
-                    .build());
-          }
-        }
-      }
-    }
-    return links;
-  }
-
-  /**
-   * Lists the members whose birth date and family name resemble those of one of {@code persons}.
-   */
-  private Collection<Member> listNamesakes(Person... persons) {
-    List<String> keys =
-        Stream.of(persons)
-            .flatMap(person -> BlockingKeys.findFamilyKey(person).stream())
-            .distinct()
-            .toList();
-    return snapshot.catalog().getMatchIndexes().getMembers().listMembers(keys, snapshot.asOf());
+        .noneMatch(error -> error.mayBeOtherName(isUsed));
   }
 
   /** Returns whether {@code member} fits the patient as well as {@code identity} does. */
@@ -245,7 +379,7 @@ public final class AutomaticLinks {
   }
 
   private boolean lacksOwnNumber(Member member, Person person) {
-    return readIdentity(directory.resolveMerges(member.getMemberId(), snapshot.asOf()))
+    return view.readIdentity(view.getSurvivor(member.getMemberId()))
         .compareWith(person)
         .differentIdTypes()
         .isEmpty();
@@ -256,12 +390,5 @@ public final class AutomaticLinks {
         .catalog()
         .getProbableMatches()
         .isDistinct(identity, identifier, snapshot.asOf());
-  }
-
-  private MemberIdentity readIdentity(String memberId) {
-    return MemberIdentity.of(
-        directory,
-        Objects.requireNonNull(directory.readMember(memberId, snapshot.asOf())),
-        snapshot.asOf());
   }
 }

@@ -1,24 +1,34 @@
 package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
-import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
+import com.cireda.ledger.core.patient.matching.Comparison;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
+import com.cireda.ledger.core.patient.matching.NameAgreement;
 import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.Collection;
 import java.util.EnumSet;
-import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the quarantine items that flag members when an automatic link may be another's. */
 public final class DoubtedLinks {
@@ -28,12 +38,11 @@ public final class DoubtedLinks {
   }
 
   private final Snapshot snapshot;
-  private final Directory directory;
+
   private final ListMultimap<String, QuarantineItem> itemsBySource = ArrayListMultimap.create();
 
   public DoubtedLinks(Snapshot snapshot) {
     this.snapshot = snapshot;
-    directory = snapshot.catalog().getDirectory();
   }
 
   /** Omits the items that were opened before. */
@@ -41,19 +50,98 @@ public final class DoubtedLinks {
     return itemsBySource;
   }
 
-  /** Flags both sides of each link that this new or changed member would have prevented. */
-  public void checkMember(String memberId) {
-    Member rival = Objects.requireNonNull(directory.readMember(memberId, snapshot.asOf()));
-    for (Link link : new AutomaticLinks(snapshot).listDoubtedLinks(rival)) {
-      addItem(
-          link.getIdentifier(), "link-" + computeDigest(link, rival), describeDoubt(link, rival));
-      flagRival(link, rival);
+  /**
+   * Lists the members whose automatic links depend on one of {@code memberIds} or {@code
+   * strongIds}, or that may have a probable patient through them.
+   */
+  public static Set<String> listDependentMembers(
+      Snapshot snapshot, Collection<String> memberIds, Collection<String> strongIds) {
+    var view = new MatchView(snapshot, CatalogChange.getDefaultInstance());
+    var dependentIds = new LinkedHashSet<String>();
+    var numbers = new LinkedHashSet<>(strongIds);
+    for (String memberId : memberIds) {
+      Member survivor = view.getSurvivor(memberId);
+      dependentIds.add(survivor.getMemberId());
+      numbers.addAll(view.readIdentity(survivor).getStrongIds());
+      Demographics person = view.getMember(memberId).getDemographics();
+      view.listNamesakes(BlockingKeys.listDateKeys(Person.of(person, List.of()))).stream()
+          .filter(
+              namesake -> namesake.getDemographics().getBirthDate().equals(person.getBirthDate()))
+          .forEach(
+              namesake -> dependentIds.add(view.getSurvivor(namesake.getMemberId()).getMemberId()));
     }
+    Directory directory = snapshot.catalog().getDirectory();
+    numbers.forEach(
+        id -> dependentIds.addAll(directory.listMemberIds(view.getHolders(id), snapshot.asOf())));
+    return dependentIds;
   }
 
-  /** Flags the members whom a refused statement describes. Its sender flags the linked one. */
-  void checkStatement(Link link, PatientStatement statement) {
-    flagNumberHolders(link, Person.of(statement.demographics(), statement.strongIds()));
+  /**
+   * Flags each of the member's automatic links that does not hold, unless an item has named the
+   * same cause.
+   */
+  public DoubtedLinks checkMember(String memberId) {
+    var links = new AutomaticLinks(snapshot);
+    Member member = links.getView().getMember(memberId);
+    for (SourcePatient patient : links.getView().listPatients(member)) {
+      if (links.getView().isUnconfirmed(patient, member)) {
+        links
+            .findDoubt(patient, member)
+            .ifPresent(doubt ->
+                flagLink(new LinkEvidence.Loss(member, patient, doubt), /* isNewDoubt= */ false));
+      }
+    }
+    return this;
+  }
+
+  /**
+   * Returns whether the automatically linked patient {@code known}, as {@code statement} describes
+   * it, would not have been linked. It then flags the members that it may be; the statement's
+   * sender flags {@code member}.
+   */
+  boolean checkStatement(SourcePatient known, PatientStatement statement, Member member) {
+    if (known.getMatchedMemberId().isEmpty()) {
+      return false;
+    }
+    Demographics.Builder merged =
+        known.getCurrent().toBuilder().mergeFrom(statement.demographics());
+    if (DemographicMatch.compareDates(merged.getBirthDate(), known.getCurrent().getBirthDate())
+        == DemographicMatch.Agreement.PARTIAL) {
+      merged.setBirthDate(known.getCurrent().getBirthDate());
+    }
+    SourcePatient described =
+        known.toBuilder()
+            .setCurrent(merged)
+            .setMiddleName(statement.mergeMiddleName(known))
+            .setMultipleBirth(known.getMultipleBirth() || statement.isMultipleBirth())
+            .clearStrongIds()
+            .addAllStrongIds(statement.mergeStrongIds(known, /* isOutdated= */ false))
+            .build();
+    Person before = Person.of(known);
+    Person after = Person.of(described);
+    if (after.equals(before)) {
+      return false;
+    }
+    var links =
+        new AutomaticLinks(
+            snapshot,
+            CatalogChange.newBuilder().addMembers(member).addSourcePatients(described).build());
+    Optional<AutomaticLinks.Doubt> doubt =
+        links.getView().isUnconfirmed(known, member)
+            ? links.findDoubt(described, member)
+            : Optional.empty();
+    Comparison withItself = Comparison.of(before, after);
+    // A link that was in doubt before has its item, and its patient's records are still accepted.
+    if (doubt.isEmpty()
+        || (withItself.name() == NameAgreement.SAME
+            && MatchPolicy.permitsLink(withItself)
+            && after.isMultipleBirth() == before.isMultipleBirth()
+            && after.strongIds().size() <= before.strongIds().size()
+            && new AutomaticLinks(snapshot).findDoubt(known, member).isPresent())) {
+      return false;
+    }
+    flagRivals(new LinkEvidence.Loss(member, described, doubt.get()));
+    return true;
   }
 
   /** Flags each link whose evidence {@code proposal} removes, and the members that it may be. */
@@ -66,73 +154,97 @@ public final class DoubtedLinks {
       return this;
     }
     for (LinkEvidence.Loss loss : new LinkEvidence(snapshot, change).listLosses()) {
-      Identifier patient = loss.patient().getIdentifier();
-      Link link =
-          Link.newBuilder().setIdentifier(patient).setMemberId(loss.member().getMemberId()).build();
-      addItem(
-          patient,
-          "evidence-" + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + snapshot.asOf()),
-          "%s was linked automatically to member '%s', but the member's numbers, name, birth date or multiple birth no longer support that; split it if it is another person, and then resolve this item"
-              .formatted(IdentityPlan.describeIdentifier(patient), link.getMemberId()));
-      flagNumberHolders(link, Person.of(loss.patient()));
+      flagLink(loss, /* isNewDoubt= */ true);
       if (change.hasIdentityChange()) {
         // The evidence has left with the other side.
         change.getMembersList().stream()
             .filter(
                 member -> member.getMemberId().equals(change.getIdentityChange().getIntoMemberId()))
-            .filter(member -> !member.getMemberId().equals(link.getMemberId()))
-            .forEach(target -> flagRival(link, target));
+            .forEach(target -> flagRival(loss, target));
       }
     }
     return this;
   }
 
-  private void flagNumberHolders(Link link, Person person) {
-    person.strongIds().stream()
-        .map(id -> directory.getStrongIds().getHolders(id, snapshot.asOf()))
-        .flatMap(holders -> directory.listMemberIds(holders, snapshot.asOf()).stream())
-        .filter(memberId -> !memberId.equals(link.getMemberId()))
-        .map(snapshot::getMember)
-        .filter(member ->
-            MatchPolicy.gradeComparison(
-                    MemberIdentity.of(directory, member, snapshot.asOf()).compareWith(person))
-                == MatchGrade.PROBABLE)
-        .forEach(rival -> flagRival(link, rival));
-  }
-
-  private void flagRival(Link link, Member rival) {
-    rival.getIdentifiersList().stream()
-        .filter(id -> snapshot.getEnvironment().sources().containsKey(id.getSourceId()))
-        .findFirst()
-        .ifPresent(
-            id -> addItem(id, "rival-" + computeDigest(link, rival), describeDoubt(link, rival)));
-  }
-
-  private static String computeDigest(Link link, Member rival) {
-    return Keys.computeDigest(Keys.formatHolder(link.getIdentifier()) + '\0' + rival.getMemberId());
-  }
-
-  private static String describeDoubt(Link link, Member rival) {
-    return "%s was linked automatically to member '%s', but may be member '%s'; split it if so, and then resolve this item"
-        .formatted(
-            IdentityPlan.describeIdentifier(link.getIdentifier()),
-            link.getMemberId(),
-            rival.getMemberId());
-  }
-
-  private void addItem(Identifier patient, String itemId, String cause) {
-    QuarantineItem item =
-        QuarantineItem.newBuilder()
-            .setQuarantineId(itemId)
-            .setCause(cause)
-            .setDisputesDeath(!itemId.startsWith("rival-"))
-            .addPatientIds(patient.getPatientId())
-            .addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM))
-            .build();
-    if (snapshot.catalog().getQuarantine().get(patient.getSourceId(), itemId, snapshot.asOf())
-            == null
-        && !itemsBySource.containsEntry(patient.getSourceId(), item)) {
-      itemsBySource.put(patient.getSourceId(), item);
+  /**
+   * A link has at most one open item. A resolved one counts for its cause, until the link has held
+   * again.
+   */
+  private void flagLink(LinkEvidence.Loss loss, boolean isNewDoubt) {
+    Identifier patient = loss.patient().getIdentifier();
+    String cause = describeLoss(loss, loss.doubt().cause());
+    for (int number = 0; ; number++) {
+      String itemId = "link-" + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + number);
+      QuarantineItem stored = findItem(patient, itemId);
+      if (stored == null) {
+        itemsBySource.put(
+            patient.getSourceId(),
+            createItem(patient, itemId, cause).setDisputesDeath(true).build());
+        break;
+      }
+      if (stored.getResolution().isEmpty() || (!isNewDoubt && stored.getCause().equals(cause))) {
+        break;
+      }
     }
+    flagRivals(loss);
+  }
+
+  private void flagRivals(LinkEvidence.Loss loss) {
+    var view = new MatchView(snapshot, CatalogChange.getDefaultInstance());
+    Person person = Person.of(loss.patient());
+    Stream.concat(
+            loss.doubt().rivals().stream().map(rival -> view.getSurvivor(rival.getMemberId())),
+            person.strongIds().stream()
+                .map(view::getHolders)
+                .filter(holders -> holders.getOmittedCount() == 0)
+                .flatMap(
+                    holders -> view.listMembers(holders, loss.patient().getIdentifier()).stream())
+                .filter(member ->
+                    MatchPolicy.gradeComparison(view.readIdentity(member).compareWith(person))
+                        == MatchGrade.PROBABLE))
+        .forEach(rival -> flagRival(loss, rival));
+  }
+
+  private void flagRival(LinkEvidence.Loss loss, Member rival) {
+    String itemId =
+        "rival-"
+            + Keys.computeDigest(
+                Keys.formatHolder(loss.patient().getIdentifier()) + '\0' + rival.getMemberId());
+    IdentityPlan.findRegisteredIdentifier(snapshot, rival)
+        .filter(id ->
+            !rival.getMemberId().equals(loss.member().getMemberId())
+                && findItem(id, itemId) == null)
+        .filter(id ->
+            itemsBySource.get(id.getSourceId()).stream()
+                .noneMatch(item -> item.getQuarantineId().equals(itemId)))
+        .ifPresent(id ->
+            itemsBySource.put(
+                id.getSourceId(),
+                createItem(
+                        id,
+                        itemId,
+                        describeLoss(loss, "it may be member '" + rival.getMemberId() + "'"))
+                    .build()));
+  }
+
+  private static String describeLoss(LinkEvidence.Loss loss, String cause) {
+    return "%s was linked automatically to member '%s', but %s; split it if it is another person, and then resolve this item"
+        .formatted(
+            IdentityPlan.describeIdentifier(loss.patient().getIdentifier()),
+            loss.member().getMemberId(),
+            cause);
+  }
+
+  private @Nullable QuarantineItem findItem(Identifier patient, String itemId) {
+    return snapshot.catalog().getQuarantine().get(patient.getSourceId(), itemId, snapshot.asOf());
+  }
+
+  private static QuarantineItem.Builder createItem(
+      Identifier patient, String itemId, String cause) {
+    return QuarantineItem.newBuilder()
+        .setQuarantineId(itemId)
+        .setCause(cause)
+        .addPatientIds(patient.getPatientId())
+        .addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
   }
 }

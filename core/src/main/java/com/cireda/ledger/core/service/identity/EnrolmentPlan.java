@@ -1,11 +1,11 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
@@ -23,8 +23,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -98,15 +100,16 @@ final class EnrolmentPlan {
             .getDirectory()
             .getSourcePatients()
             .get(identifier.getSourceId(), identifier.getPatientId());
-    var match = DemographicMatch.of(patient.getCurrent(), member.getDemographics());
-    if (match.isContradiction()) {
+    Optional<String> objection =
+        new JoinCheck(snapshot).findObjection(identifier, patient.getCurrent(), member);
+    if (objection.isPresent()) {
       throw new LedgerException(
           Code.IDENTIFIER_TAKEN,
-          "%s is a person whose demographics (%s) contradict those of member '%s'; if it is the same person, send the member with confirm: true"
+          "%s may not be member '%s': %s; if it is the same person, send the member with confirm: true"
               .formatted(
                   IdentityPlan.describeIdentifier(identifier),
-                  match.describeDifferences(),
-                  member.getMemberId()));
+                  member.getMemberId(),
+                  objection.get()));
     }
   }
 
@@ -154,6 +157,11 @@ final class EnrolmentPlan {
               .addAllIdentifiers(added)
               .clearStrongIds()
               .addAllStrongIds(planStrongIds(patch, existing, proposal));
+      if (isStewardEdit && existing != null) {
+        member
+            .clearRemovedStrongIds()
+            .addAllRemovedStrongIds(planRemovedIds(snapshot, patch, existing));
+      }
       if (!isStewardEdit && requested.hasDeathStatements()) {
         // The caller has derived the death, from patients that it changes itself.
         planned.putMember(member.setDeathStatements(requested.getDeathStatements()).build());
@@ -200,6 +208,26 @@ final class EnrolmentPlan {
     List<String> next = PatientStatement.mergeStrongIds(patch.member().getStrongIdsList(), kept);
     claimChangedIds(stored, next, proposal);
     return next;
+  }
+
+  /**
+   * A removal takes the member's own number of a type, or without one, those of its patients and
+   * merged members.
+   */
+  private static List<String> planRemovedIds(
+      Snapshot snapshot, MemberPatch patch, Member existing) {
+    var removed = new LinkedHashSet<>(existing.getRemovedStrongIdsList());
+    for (String type : patch.removedIdTypes()) {
+      Predicate<String> hasType = id -> PatientStatement.getStrongIdType(id).equals(type);
+      List<String> strongIds =
+          existing.getStrongIdsList().stream().anyMatch(hasType)
+              ? existing.getStrongIdsList()
+              : MemberIdentity.of(snapshot.catalog().getDirectory(), existing, snapshot.asOf())
+                  .getStrongIds();
+      strongIds.stream().filter(hasType).forEach(removed::add);
+    }
+    patch.member().getStrongIdsList().forEach(removed::remove);
+    return List.copyOf(removed);
   }
 
   static void claimChangedIds(List<String> storedIds, List<String> nextIds, Proposal proposal) {

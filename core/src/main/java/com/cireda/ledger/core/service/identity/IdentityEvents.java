@@ -6,7 +6,6 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.IdentityEvent.Kind;
 import com.cireda.ledger.core.patient.PatientStatement;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a source's merges and links into the ledger's merges and splits. */
@@ -141,18 +141,16 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
               + otherId
               + "' is unknown, and its number belongs to a patient of another authority; a steward must decide which is meant");
     }
-    Demographics first = getDemographics(event.patientId());
-    Demographics second = getDemographics(otherId);
-    var match = DemographicMatch.of(first, second);
-    // One mistyped field is the usual reason for a duplicate.
-    if (match.isContradiction()
-        && !(match.isSingleError()
-            && match.name() == DemographicMatch.Agreement.SAME
-            && DemographicMatch.hasEqualNames(first, second))) {
+    Optional<String> objection =
+        new JoinCheck(snapshot)
+            .findObjection(
+                toIdentifier(event.patientId()),
+                getDemographics(event.patientId()),
+                toIdentifier(otherId),
+                getDemographics(otherId));
+    if (objection.isPresent()) {
       throw new LedgerException(
-          Code.IDENTIFIER_TAKEN,
-          "the demographics (%s) of patients '%s' and '%s' contradict each other; a steward must decide whether to merge them"
-              .formatted(match.describeDifferences(), event.patientId(), otherId));
+          Code.IDENTIFIER_TAKEN, objection.get() + "; a steward must decide whether to merge them");
     }
   }
 

@@ -1,37 +1,31 @@
 package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
-import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.matching.MatchPolicy;
-import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.Function;
 
 /** Finds the automatic links whose evidence a planned change takes from their member. */
 final class LinkEvidence {
   /** {@code member} is as it will be. */
-  record Loss(Member member, SourcePatient patient) {}
+  record Loss(Member member, SourcePatient patient, AutomaticLinks.Doubt doubt) {}
 
   private final Snapshot snapshot;
   private final Directory directory;
-  private final Map<Identifier, SourcePatient> changedPatients = new HashMap<>();
+  private final CatalogChange change;
   private final Map<String, Member> changedMembers = new LinkedHashMap<>();
 
   LinkEvidence(Snapshot snapshot, CatalogChange change) {
     this.snapshot = snapshot;
+    this.change = change;
     directory = snapshot.catalog().getDirectory();
     Map<String, Member> plannedMembers = new HashMap<>();
     for (Member member : change.getMembersList()) {
@@ -48,7 +42,7 @@ final class LinkEvidence {
     }
     for (SourcePatient patient : change.getSourcePatientsList()) {
       Identifier id = patient.getIdentifier();
-      changedPatients.put(id, patient);
+
       String holder = snapshot.getHolder(id.getSourceId(), id.getPatientId());
       String memberId = Keys.isMember(holder) ? holder : patient.getMemberId();
       if (!memberId.isEmpty() && changesEvidence(patient, !Keys.isMember(holder))) {
@@ -78,70 +72,30 @@ final class LinkEvidence {
   }
 
   List<Loss> listLosses() {
+    if (changedMembers.isEmpty()) {
+      return List.of();
+    }
+    var before = new AutomaticLinks(snapshot);
+    var after = new AutomaticLinks(snapshot, change);
     var losses = new ArrayList<Loss>();
-    for (Member member : changedMembers.values()) {
-      Member stored = snapshot.getMember(member.getMemberId());
-      var unconfirmedIds = new HashSet<Identifier>();
-      for (Identifier id : stored.getIdentifiersList()) {
-        if (AutomaticLinkCheck.isUnconfirmed(snapshot, getStored(id), stored)
-            && !getChanged(id).getMatchedMemberId().isEmpty()) {
-          unconfirmedIds.add(id);
+    for (String memberId : changedMembers.keySet()) {
+      Member stored = snapshot.getMember(memberId);
+      Member member = after.getView().getMember(memberId);
+      for (SourcePatient patient : after.getView().listPatients(member)) {
+        SourcePatient earlier = before.getView().getPatient(patient.getIdentifier());
+        if (after.getView().isUnconfirmed(patient, member)
+            && before.getView().isUnconfirmed(earlier, stored)) {
+          after
+              .findDoubt(patient, member)
+              .filter(_ -> before.findDoubt(earlier, stored).isEmpty())
+              .ifPresent(doubt -> losses.add(new Loss(member, patient, doubt)));
         }
-      }
-      if (!unconfirmedIds.isEmpty()) {
-        List<Identifier> unsupportedBefore =
-            listUnsupported(stored, Map.of(), unconfirmedIds, this::getStored);
-        listUnsupported(member, changedMembers, unconfirmedIds, this::getChanged).stream()
-            .filter(id -> !unsupportedBefore.contains(id))
-            .forEach(id -> losses.add(new Loss(member, getChanged(id))));
       }
     }
     return losses;
   }
 
-  /**
-   * A patient's numbers count only once it is supported itself, so two never support each other.
-   */
-  private List<Identifier> listUnsupported(
-      Member member,
-      Map<String, Member> plannedMembers,
-      Set<Identifier> unconfirmedIds,
-      Function<Identifier, SourcePatient> getPatient) {
-    List<SourcePatient> patients = member.getIdentifiersList().stream().map(getPatient).toList();
-    var identity = MemberIdentity.of(directory, member, plannedMembers, patients, snapshot.asOf());
-    var strongIds =
-        new ArrayList<>(
-            MemberIdentity.of(directory, member, plannedMembers, List.of(), snapshot.asOf())
-                .getStrongIds());
-    var unsupported = new ArrayList<Identifier>();
-    for (Identifier id : member.getIdentifiersList()) {
-      if (unconfirmedIds.contains(id)) {
-        unsupported.add(id);
-      } else {
-        strongIds.addAll(getPatient.apply(id).getStrongIdsList());
-      }
-    }
-    while (true) {
-      MemberIdentity known = identity.withStrongIds(strongIds);
-      List<Identifier> supported =
-          unsupported.stream()
-              .filter(
-                  id -> MatchPolicy.permitsLink(known.compareWith(Person.of(getPatient.apply(id)))))
-              .toList();
-      if (supported.isEmpty()) {
-        return unsupported;
-      }
-      unsupported.removeAll(supported);
-      supported.forEach(id -> strongIds.addAll(getPatient.apply(id).getStrongIdsList()));
-    }
-  }
-
   private SourcePatient getStored(Identifier identifier) {
     return directory.getSourcePatients().getVersion(identifier, snapshot.asOf());
-  }
-
-  private SourcePatient getChanged(Identifier identifier) {
-    return Objects.requireNonNullElseGet(
-        changedPatients.get(identifier), () -> getStored(identifier));
   }
 }

@@ -77,6 +77,7 @@ public final class LinkPlan {
         .clearAccepted()
         .addAccepted(patient.getCurrent().toBuilder().clearDeceasedAt())
         .clearCorrections()
+        .clearHints()
         .build();
   }
 

@@ -134,10 +134,7 @@ record PatientNumbers(Snapshot snapshot, PatientChanges changes) {
                 .build());
       }
     }
-    List<String> strongIds =
-        isOutdated
-            ? PatientStatement.mergeStrongIds(known.getStrongIdsList(), statement.strongIds())
-            : PatientStatement.mergeStrongIds(statement.strongIds(), known.getStrongIdsList());
+    List<String> strongIds = statement.mergeStrongIds(known, isOutdated);
     changes.putPatient(known.clearStrongIds().addAllStrongIds(strongIds).build());
   }
 

@@ -2,7 +2,6 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
@@ -66,7 +65,23 @@ final class PatientPlan {
 
   PatientOutcome addStatement(PatientStatement statement) {
     PatientOutcome outcome = applyStatement(statement);
+    boolean isUnsaved =
+        statement.purpose() == Purpose.HINT || outcome.status() == Status.CONTRADICTED;
+    if (statement.purpose() != Purpose.LOOKUP && (isUnsaved || !statement.aliases().isEmpty())) {
+      addHints(statement, outcome.patientId(), isUnsaved);
+    }
     return outcome.cause().isEmpty() ? outcome : addDeathDispute(statement, outcome);
+  }
+
+  /**
+   * A member whom the statement describes must not read as clear without the unlinked patient's
+   * facts.
+   */
+  private void addHints(PatientStatement statement, String patientId, boolean isUnsaved) {
+    SourcePatient hinted = statement.addHints(changes.getPatient(patientId), isUnsaved);
+    if (changes.findLinkedMember(patientId) == null && hinted.getHintsCount() > 0) {
+      changes.putPatient(hinted.toBuilder().setIdentifier(changes.toIdentifier(patientId)).build());
+    }
   }
 
   /**
@@ -110,7 +125,7 @@ final class PatientPlan {
             .findFirst()
             .orElse(candidates.getFirst());
     Member member = changes.findLinkedMember(patientId);
-    if (statement.purpose() == Purpose.LOOKUP) {
+    if (statement.purpose() == Purpose.LOOKUP || statement.purpose() == Purpose.HINT) {
       return new PatientOutcome(patientId, member == null ? Status.UNLINKED : Status.LINKED, "");
     }
     if (linked.stream().map(changes::findLinkedMember).distinct().count() > 1
@@ -157,13 +172,19 @@ final class PatientPlan {
               .setDemographics(toMemberDemographics(changes.getPatient(patientId).getCurrent()))
               .build());
     }
+    Optional<String> objection =
+        options.confirm()
+            ? Optional.empty()
+            : new JoinCheck(snapshot)
+                .findObjection(
+                    changes.toIdentifier(patientId),
+                    changes.getPatient(patientId).getCurrent(),
+                    namesake);
     // Two sources may use one id for different people; an equal id alone must never link them.
     if (options.confirm()
-        || (DemographicMatch.of(statement.demographics(), namesake.getDemographics())
-                .isConfirmation()
-            && !DemographicMatch.of(
-                    changes.getPatient(patientId).getCurrent(), namesake.getDemographics())
-                .isContradiction())) {
+        || (objection.isEmpty()
+            && DemographicMatch.of(statement.demographics(), namesake.getDemographics())
+                .isConfirmation())) {
       return reconcileStatement(statement, patientId, namesake);
     }
     if (statement.demographics().equals(Demographics.getDefaultInstance())) {
@@ -174,7 +195,10 @@ final class PatientPlan {
         Status.CONTRADICTED,
         "member '"
             + patientId
-            + "' exists, and the birth date, sex and name do not confirm that this is the same person; link the patient with POST /v1/members");
+            + "' exists, and "
+            + objection.orElse(
+                "the birth date, sex and name do not confirm that this is the same person")
+            + "; link the patient with POST /v1/members");
   }
 
   /** All attempts of a request share {@code enrolments}. */
@@ -270,10 +294,7 @@ final class PatientPlan {
       known.clearMatchedMemberId();
     } else if (member != null
         && !isOutdated
-        && AutomaticLinkCheck.withdrawsEvidence(snapshot, previous, sent, member)) {
-      doubtedLinks.checkStatement(
-          Link.newBuilder().setIdentifier(identifier).setMemberId(member.getMemberId()).build(),
-          sent);
+        && doubtedLinks.checkStatement(previous, sent, member)) {
       return new PatientOutcome(
           patientId,
           Status.CONTRADICTED,

@@ -294,6 +294,7 @@ public final class PatientService {
   private static List<Member> listMembers(Snapshot snapshot, StrongIdHolders holders) {
     return snapshot.catalog().getDirectory().listMemberIds(holders, snapshot.asOf()).stream()
         .map(snapshot::getMember)
+        .filter(member -> !member.getRemovedStrongIdsList().contains(holders.getStrongId()))
         .toList();
   }
 }

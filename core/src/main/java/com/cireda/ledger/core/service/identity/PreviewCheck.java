@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.catalog.MemberVersions;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.partition.FlatEvent;
@@ -15,7 +16,6 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Refuses a split whose members have changed since the steward previewed it. */
@@ -40,7 +40,8 @@ final class PreviewCheck {
     for (String memberId :
         listMembers(plan).stream().map(Member::getMemberId).distinct().toList()) {
       Member member = snapshot.findMember(memberId);
-      if (!Objects.equals(member, snapshot.rewindTo(previewAsOf).findMember(memberId))) {
+      if (!MemberVersions.haveSameContent(
+          member, snapshot.rewindTo(previewAsOf).findMember(memberId))) {
         throw createRefusal(memberId, "other identifiers or demographics");
       }
       if (member != null

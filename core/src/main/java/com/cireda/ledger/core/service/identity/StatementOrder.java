@@ -33,7 +33,13 @@ record StatementOrder(SourceZones zones, SourcePatient.Builder known, PatientSta
         repeatsDeath ? stated.toBuilder().setDeceasedAt(current.getDeceasedAt()).build() : stated,
         sent.vitalStatus(),
         hasLowerVersion() ? OptionalLong.of(0) : sent.statedAt(),
-        sent.strongIds());
+        sent.strongIds(),
+        false,
+        0,
+        "",
+        false,
+        sent.removedIdTypes(),
+        sent.aliases());
   }
 
   /**

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.ingestion;
 
 import com.cireda.ledger.core.catalog.Quarantine;
+import com.cireda.ledger.core.freshness.SourceKinds;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
@@ -104,19 +105,12 @@ final class QuarantineMarkers {
             .addAllDisputedRecordIds(item.getDisputedRecordIdsList())
             .setRevision(status == Fact.Status.ACTIVE ? 1 : 2)
             .addAllPossibleTypes(
-                item.getTypesCount() > 0 ? item.getTypesList() : listUsualTypes(source.getKind()));
+                item.getTypesCount() > 0
+                    ? item.getTypesList()
+                    : SourceKinds.listUsualTypes(source.getKind()));
     return item.getPatientIdsList().stream()
         .distinct()
         .map(patientId -> marker.setPatientId(patientId).build())
         .toList();
-  }
-
-  /** An empty list means any type. */
-  private static List<Fact.Type> listUsualTypes(Source.Kind kind) {
-    return switch (kind) {
-      case LAB -> List.of(Fact.Type.LAB);
-      case PHARMACY -> List.of(Fact.Type.MEDICATION_DISPENSE, Fact.Type.ALLERGY);
-      default -> List.of();
-    };
   }
 }

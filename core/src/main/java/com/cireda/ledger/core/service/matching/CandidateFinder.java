@@ -54,7 +54,7 @@ final class CandidateFinder {
     Person person = Person.of(patient);
     // Most probable members have this key, and each further one costs a scan.
     List<String> familyKey = BlockingKeys.findFamilyKey(person).stream().toList();
-    return getBestGrade(listCandidates(patient, person, familyKey)) == MatchGrade.PROBABLE
+    return getBestGrade(listCandidates(patient, familyKey)) == MatchGrade.PROBABLE
         ? MatchGrade.PROBABLE
         : getBestGrade(listCandidates(patient));
   }
@@ -65,15 +65,14 @@ final class CandidateFinder {
 
   /** Lists the best candidates of an unlinked patient, by descending score. */
   List<MatchCandidate.Patient> listCandidates(SourcePatient patient) {
-    Person person = Person.of(patient);
-    return listCandidates(
-        patient, person, person.isAnonymous() ? List.of() : BlockingKeys.listKeys(person));
+    return listCandidates(patient, BlockingKeys.listKeys(patient));
   }
 
   private List<MatchCandidate.Patient> listCandidates(
-      SourcePatient patient, Person person, List<String> blockingKeys) {
+      SourcePatient patient, List<String> blockingKeys) {
+    List<Person> descriptions = Person.listDescriptions(patient);
     var memberIds = new TreeSet<String>();
-    streamHolders(person.strongIds())
+    streamHolders(descriptions.stream().flatMap(person -> person.strongIds().stream()).toList())
         .forEach(holders -> memberIds.addAll(directory.listMemberIds(holders, snapshot.asOf())));
     for (Member member :
         snapshot
@@ -82,7 +81,8 @@ final class CandidateFinder {
             .getMembers()
             .listMembers(blockingKeys, snapshot.asOf())) {
       // Reading a member's strong identifiers takes a lookup per source, and can now only lower it.
-      if (isCandidate(Comparison.of(Person.of(member.getDemographics(), List.of()), person))) {
+      Person own = Person.of(member.getDemographics(), List.of());
+      if (descriptions.stream().anyMatch(person -> isCandidate(Comparison.of(own, person)))) {
         memberIds.add(
             member.getMergedInto().isEmpty()
                 ? member.getMemberId()
@@ -92,7 +92,7 @@ final class CandidateFinder {
     return memberIds.stream()
         .map(this::readIdentity)
         .filter(identity -> !matches.isDistinct(identity, patient.getIdentifier(), snapshot.asOf()))
-        .map(identity -> compareWithPatient(identity, patient, person))
+        .map(identity -> compareWithPatient(identity, patient))
         .filter(candidate -> isCandidate(candidate.comparison()))
         .sorted(Comparator.comparingInt(MatchCandidate::getScore).reversed())
         .limit(MAX_CANDIDATE_COUNT)
@@ -100,23 +100,20 @@ final class CandidateFinder {
   }
 
   MatchCandidate.Patient compareWithPatient(MemberIdentity identity, SourcePatient patient) {
-    return compareWithPatient(identity, patient, Person.of(patient));
-  }
 
-  private MatchCandidate.Patient compareWithPatient(
-      MemberIdentity identity, SourcePatient patient, Person person) {
     return new MatchCandidate.Patient(
         identity.member(),
         patient,
         matches.hasFacts(patient.getIdentifier(), snapshot.asOf()),
-        identity.compareWith(person));
+        identity.compareWith(patient));
   }
 
   /** Lists the unlinked patients that match the member, or that have one of its numbers. */
   Set<Identifier> listPatients(MemberIdentity identity) {
     var patients = new LinkedHashSet<>(listUnlinkedHolders(identity.getStrongIds()));
-    identity.persons().stream()
-        .flatMap(person -> BlockingKeys.listKeys(person).stream())
+    Stream.concat(
+            identity.persons().stream().flatMap(person -> BlockingKeys.listKeys(person).stream()),
+            identity.getStrongIds().stream())
         .distinct()
         .flatMap(key ->
             snapshot
@@ -127,7 +124,7 @@ final class CandidateFinder {
                 .filter(this::isUnlinked)
                 .limit(MAX_PATIENTS_PER_KEY))
         .distinct()
-        .filter(id -> isCandidate(identity.compareWith(Person.of(getPatient(id)))))
+        .filter(id -> isCandidate(identity.compareWith(getPatient(id))))
         .forEach(patients::add);
     return patients;
   }

@@ -4,8 +4,6 @@ import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.PatientReply;
-import com.cireda.ledger.core.model.SourcePatient;
-import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -14,6 +12,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.IdentityPlan;
+import com.cireda.ledger.core.service.identity.JoinCheck;
 import com.cireda.ledger.core.service.identity.LinkPlan;
 import com.cireda.ledger.core.service.identity.PatientService.Committed;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
@@ -144,21 +143,14 @@ public final class MatchService {
                 + paddedId.get()
                 + "'; leading zeros may be lost");
       }
-      var finder = new CandidateFinder(snapshot);
-      MemberIdentity identity = finder.readIdentity(memberId);
-      SourcePatient patient = finder.getPatient(identifier);
-      var match = DemographicMatch.of(patient.getCurrent(), identity.member().getDemographics());
-      if (match.isContradiction()) {
-        return createRefusal(
-            "the patient's demographics ("
-                + match.describeDifferences()
-                + ") contradict the member's");
-      }
-      if (snapshot
-          .catalog()
-          .getProbableMatches()
-          .isDistinct(identity, identifier, snapshot.asOf())) {
-        return createRefusal("a steward has stated that they are different people");
+      Optional<String> objection =
+          new JoinCheck(snapshot)
+              .findObjection(
+                  identifier,
+                  new CandidateFinder(snapshot).getPatient(identifier).getCurrent(),
+                  snapshot.getMember(memberId));
+      if (objection.isPresent()) {
+        return createRefusal(objection.get());
       }
     }
     accepted.put(identifier, link.toBuilder().setMemberId(memberId).build());

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.MatchProgress;
 import com.cireda.ledger.core.model.MatchTask;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.PatientGrade;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
@@ -26,6 +27,7 @@ import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -37,13 +39,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes the catalog's match tasks: links the patients that the policy permits, and grades the
- * others. Its decisions are logged, so replay repeats none. Matchers on several nodes void each
- * other.
+ * Completes the catalog's match tasks: flags the links that no longer hold, links the patients that
+ * the policy permits, and grades the others. Its decisions are logged, so replay repeats none.
+ * Matchers on several nodes void each other.
  */
 public final class Matcher {
   private static final String ACTOR = "matcher";
@@ -90,10 +95,10 @@ public final class Matcher {
     private final int taskCount;
     private final Consumer<Runnable> workers;
     private final Set<Identifier> refusedPatients = new HashSet<>();
+    private final Set<String> checkedMemberIds = new LinkedHashSet<>();
     private int maxLinkCount = MAX_LINK_COUNT;
     private List<Link> links = List.of();
-    private boolean opensItems;
-    private boolean hasOpenedItems;
+    private final Set<ByteString> checkedTaskKeys = new HashSet<>();
     private boolean isComplete;
 
     Batch(int taskCount, Consumer<Runnable> workers) {
@@ -107,7 +112,7 @@ public final class Matcher {
         transactions.awaitSnapshot(
             transactions.commitExclusive(
                 Principal.ROOT, REGISTER, snapshot -> createProposal(snapshot, plan)));
-        hasOpenedItems |= opensItems;
+
       } catch (LedgerException e) {
         if (links.isEmpty()
             || e.getCode() == Code.UNAVAILABLE
@@ -127,25 +132,38 @@ public final class Matcher {
 
     private Proposal createProposal(Snapshot snapshot, LinkPlan plan) {
       List<Row> tasks = listTasks(snapshot, taskCount);
-      if (!hasOpenedItems) {
-        var doubtedLinks = new DoubtedLinks(snapshot);
-        listMemberIds(tasks).forEach(doubtedLinks::checkMember);
-        ListMultimap<String, QuarantineItem> items = doubtedLinks.getItemsBySource();
-        opensItems = !items.isEmpty();
-        if (opensItems) {
-          links = List.of();
-          isComplete = false;
-          var proposal = new Proposal();
-          SplitEffects.addItems(snapshot, items, proposal);
-          return proposal;
-        }
+      List<Row> unchecked =
+          tasks.stream()
+              .filter(task -> !checkedTaskKeys.contains(ByteString.copyFrom(task.key())))
+              .toList();
+      var uncheckedMemberIds = new LinkedHashSet<String>();
+      ListMultimap<String, QuarantineItem> items = ArrayListMultimap.create();
+      mapInParallel(
+              Messages.parseAll(MatchTask.parser(), unchecked),
+              task ->
+                  DoubtedLinks.listDependentMembers(
+                      snapshot, task.getMemberIdsList(), task.getStrongIdsList()))
+          .forEach(uncheckedMemberIds::addAll);
+      mapInParallel(
+              List.copyOf(uncheckedMemberIds),
+              id -> new DoubtedLinks(snapshot).checkMember(id).getItemsBySource())
+          .forEach(items::putAll);
+      if (!items.isEmpty()) {
+        links = List.of();
+        isComplete = false;
+        var proposal = new Proposal();
+        SplitEffects.addItems(snapshot, items, proposal);
+        return proposal;
       }
+      unchecked.forEach(task -> checkedTaskKeys.add(ByteString.copyFrom(task.key())));
+      checkedMemberIds.addAll(uncheckedMemberIds);
       var decisions = new ArrayList<Decision>();
       var progress = MatchProgress.newBuilder();
       isComplete = true;
       for (Outcome outcome :
           FluentIterable.from(Iterables.partition(listPatients(snapshot, tasks), MAX_LINK_COUNT))
-              .transformAndConcat(patients -> comparePatients(snapshot, patients))) {
+              .transformAndConcat(
+                  patients -> mapInParallel(patients, id -> comparePatient(snapshot, id)))) {
         if (outcome.decision() != null && decisions.size() == maxLinkCount) {
           isComplete = false;
           break;
@@ -153,25 +171,38 @@ public final class Matcher {
         Optional.ofNullable(outcome.decision()).ifPresent(decisions::add);
         Optional.ofNullable(outcome.grade()).ifPresent(progress::addGrades);
       }
+      links = decisions.stream().map(Decision::link).toList();
+      Proposal proposal = plan.createProposal(snapshot, links);
+      if (isComplete && snapshot.getEnvironment().engineVersion() >= 5) {
+        var probable = new ProbablePatients(snapshot, links);
+        var memberIds = new LinkedHashSet<>(checkedMemberIds);
+        mapInParallel(tasks, probable::listAffectedMembers).forEach(memberIds::addAll);
+        List<Member> changed =
+            mapInParallel(List.copyOf(memberIds), probable::planMember).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        changed.stream()
+            .limit(MAX_LINK_COUNT)
+            .forEach(member -> probable.addUpdate(member, proposal));
+        isComplete = changed.size() <= MAX_LINK_COUNT;
+      }
       if (isComplete) {
         tasks.forEach(task -> progress.addTaskKeys(ByteString.copyFrom(task.key())));
       }
-      links = decisions.stream().map(Decision::link).toList();
-      Proposal proposal = plan.createProposal(snapshot, links);
       decisions.forEach(decision -> decision.claimEvidence(proposal));
       proposal.editCatalog().setMatchProgress(progress);
       return links.isEmpty() ? proposal : addAudit(snapshot, proposal);
     }
 
-    private List<Outcome> comparePatients(Snapshot snapshot, List<Identifier> patients) {
-      var outcomes = new Outcome[patients.size()];
+    private <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> mapper) {
+      var results = new AtomicReferenceArray<R>(inputs.size());
       var nextIndex = new AtomicInteger();
       workers.accept(() -> {
-        for (int index; (index = nextIndex.getAndIncrement()) < outcomes.length; ) {
-          outcomes[index] = comparePatient(snapshot, patients.get(index));
+        for (int index; (index = nextIndex.getAndIncrement()) < inputs.size(); ) {
+          results.set(index, mapper.apply(inputs.get(index)));
         }
       });
-      return List.of(outcomes);
+      return IntStream.range(0, inputs.size()).mapToObj(results::get).toList();
     }
 
     private Outcome comparePatient(Snapshot snapshot, Identifier identifier) {
@@ -195,12 +226,6 @@ public final class Matcher {
               ? null
               : PatientGrade.newBuilder().setIdentifier(identifier).setGrade(grade).build());
     }
-  }
-
-  private static List<String> listMemberIds(List<Row> tasks) {
-    return Messages.parseAll(MatchTask.parser(), tasks).stream()
-        .flatMap(task -> task.getMemberIdsList().stream())
-        .toList();
   }
 
   private static Set<Identifier> listPatients(Snapshot snapshot, List<Row> tasks) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.reads;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.catalog.MemberVersions;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -100,7 +101,12 @@ public final class AuditTrail {
       throw PageRequest.createCursorError();
     }
     Iterator<MemberVersion> versions =
-        snapshot.catalog().getDirectory().streamVersions(memberId, until).iterator();
+        snapshot
+            .catalog()
+            .getDirectory()
+            .streamVersions(memberId, until)
+            .filter(version -> isEdit(snapshot, version))
+            .iterator();
     var selected = new ArrayList<MemberVersion>();
     ScanLimit limit = ScanLimit.ofPage(page.limit());
     long byteCount = 0;
@@ -133,6 +139,13 @@ public final class AuditTrail {
         snapshot.asOf(),
         edits,
         versions.hasNext() ? Long.toString(versions.next().systemTime()) : null);
+  }
+
+  private static boolean isEdit(Snapshot snapshot, MemberVersion version) {
+    Member previous =
+        snapshot.rewindTo(version.systemTime() - 1).findMember(version.member().getMemberId());
+    return version.member().equals(previous)
+        || !MemberVersions.haveSameContent(version.member(), previous);
   }
 
   private static MemberEdit describeEdit(

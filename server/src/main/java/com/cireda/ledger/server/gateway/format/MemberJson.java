@@ -44,7 +44,7 @@ public final class MemberJson {
         readRemovedIdTypes(fields));
   }
 
-  private static List<String> readRemovedIdTypes(JsonFields fields) {
+  static List<String> readRemovedIdTypes(JsonFields fields) {
     List<String> types =
         fields.findStrings("removeNumbers", PatientJson.STRONG_ID_TYPES.size()).orElse(List.of());
     if (!PatientJson.STRONG_ID_TYPES.containsAll(types)) {

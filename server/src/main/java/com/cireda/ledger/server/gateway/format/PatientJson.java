@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.PatientDescription;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
@@ -22,6 +23,7 @@ public final class PatientJson {
   public static final int MAX_STATEMENT_COUNT = 1000;
   static final List<String> STRONG_ID_TYPES = List.of("medicareNumber", "socialSecurityNumber");
   private static final int MAX_IDENTIFIER_COUNT = 8;
+  private static final int MAX_ALIAS_COUNT = 8;
   private static final EnumNames<Purpose> PURPOSES = new EnumNames<>(EnumSet.allOf(Purpose.class));
   private static final EnumNames<VitalStatus> VITAL_STATUSES =
       new EnumNames<>(EnumSet.range(VitalStatus.UNKNOWN, VitalStatus.DECEASED));
@@ -58,7 +60,27 @@ public final class PatientJson {
         fields.getFlag("localTime"),
         fields.findLong("version", 0, Long.MAX_VALUE).orElse(0L),
         fields.find("middleName", Texts::checkLabel).orElse(""),
-        fields.getFlag("multipleBirth"));
+        fields.getFlag("multipleBirth"),
+        MemberJson.readRemovedIdTypes(fields).stream()
+            .filter(type -> !hasPlaceholder(fields, type))
+            .toList(),
+        fields.findObjects("aliases", MAX_ALIAS_COUNT, PatientJson::readAlias).orElse(List.of()));
+  }
+
+  /** A masked number shows that the source still has one. */
+  private static boolean hasPlaceholder(JsonFields fields, String type) {
+    return fields
+        .find(type, Texts::checkLabel)
+        .filter(value -> !value.isBlank() && PatientStatement.formatStrongId(type, value).isEmpty())
+        .isPresent();
+  }
+
+  private static PatientDescription readAlias(JsonFields fields) {
+    return PatientDescription.newBuilder()
+        .setDemographics(
+            Demographics.newBuilder().setName(fields.find("name", Texts::checkLabel).orElse("")))
+        .addAllStrongIds(readStrongIds(fields))
+        .build();
   }
 
   public static IdentityEvent readEvent(JsonFields fields) {

@@ -1,0 +1,24 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.Member;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the versions of a member. */
+public final class MemberVersions {
+  private MemberVersions() {}
+
+  /**
+   * Returns whether the versions differ in nothing but the probable patients, which the matcher
+   * maintains.
+   */
+  public static boolean haveSameContent(@Nullable Member first, @Nullable Member second) {
+    if (first == null || second == null) {
+      return Objects.equals(first, second);
+    }
+    return first.toBuilder()
+        .clearProbablePatients()
+        .build()
+        .equals(second.toBuilder().clearProbablePatients().build());
+  }
+}
