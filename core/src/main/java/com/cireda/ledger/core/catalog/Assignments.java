@@ -16,6 +16,11 @@ public record Assignments(List<Assignment> history) {
     return history.getLast().credential();
   }
 
+  public boolean hasHad(String clinicianId) {
+    return history.stream()
+        .anyMatch(item -> item.credential().getClinicianId().equals(clinicianId));
+  }
+
   /** Returns the clinician at {@code systemTime}; empty text before the device's registration. */
   public String getClinicianId(long systemTime) {
     for (Assignment assignment : history.reversed()) {
@@ -42,12 +47,15 @@ public record Assignments(List<Assignment> history) {
     return OptionalLong.empty();
   }
 
+  public boolean isRevoked(int generation) {
+    return history.stream()
+        .anyMatch(item ->
+            item.credential().getGeneration() >= generation && item.credential().getRevoked());
+  }
+
   /** Whether the token of {@code generation} was issued, and no revocation has followed. */
   public boolean isUnrevoked(int generation) {
-    List<Assignment> since =
-        history.stream().filter(item -> item.credential().getGeneration() >= generation).toList();
-    return !since.isEmpty()
-        && since.getFirst().credential().getGeneration() == generation
-        && since.stream().noneMatch(item -> item.credential().getRevoked());
+    return history.stream().anyMatch(item -> item.credential().getGeneration() == generation)
+        && !isRevoked(generation);
   }
 }

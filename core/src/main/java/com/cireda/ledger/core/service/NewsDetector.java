@@ -122,12 +122,8 @@ public final class NewsDetector {
   }
 
   private boolean hasNews(Watch watch, Snapshot snapshot) {
-    Credential credential =
-        snapshot
-            .catalog()
-            .getCredentials()
-            .get(watch.device.kind(), watch.device.id(), snapshot.asOf());
-    if (credential == null || !watch.device.matchesCredential(credential)) {
+    Credential credential = watch.device.findValidCredential(snapshot);
+    if (credential == null) {
       return true;
     }
     Schedule schedule = snapshot.catalog().getSchedule();

@@ -4,6 +4,7 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 
 import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.core.model.Credential;
+import org.jspecify.annotations.Nullable;
 
 /** The bearer of a token whose signature the gateway has verified. */
 public record Principal(Credential.Kind kind, String id, int generation) {
@@ -23,6 +24,7 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       case USER, UNRECOGNIZED -> equals(ROOT) ? "root" : "user:" + id;
       case DEVICE -> "device:" + id;
       case SOURCE -> "source:" + id;
+      case ACCOUNT, SUBJECT -> "account:" + id;
     };
   }
 
@@ -40,6 +42,22 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       throw new LedgerException(LedgerException.Code.UNAUTHENTICATED, "the token has expired");
     }
     return credential;
+  }
+
+  /** As {@link #requireCredential}, but returns null for a token that has ended. */
+  public @Nullable Credential findValidCredential(Snapshot snapshot) {
+    Credential credential = snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf());
+    return credential != null
+            && matchesCredential(credential)
+            && !hasExpired(credential, snapshot.asOf())
+        ? credential
+        : null;
+  }
+
+  static LedgerException createReassignedException() {
+    return new LedgerException(
+        LedgerException.Code.UNAUTHENTICATED,
+        "the device was reassigned, and needs the token of that registration");
   }
 
   public static boolean hasExpired(Credential credential, long asOf) {

@@ -51,6 +51,14 @@ public final class Proposal {
     return this;
   }
 
+  /** Requires that the entry's system time is before {@code deadline}, however it is delayed. */
+  public Proposal requireBefore(long deadline) {
+    if (deadline != Long.MAX_VALUE) {
+      conditions.add(new Condition(Registers.SYSTEM_TIME, 0, deadline - 1));
+    }
+    return this;
+  }
+
   public Proposal markChanged(String register) {
     updates.add(new Update(register, OptionalLong.empty()));
     return this;

@@ -7,6 +7,9 @@ public final class Registers {
   /** Changed by revocations, key rotations and clock advances; every client entry depends on it. */
   public static final String EPOCH = "epoch";
 
+  /** The log reads it as the system time of the entry whose condition it checks. */
+  public static final String SYSTEM_TIME = "log:systemTime";
+
   public static final String RULES = "rules";
   static final String REVIEW_INDEX = "reviewIndex";
 

@@ -137,6 +137,27 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
         : authenticatePrincipal(principal);
   }
 
+  /** Returns the system time from which the token of {@code principal} is refused. */
+  public long getExpiryTime(Principal principal) {
+    if (principal.equals(Principal.ROOT)) {
+      return Long.MAX_VALUE;
+    }
+    // A token that a reassignment replaced keeps the expiry that it had then.
+    long time = findReassignmentTime(principal).orElse(asOf + 1) - 1;
+    Credential credential =
+        time > asOf ? null : catalog.getCredentials().get(principal.kind(), principal.id(), time);
+    return credential == null || credential.getExpiresAt() == 0
+        ? Long.MAX_VALUE
+        : credential.getExpiresAt();
+  }
+
+  /** Refuses an action of {@code device} on a package that was issued after its reassignment. */
+  void checkCitedPackage(Principal device, long issuedAt) {
+    if (issuedAt <= asOf && issuedAt >= findReassignmentTime(device).orElse(Long.MAX_VALUE)) {
+      throw Principal.createReassignedException();
+    }
+  }
+
   public List<List<Row>> readRows(List<? extends Read> reads) {
     return reads.isEmpty() ? List.of() : cluster.readRows(index, reads);
   }

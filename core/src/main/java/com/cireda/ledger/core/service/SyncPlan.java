@@ -120,9 +120,9 @@ final class SyncPlan {
         && request.actions().isEmpty()
         && request.held().isEmpty()
         && !(mayRead && new SavedActions(snapshot, device.id()).holdsPackages())) {
-      throw createReassignedException();
+      throw Principal.createReassignedException();
     }
-    var proposal = new Proposal();
+    var proposal = new Proposal().requireBefore(snapshot.getExpiryTime(device));
     ListMultimap<String, Action> referrals = planReferrals(snapshot, proposal, mayBlock);
     List<FlatAction> actions = listNewActions();
     var actionsByMember = new LinkedHashMap<String, List<FlatAction>>();
@@ -236,24 +236,14 @@ final class SyncPlan {
 
   /** A token that a reassignment replaced cannot act on later packages. */
   Credential authenticateDevice(Snapshot snapshot) {
-    OptionalLong reassignedAt = snapshot.findReassignmentTime(device);
-    isUploadOnly = reassignedAt.isPresent();
+    isUploadOnly = snapshot.findReassignmentTime(device).isPresent();
     if (!isUploadOnly) {
       return snapshot.authenticatePrincipal(device);
     }
-    if (request.actions().stream()
-        .mapToLong(action -> PackageIds.parseSystemTime(action.getPackageId()))
-        .anyMatch(
-            issuedAt -> issuedAt >= reassignedAt.getAsLong() && issuedAt <= snapshot.asOf())) {
-      throw createReassignedException();
+    for (Action action : request.actions()) {
+      snapshot.checkCitedPackage(device, PackageIds.parseSystemTime(action.getPackageId()));
     }
     return snapshot.authenticateUploader(device);
-  }
-
-  private static LedgerException createReassignedException() {
-    return new LedgerException(
-        LedgerException.Code.UNAUTHENTICATED,
-        "the device was reassigned, and needs the token of that registration");
   }
 
   /** Whether a reassignment has replaced the request's token. */
@@ -303,7 +293,7 @@ final class SyncPlan {
   private Map<String, List<Visit>> listCaseload(
       Snapshot snapshot, String clinicianId, Proposal proposal) {
     if (isUploadOnly && packageFilter != null) {
-      throw createReassignedException();
+      throw Principal.createReassignedException();
     }
     if (!request.includePackages() || isUploadOnly) {
       return Map.of();

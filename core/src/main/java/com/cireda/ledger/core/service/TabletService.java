@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.access.ProviderAccounts;
 import com.cireda.ledger.core.service.legacy.UpgradedStorageSecret;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
@@ -19,6 +20,8 @@ import com.cireda.ledger.core.view.SyncReply;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What a tablet needs beside the sync, so that its data and notices belong to clinicians. */
 public final class TabletService {
@@ -59,10 +62,16 @@ public final class TabletService {
     return transactions.getLocalSnapshot().catalog().getCredentials().getStorageSecret();
   }
 
+  /** {@code storageKeyId} differs for each person who has had {@code clinicianId}. */
+  public record Clinician(String clinicianId, String storageKeyId) {}
+
   /** Returns the clinician of {@code device}, once the log has confirmed its token. */
-  public AsOf<String> confirmClinicianId(Principal device) {
+  public AsOf<Clinician> confirmClinician(Principal device) {
     Snapshot latest = readLatest();
-    return new AsOf<>(latest.asOf(), latest.authenticatePrincipal(device).getClinicianId());
+    String clinicianId = latest.authenticatePrincipal(device).getClinicianId();
+    return new AsOf<>(
+        latest.asOf(),
+        new Clinician(clinicianId, ProviderAccounts.getStorageKeyId(latest, clinicianId)));
   }
 
   /** Keeps {@code notices} from every later sync of the clinician of {@code device}. */
@@ -122,7 +131,9 @@ public final class TabletService {
 
   /** Passes unless a revocation ended the token of {@code device}, which may have expired. */
   public void confirmNotRevoked(Principal device) {
-    if (!readLatest().getAssignments(device.id()).isUnrevoked(device.generation())) {
+    // No later entry undoes a revocation, so one that this node knows needs no barrier.
+    if (transactions.getLocalSnapshot().getAssignments(device.id()).isRevoked(device.generation())
+        || !readLatest().getAssignments(device.id()).isUnrevoked(device.generation())) {
       throw new LedgerException(Code.UNAUTHENTICATED, "uploadGrant is revoked or unknown");
     }
   }
@@ -152,6 +163,9 @@ public final class TabletService {
       long issuedAt = PackageIds.parseSystemTime(authored.action().getPackageId());
       // The device's own token could also send an action without an author in a sync.
       boolean isOwnUpload = authored.clinicianId().isEmpty() && carrier.id().equals(deviceId);
+      if (isOwnUpload) {
+        latest.checkCitedPackage(carrier, issuedAt);
+      }
       if (issuedAt != 0
           && !isOwnUpload
           && !isLost(latest, issuedAt)
@@ -172,6 +186,16 @@ public final class TabletService {
                 List.of(),
                 false)
             .withLastVerdictTime(lastVerdictTime));
+  }
+
+  /** Lists the sequences of the {@code actions} that the clinician of {@code carrier} sealed. */
+  public Set<Long> listOwnSequences(Principal carrier, List<AuthoredAction> actions) {
+    Credential credential = carrier.findValidCredential(transactions.getLocalSnapshot());
+    return actions.stream()
+        .filter(
+            item -> credential != null && item.clinicianId().equals(credential.getClinicianId()))
+        .map(item -> item.action().getSequence())
+        .collect(Collectors.toSet());
   }
 
   /** Only the encryption shows who recorded an action on a package that a restore lost. */

@@ -217,6 +217,8 @@ public final class Transactions {
     }
     Refusals.checkNotRefused(snapshot.catalog(), requestId);
     Proposal proposal = planner.apply(snapshot);
+    proposal.requireBefore(
+        Math.min(snapshot.getExpiryTime(principal), snapshot.getExpiryTime(delegator)));
     WriteAudit.addRecord(snapshot, principal, proposal);
     if (requestId != null && (isRepeatable || !proposal.completesRequest())) {
       proposal.claimShared(ClaimKeys.hashRequest(requestId));

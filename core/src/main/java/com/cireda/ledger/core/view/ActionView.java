@@ -54,6 +54,16 @@ public record ActionView(
         .collect(Collectors.joining(", ", "unknown fields, saved under extraFields: ", ""));
   }
 
+  public ActionView withoutDetail() {
+    return new ActionView(
+        eventMemberId,
+        deviceId,
+        clinicianId,
+        systemTime,
+        action.toBuilder().clearInvalidCause().clearExtraFields().build(),
+        verdict);
+  }
+
   public VersionId getCitedVersionId() {
     return VersionId.of(getMemberId(), action);
   }

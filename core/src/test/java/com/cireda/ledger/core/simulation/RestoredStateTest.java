@@ -4,7 +4,6 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.ProviderGrant;
 import com.cireda.ledger.core.model.SessionReport;
 import com.cireda.ledger.core.model.Source;
@@ -55,7 +54,7 @@ class RestoredStateTest {
   void eachProviderTokenWithoutItsGrantGetsOneThatWasNeverAccepted() {
     var grants = new ProviderGrants(gateway);
     for (String deviceId : List.of("sso:kept", "sso:lost", "sso:renewed", "adopted", "built-in")) {
-      scenario.ledger.getAccess().putDevice(ROOT, deviceId, "nurse");
+      scenario.ledger.getAccess().putProviderDevice(deviceId, "nurse");
     }
     for (String deviceId : List.of("sso:kept", "sso:renewed", "adopted")) {
       readLatest();
@@ -66,15 +65,19 @@ class RestoredStateTest {
               .setSealedRefreshToken("sealed")
               .build());
     }
-    scenario.ledger.getAccess().revokeCredential(ROOT, Credential.Kind.DEVICE, "sso:renewed");
+    scenario
+        .ledger
+        .getAccess()
+        .putDevice(ROOT, "sso:renewed", "nurse", readLatest().asOf() + 1_000_000);
+    scenario.ledger.getSetup().advanceClock(ROOT, 2_000_000);
     readLatest();
     grants.deleteGrant(
         Iterables.find(grants.scanGrants(), grant -> grant.getDeviceId().equals("adopted")));
-    scenario.ledger.getAccess().putDevice(ROOT, "sso:renewed", "nurse");
+    scenario.ledger.getAccess().putProviderDevice("sso:renewed", "nurse");
     scenario.ledger.getAccess().putDevice(ROOT, "adopted", "nurse");
     recordRestore();
 
-    grants.replaceLostGrants();
+    grants.addMissingGrants();
 
     readLatest();
     assertThat(grants.scanGrants())

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -43,11 +44,11 @@ final class SimulatedLog {
   }
 
   Cluster.Commit appendProposal(Proposal proposal, long elapsedMicros) {
+    long systemTime = getLastPosition().systemTime() + elapsedMicros;
     boolean admitted =
         grantClaims(proposal)
-            && proposal.getConditions().stream().allMatch(this::isMet)
+            && proposal.getConditions().stream().allMatch(condition -> isMet(condition, systemTime))
             && gatewayCondition.test(proposal);
-    long systemTime = getLastPosition().systemTime() + elapsedMicros;
     var position =
         new Position(
             entries.size(), systemTime + (admitted ? proposal.getClockAdvanceMicros() : 0));
@@ -112,8 +113,11 @@ final class SimulatedLog {
     return Arrays.stream(keys).anyMatch(key -> indexes.getOrDefault(key, 0L) > readIndex);
   }
 
-  private boolean isMet(Proposal.Condition condition) {
-    long value = registers.getOrDefault(condition.register(), 0L);
+  private boolean isMet(Proposal.Condition condition, long systemTime) {
+    long value =
+        condition.register().equals(Registers.SYSTEM_TIME)
+            ? systemTime
+            : registers.getOrDefault(condition.register(), 0L);
     return condition.minimum() <= value && value <= condition.maximum();
   }
 }

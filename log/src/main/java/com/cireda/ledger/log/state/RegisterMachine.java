@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.state;
 
+import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.format.proto.Admission;
 import java.util.HashMap;
@@ -25,13 +26,18 @@ final class RegisterMachine {
 
   /** Returns the outcome of the next entry, without changing the state. */
   Outcome decideOutcome(Admission admission, long clockMicros) {
-    boolean admitted = isAdmitted(admission);
+    boolean admitted = isAdmitted(admission, computeTime(clockMicros, clockOffsetMicros));
     long offsetMicros = clockOffsetMicros + (admitted ? admission.getClockAdvanceMicros() : 0);
-    // An entry of Raft's own has no clock reading, so the offset must not apply to it.
-    long timeMicros =
-        Math.max(systemTimeMicros + 1, clockMicros == 0 ? 0 : clockMicros + offsetMicros);
     return new Outcome(
-        timeMicros, offsetMicros, admitted, admitted ? listWrites(admission) : List.of());
+        computeTime(clockMicros, offsetMicros),
+        offsetMicros,
+        admitted,
+        admitted ? listWrites(admission) : List.of());
+  }
+
+  /** An entry of Raft's own has no clock reading, so the offset must not apply to it. */
+  private long computeTime(long clockMicros, long offsetMicros) {
+    return Math.max(systemTimeMicros + 1, clockMicros == 0 ? 0 : clockMicros + offsetMicros);
   }
 
   void applyOutcome(Outcome outcome) {
@@ -51,9 +57,12 @@ final class RegisterMachine {
     return new LogState(index, systemTimeMicros, clockOffsetMicros, registers);
   }
 
-  private boolean isAdmitted(Admission admission) {
+  private boolean isAdmitted(Admission admission, long timeMicros) {
     for (Admission.Condition condition : admission.getConditionsList()) {
-      long value = registers.getOrDefault(condition.getKey(), 0L);
+      long value =
+          condition.getKey().equals(Condition.SYSTEM_TIME_KEY)
+              ? timeMicros
+              : registers.getOrDefault(condition.getKey(), 0L);
       if (value < condition.getMin() || value > condition.getMax()) {
         return false;
       }

@@ -2,6 +2,7 @@ package com.cireda.ledger.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.format.proto.Admission;
 import java.util.Map;
@@ -48,6 +49,16 @@ class RegisterMachineTest {
     assertThat(applyAdmission(admission, 6_000).admitted()).isTrue();
     assertThat(applyAdmission(admission, 7_000).admitted()).isFalse();
     assertThat(machine.toState()).isEqualTo(new LogState(12, 7_001, 1, Map.of("a", 0L, "b", 11L)));
+  }
+
+  @Test
+  void aConditionOnTheSystemTimeReadsThatOfItsOwnEntry() {
+    Admission.Builder admission =
+        Admission.newBuilder()
+            .addConditions(
+                Admission.Condition.newBuilder().setKey(Condition.SYSTEM_TIME_KEY).setMax(6_000));
+    assertThat(applyAdmission(admission, 6_000).admitted()).isTrue();
+    assertThat(applyAdmission(admission, 5_000).admitted()).isFalse();
   }
 
   private Outcome applyAdmission(Admission.Builder admission, long clockMicros) {

@@ -14,6 +14,7 @@ import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
 import com.cireda.ledger.server.gateway.oidc.ClinicianChecker;
+import com.cireda.ledger.server.gateway.oidc.GrantDeadlines;
 import com.cireda.ledger.server.gateway.oidc.IdentityProvider;
 import com.cireda.ledger.server.gateway.outbound.OutboundTasks;
 import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
@@ -39,10 +40,10 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService virtualThreads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("gateway").factory());
 
-  // A virtual thread is never preempted, so parsing a large batch on one would hold a carrier
-  // thread that syncs need. The backfill's slots bound this pool.
-  private final ExecutorService backfillThreads =
-      Executors.newCachedThreadPool(PreemptibleThreads.createLongSliceFactory("gateway-backfill-"));
+  // A virtual thread is never preempted, so a long computation on one would hold a carrier
+  // thread that syncs and health checks need. Admission's slots bound this pool.
+  private final ExecutorService platformThreads =
+      Executors.newCachedThreadPool(PreemptibleThreads.createLongSliceFactory("gateway-worker-"));
 
   private final SyncMetrics syncMetrics;
   private final HealthChecks healthChecks = new HealthChecks();
@@ -50,6 +51,7 @@ public final class Gateway implements AutoCloseable {
   private final NewsDispatcher news;
   private final VersionLoader versionLoader;
   private final OutboundTasks outbound;
+  private final GrantDeadlines grantDeadlines;
   private final @Nullable ClinicianChecker clinicians;
 
   private Gateway(NodeConfig config, NodeRuntime runtime) throws IOException {
@@ -109,11 +111,16 @@ public final class Gateway implements AutoCloseable {
                 runtime::getRefusalDetail,
                 () -> runtime.hasSlowLink() && (!runtime.isReady() || admission.isBehindPeers()),
                 admission,
-                priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,
+                priority ->
+                    priority == Priority.SYNC || priority == Priority.STATUS
+                        ? virtualThreads
+                        : platformThreads,
                 meters));
     news.startTimers();
     versionLoader = new VersionLoader(versionCache, runtime);
     outbound = new OutboundTasks(runtime, worklist, meters);
+    grantDeadlines =
+        new GrantDeadlines(runtime.getCluster(), () -> OutboundTasks.isReadyLeader(runtime));
   }
 
   /** Returns once the port accepts connections; the node need not be ready yet. */
@@ -125,6 +132,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     healthChecks.announceShutdown();
     outbound.close();
+    grantDeadlines.close();
     if (clinicians != null) {
       clinicians.close();
     }
@@ -133,7 +141,7 @@ public final class Gateway implements AutoCloseable {
     news.close();
     syncMetrics.close();
     virtualThreads.shutdownNow();
-    backfillThreads.shutdownNow();
+    platformThreads.shutdownNow();
   }
 
   private record NodeBackpressure(NodeRuntime runtime) implements Admission.Backpressure {

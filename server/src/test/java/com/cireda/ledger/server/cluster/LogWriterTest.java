@@ -18,6 +18,12 @@ import org.junit.jupiter.api.Test;
 
 class LogWriterTest {
   @Test
+  void proposalsNameTheSystemTimeAsTheLogDoes() {
+    assertThat(new Proposal().requireBefore(1).getConditions())
+        .containsExactly(new Proposal.Condition(Condition.SYSTEM_TIME_KEY, 0, 0));
+  }
+
+  @Test
   void proposalIsVoidIfALaterTopologyReplacedTheSecret() {
     var entries = new ArrayList<LogEntry>();
     ReplicatedLog log =

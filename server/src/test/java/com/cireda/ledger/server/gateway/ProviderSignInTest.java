@@ -31,16 +31,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sign-ins through a mock identity provider. */
@@ -49,6 +50,15 @@ class ProviderSignInTest {
 
   /** The state in which the provider rotates the refresh token, and then fails. */
   private static final String LOST_REPLY = "server_error";
+
+  /** The state in which the provider rotates the refresh token, and closes the connection. */
+  private static final String DROPPED_REPLY = "dropped";
+
+  /** The state in which the provider answers 429. */
+  private static final String THROTTLED = "slow_down";
+
+  /** By user, the claims that replace the usual ones. */
+  private static final Map<String, Map<String, Object>> CLAIMS = new ConcurrentHashMap<>();
 
   /** By user: a group, or an error of the token endpoint. */
   private static final Map<String, String> STATES = new ConcurrentHashMap<>();
@@ -74,9 +84,11 @@ class ProviderSignInTest {
         "/.well-known/openid-configuration",
         """
         {"issuer": "%s", "jwks_uri": "%s/keys", "token_endpoint": "%s/token",
-         "authorization_endpoint": "%s/authorize", "subject_types_supported": ["public"]}
+         "authorization_endpoint": "%s/authorize", "userinfo_endpoint": "%s/userinfo",
+         "subject_types_supported": ["public"]}
         """
-            .formatted(issuer, issuer, issuer, issuer));
+            .formatted(issuer, issuer, issuer, issuer, issuer));
+    provider.createContext("/userinfo", ProviderSignInTest::describeUser);
     provider.createContext("/token", ProviderSignInTest::redeemGrant);
     provider.start();
     Path settings =
@@ -168,21 +180,14 @@ class ProviderSignInTest {
   @Test
   void aRefreshTokenThatALostReplyUsedUpLeavesSevenDays() {
     Response session = signInTablet("lost");
-    IntSupplier sync =
-        () ->
-            node.tryPost(
-                    "/v1/devices/" + session.getText("/id") + "/sync",
-                    session.getText("/token"),
-                    "{}")
-                .status();
     STATES.put("lost", LOST_REPLY);
     int expectedCount = REQUEST_COUNTS.count("lost") + 4;
     POLLING.waitUntil("two refusals", () -> REQUEST_COUNTS.count("lost") >= expectedCount);
-    assertThat(sync.getAsInt()).isEqualTo(200);
+    assertThat(getSyncStatus(session)).isEqualTo(200);
 
     node.post("/v1/admin/clock", ADMIN, "{'advance': 'PT168H'}");
 
-    POLLING.waitUntil("the token expires", () -> sync.getAsInt() == 401);
+    POLLING.waitUntil("the token expires", () -> getSyncStatus(session) == 401);
   }
 
   @Test
@@ -205,6 +210,118 @@ class ProviderSignInTest {
           .contains("has for 7 days not confirmed clinician restored");
     }
     node.post(path, token, "{}");
+  }
+
+  static List<Map<String, Object>> listForeignClaims() {
+    return List.of(
+        Map.of("aud", List.of("cireda", "account"), "azp", "wiki", "typ", "Bearer"),
+        Map.of("aud", List.of("wiki", "cireda")),
+        Map.of("azp", "wiki"),
+        Map.of("appid", "wiki"),
+        Map.of("azp", "cireda", "typ", "Bearer"),
+        Map.of("token_use", "access"),
+        Map.of("scp", "read"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listForeignClaims")
+  void onlyAnIdTokenOfThisClientSignsIn(Map<String, Object> claims) throws Exception {
+    CLAIMS.put("foreign", claims);
+    signIn("foreign", "admins").assertProblem(401, "unauthenticated");
+
+    CLAIMS.put("foreign", Map.of("azp", "cireda", "typ", "ID"));
+    assertThat(signIn("foreign", "admins").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aRenameDoesNotUndoARevocation() throws Exception {
+    signIn("maiden", "admins");
+    revokeUser("sso:maiden");
+    CLAIMS.put("married", Map.of("sub", "maiden"));
+
+    signIn("married", "admins").assertProblem(401, "unauthenticated");
+  }
+
+  @Test
+  void everyUnconfirmedTokenEndsAfterSevenDays() throws Exception {
+    var sessions = new HashMap<String, Response>();
+    for (String state :
+        List.of(
+            "interaction_required", "temporarily_unavailable", "invalid_client", DROPPED_REPLY)) {
+      sessions.put(state, signInTablet(state));
+      STATES.put(state, state);
+    }
+    sessions.put("no refresh token", sendIdToken("device", "unchecked", "nurses"));
+    sessions.put("overage", signInTablet("overage"));
+    CLAIMS.put("overage", Map.of("groups", "", "_claim_names", Map.of("groups", "src1")));
+    waitForRechecks("overage", 3);
+    assertThat(signIn("overage", "admins").getText("/detail")).contains("too many groups");
+
+    node.post("/v1/admin/clock", ADMIN, "{'advance': 'PT167H'}");
+    Response confirmed = signInTablet("confirmed");
+    waitForRechecks("confirmed", 2);
+    assertThat(sessions)
+        .allSatisfy((_, session) -> assertThat(getSyncStatus(session)).isEqualTo(200));
+
+    node.post("/v1/admin/clock", ADMIN, "{'advance': 'PT1H'}");
+    sessions.forEach((name, session) ->
+        POLLING.waitUntil("the token expires: " + name, () -> getSyncStatus(session) == 401));
+    assertThat(getSyncStatus(confirmed)).isEqualTo(200);
+  }
+
+  /** None of these uses up the refresh token unnoticed, so the next refusal is the provider's. */
+  @ParameterizedTest
+  @ValueSource(strings = {THROTTLED, "temporarily_unavailable", "unverifiable"})
+  void aRefusalAfterAFailedRecheckEndsTheToken(String state) {
+    String username = "failed-" + state;
+    Response session = signInTablet(username);
+    if (state.equals("unverifiable")) {
+      CLAIMS.put(username, Map.of("iss", "https://other.example"));
+    } else {
+      STATES.put(username, state);
+    }
+    waitForRechecks(username, 2);
+    assertThat(getSyncStatus(session)).isEqualTo(200);
+
+    STATES.put(username, "invalid_grant");
+
+    POLLING.waitUntil("the token expires", () -> getSyncStatus(session) == 401);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"needs-scope", "needs-userinfo"})
+  void leavingTheGroupEndsATokenWhoseRefreshNeedNotHaveAnIdToken(String username) {
+    Response session = signInTablet(username);
+    waitForRechecks(username, 2);
+    assertThat(getSyncStatus(session)).isEqualTo(200);
+
+    STATES.put(username, "auditors");
+
+    POLLING.waitUntil("the token expires", () -> getSyncStatus(session) == 401);
+  }
+
+  private static void waitForRechecks(String username, int count) {
+    int expectedCount = REQUEST_COUNTS.count(username) + count;
+    POLLING.waitUntil(
+        count + " rechecks of " + username, () -> REQUEST_COUNTS.count(username) >= expectedCount);
+  }
+
+  private static int getSyncStatus(Response session) {
+    return node.tryPost(
+            "/v1/devices/" + session.getText("/id") + "/sync", session.getText("/token"), "{}")
+        .status();
+  }
+
+  /** The access token is the user name. */
+  private static void describeUser(HttpExchange exchange) throws IOException {
+    String username = exchange.getRequestHeaders().getFirst("Authorization").replace("Bearer ", "");
+    try (exchange) {
+      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      exchange.sendResponseHeaders(200, 0);
+      exchange
+          .getResponseBody()
+          .write(createClaims(username, STATES.get(username)).toString().getBytes(UTF_8));
+    }
   }
 
   /** Starts a second cluster from a backup of {@code node}, which keeps running. */
@@ -250,20 +367,32 @@ class ProviderSignInTest {
     if (isReused) {
       REUSED_USERNAMES.add(username);
     }
-    if (state.equals(LOST_REPLY)) {
+    if (state.equals(LOST_REPLY) || state.equals(DROPPED_REPLY)) {
       ROTATION_COUNTS.merge(username, 1, Integer::sum);
     }
+    if (state.equals(DROPPED_REPLY)) {
+      exchange.close();
+      return;
+    }
+    boolean hasIdToken =
+        parts.size() == 1
+            || !username.startsWith("needs-")
+            || (username.equals("needs-scope") && form.containsKey("scope"));
     try (exchange) {
       exchange.getResponseHeaders().set("Content-Type", "application/json");
       boolean isError = state.contains("_");
+      exchange.getResponseHeaders().set("Retry-After", "1");
       exchange.sendResponseHeaders(
-          state.equals("temporarily_unavailable") ? 503 : isError ? 400 : 200, 0);
+          Map.of("temporarily_unavailable", 503, THROTTLED, 429)
+              .getOrDefault(state, isError ? 400 : 200),
+          0);
       String json =
           isError
               ? "{'error': '" + state + "'}"
-              : "{'token_type': 'Bearer', 'access_token': 'a', 'id_token': '%s', 'refresh_token': '%s.%d'}"
+              : "{'token_type': 'Bearer', 'access_token': '%s', %s'refresh_token': '%s.%d'}"
                   .formatted(
-                      signIdToken(username, state),
+                      username.equals("needs-userinfo") ? username : "opaque",
+                      hasIdToken ? "'id_token': '" + signIdToken(username, state) + "', " : "",
                       username,
                       ROTATION_COUNTS.merge(username, 1, Integer::sum));
       exchange.getResponseBody().write(json.replace('\'', '"').getBytes(UTF_8));
@@ -278,30 +407,41 @@ class ProviderSignInTest {
   }
 
   private static Response signIn(String username, String group) throws JOSEException {
+    return sendIdToken("user", username, group);
+  }
+
+  private static Response sendIdToken(String kind, String username, String group)
+      throws JOSEException {
     return node.tryPost(
         "/v1/oidc/sessions",
         null,
-        "{'kind': 'user', 'idToken': '" + signIdToken(username, group) + "'}");
+        "{'kind': '%s', 'idToken': '%s'}".formatted(kind, signIdToken(username, group)));
   }
 
   private static String signIdToken(String username, String group) throws JOSEException {
-    long now = Instant.now().getEpochSecond();
-    var idToken =
-        new SignedJWT(
-            new JWSHeader(JWSAlgorithm.RS256),
-            new JWTClaimsSet.Builder()
-                .issuer(issuer)
-                .audience("cireda")
-                .subject(username)
-                .claim("iat", now)
-                .claim("auth_time", now)
-                .claim("nonce", "n")
-                .claim("exp", now + 300)
-                .claim("preferred_username", username)
-                .claim("groups", group)
-                .build());
+    var idToken = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), createClaims(username, group));
     idToken.sign(new RSASSASigner(key));
     return idToken.serialize();
+  }
+
+  /** Empty text in {@link #CLAIMS} removes a claim. */
+  private static JWTClaimsSet createClaims(String username, String group) {
+    long now = Instant.now().getEpochSecond();
+    var claims =
+        new JWTClaimsSet.Builder()
+            .issuer(issuer)
+            .audience("cireda")
+            .subject(username)
+            .claim("iat", now)
+            .claim("auth_time", now)
+            .claim("nonce", "n")
+            .claim("exp", now + 300)
+            .claim("preferred_username", username)
+            .claim("groups", group);
+    CLAIMS
+        .getOrDefault(username, Map.of())
+        .forEach((name, value) -> claims.claim(name, value.equals("") ? null : value));
+    return claims.build();
   }
 
   private static void serveJson(String path, String json) {

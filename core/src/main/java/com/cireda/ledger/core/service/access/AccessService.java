@@ -147,9 +147,32 @@ public final class AccessService {
         Credential.newBuilder()
             .setExpiresAt(expiresAt)
             .setKind(Credential.Kind.DEVICE)
-            .setId(deviceId);
+            .setId(deviceId)
+            .setIssuedByAdmin(deviceId.startsWith(ProviderGrants.ID_PREFIX));
     return registerCredential(
         admin, credential.setClinicianId(clinicianId), snapshot -> new Proposal());
+  }
+
+  /** As {@link #putDevice} for a sign-in, but never undoes a revocation or a reassignment. */
+  public Registration putProviderDevice(String deviceId, String clinicianId) {
+    var credential = Credential.newBuilder().setKind(Credential.Kind.DEVICE).setId(deviceId);
+    return registerCredential(
+        Principal.ROOT,
+        credential.setClinicianId(clinicianId),
+        snapshot -> {
+          Credential existing =
+              snapshot
+                  .catalog()
+                  .getCredentials()
+                  .get(Credential.Kind.DEVICE, deviceId, snapshot.asOf());
+          if (existing != null
+              && (existing.getRevoked() || !existing.getClinicianId().equals(clinicianId))) {
+            throw new LedgerException(
+                Code.UNAUTHENTICATED,
+                "device '" + deviceId + "' was just revoked or reassigned; sign in again");
+          }
+          return new Proposal();
+        });
   }
 
   /** Lists in id order the devices that {@code clinicianId}, unless it is empty, has ever had. */
@@ -164,9 +187,7 @@ public final class AccessService {
             device ->
                 device.getKind() == Credential.Kind.DEVICE
                     && (clinicianId.isEmpty()
-                        || snapshot.getAssignments(device.getId()).history().stream()
-                            .anyMatch(
-                                item -> item.credential().getClinicianId().equals(clinicianId))));
+                        || snapshot.getAssignments(device.getId()).hasHad(clinicianId)));
     return new Page<>(
         snapshot.asOf(),
         devices.items().stream().map(device -> snapshot.getAssignments(device.getId())).toList(),
@@ -219,22 +240,45 @@ public final class AccessService {
         Principal.ROOT,
         credential.setRole(role),
         snapshot -> {
-          Credential existing =
-              snapshot
-                  .catalog()
-                  .getCredentials()
-                  .get(Credential.Kind.USER, userId, snapshot.asOf());
-          if (existing != null
-              && !existing.getSignedOut()
-              && (existing.getRevoked() || Principal.hasExpired(existing, snapshot.asOf()))) {
-            throw new LedgerException(
-                Code.UNAUTHENTICATED,
-                "user '"
-                    + userId
-                    + "' is revoked or has expired; an administrator must register it again");
-          }
+          checkProviderUser(snapshot, userId);
           return new Proposal();
         });
+  }
+
+  static void checkProviderUser(Snapshot snapshot, String userId) {
+    Credential existing =
+        snapshot.catalog().getCredentials().get(Credential.Kind.USER, userId, snapshot.asOf());
+    if (existing != null
+        && !existing.getSignedOut()
+        && (existing.getRevoked() || Principal.hasExpired(existing, snapshot.asOf()))) {
+      throw new LedgerException(
+          Code.UNAUTHENTICATED,
+          "user '"
+              + userId
+              + "' is revoked or has expired; an administrator must register it again");
+    }
+  }
+
+  /**
+   * Adds the end of {@code token} to {@code proposal}, unless it has ended. Unlike a revocation, it
+   * lets a tablet upload its sealed actions, and a user sign in again.
+   */
+  static Proposal planExpiry(Snapshot snapshot, Proposal proposal, Principal token, String cause) {
+    Credential credential = token.findValidCredential(snapshot);
+    if (credential == null) {
+      return proposal;
+    }
+    proposal
+        .markChanged(Registers.EPOCH)
+        .editCatalog()
+        .setCredential(
+            token.kind() == Credential.Kind.USER
+                ? credential.toBuilder()
+                    .setRevoked(true)
+                    .setSignedOut(credential.getExpiresAt() == 0)
+                : credential.toBuilder().setExpiresAt(snapshot.asOf()));
+    String detail = token.formatActor() + ", because " + cause;
+    return Transactions.addAudit(proposal, snapshot, Principal.ROOT, "expire", "", detail);
   }
 
   /** Ends a token. Registering the same id again issues a new one. */
@@ -294,6 +338,7 @@ public final class AccessService {
   private Registration registerCredential(
       Principal admin, Credential.Builder credential, Function<Snapshot, Proposal> planner) {
     long requestedExpiry = credential.getExpiresAt();
+    boolean isIssuedByAdmin = credential.getIssuedByAdmin();
     Position position =
         transactions.commitExclusive(
             admin,
@@ -316,6 +361,10 @@ public final class AccessService {
               if (existing != null) {
                 boolean hasEnded =
                     existing.getRevoked() || Principal.hasExpired(existing, snapshot.asOf());
+                if (!hasEnded && existing.getExpiresAt() != 0) {
+                  // A token that expires before the entry must be replaced, not extended.
+                  proposal.requireBefore(existing.getExpiresAt());
+                }
                 if (!hasEnded && credential.getExpiresAt() == 0) {
                   credential.setExpiresAt(existing.getExpiresAt());
                 }
@@ -328,6 +377,7 @@ public final class AccessService {
                         ? Math.max(minGeneration, existing.getGeneration() + 1)
                         : existing.getGeneration());
                 credential.setUsesProvider(!renews && existing.getUsesProvider());
+                credential.setIssuedByAdmin(renews ? isIssuedByAdmin : existing.getIssuedByAdmin());
                 if (!existing.equals(credential.build())) {
                   proposal.markChanged(Registers.EPOCH);
                 }
@@ -364,7 +414,7 @@ public final class AccessService {
     return switch (credential.getKind()) {
       case DEVICE -> actor + " for clinician " + credential.getClinicianId();
       case USER -> actor + " as " + credential.getRole();
-      case SOURCE, UNRECOGNIZED -> actor;
+      case SOURCE, ACCOUNT, SUBJECT, UNRECOGNIZED -> actor;
     };
   }
 

@@ -17,6 +17,10 @@ import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.FluentIterable;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,19 +30,29 @@ public final class ProviderGrants {
   /** Keeps the provider's users and devices apart from those that an administrator registers. */
   public static final String ID_PREFIX = "sso:";
 
+  /** How long a token lasts after the provider's last acceptance, or after a restore. */
+  private static final long GRACE_MICROS = TimeUnit.DAYS.toMicros(7);
+
   private final Transactions transactions;
 
   public ProviderGrants(Cluster cluster) {
     transactions = new Transactions(cluster, null);
   }
 
-  /** Replaces the device's grant. */
+  /** Records a sign-in. One without a refresh token keeps the token's stored one. */
   public void putGrant(ProviderGrant grant) {
     commitChange(
         grant,
         snapshot -> {
-          Proposal proposal =
-              planPut(snapshot, grant.toBuilder().setAcceptedAt(snapshot.asOf()).build());
+          ProviderGrant stored = readGrant(snapshot, grant.getDeviceId());
+          boolean keepsToken =
+              grant.getSealedRefreshToken().isEmpty()
+                  && stored != null
+                  && stored.getGeneration() == grant.getGeneration()
+                  && stored.getAcceptedAt() >= findLastRestoreTime(snapshot);
+          ProviderGrant.Builder next =
+              (keepsToken ? Objects.requireNonNull(stored) : grant).toBuilder();
+          Proposal proposal = planPut(snapshot, next.setAcceptedAt(snapshot.asOf()).build());
           Credential device = findDevice(snapshot, grant);
           if (device != null && !usesProvider(device)) {
             proposal.editCatalog().setCredential(device.toBuilder().setUsesProvider(true));
@@ -48,23 +62,21 @@ public final class ProviderGrants {
   }
 
   /**
-   * Gives a grant without a refresh token to each provider's token that the last restore kept
-   * without its grant. It was never accepted, so the token ends as the restored ones do.
+   * Gives a deadline to each provider's token that has no grant, because a restore lost it or
+   * release 0.4.0 got no refresh token. It counts from that restore, or else from now.
    */
-  public void replaceLostGrants() {
-    long restoreTime = findLastRestoreTime();
-    if (restoreTime == 0) {
-      return;
-    }
+  public void addMissingGrants() {
     Snapshot latest = transactions.getLocalSnapshot();
+    Snapshot restored = latest.rewindTo(findLastRestoreTime(latest));
     for (Credential device :
-        latest.catalog().getCredentials().listDevices("", "", restoreTime, Integer.MAX_VALUE)) {
-      ProviderGrant grant =
+        latest.catalog().getCredentials().listDevices("", "", latest.asOf(), Integer.MAX_VALUE)) {
+      ProviderGrant.Builder builder =
           ProviderGrant.newBuilder()
               .setDeviceId(device.getId())
-              .setGeneration(device.getGeneration())
-              .build();
-      if (usesProvider(device) && isGrantMissing(latest, grant)) {
+              .setGeneration(device.getGeneration());
+      if (usesProvider(device) && isGrantMissing(latest, builder.build())) {
+        boolean isRestored = findDevice(restored, builder.build()) != null;
+        ProviderGrant grant = builder.setAcceptedAt(isRestored ? 0 : latest.asOf()).build();
         commitChange(
             grant,
             snapshot ->
@@ -73,8 +85,24 @@ public final class ProviderGrants {
     }
   }
 
+  /** Ends the tokens whose deadlines have passed. Returns a time before which no other does. */
+  public long endUnconfirmedGrants() {
+    long now = getSystemTime();
+    long restoreTime = findLastRestoreTime();
+    long nextDeadline = now + GRACE_MICROS;
+    for (ProviderGrant grant : scanGrants()) {
+      long deadline = Math.max(grant.getAcceptedAt(), restoreTime) + GRACE_MICROS;
+      // A grant that has changed meanwhile needs another scan.
+      if (deadline > now || !endGrant(grant, "has for 7 days not confirmed")) {
+        nextDeadline = Math.min(nextDeadline, deadline);
+      }
+    }
+    return nextDeadline;
+  }
+
   private static boolean usesProvider(Credential device) {
-    return device.getUsesProvider() || device.getId().startsWith(ID_PREFIX);
+    return device.getUsesProvider()
+        || (device.getId().startsWith(ID_PREFIX) && !device.getIssuedByAdmin());
   }
 
   /** Whether the token of {@code grant} is valid, and no stored grant is for that token. */
@@ -99,18 +127,16 @@ public final class ProviderGrants {
   public Iterable<ProviderGrant> scanGrants() {
     int partitionCount = transactions.getLocalSnapshot().catalog().getPartitionCount();
     return FluentIterable.from(IntStream.range(0, partitionCount).boxed().toList())
-        .transformAndConcat(partition ->
-            RowScanner.parseRows(
-                ProviderGrant.parser(),
-                RowScanner.scanRows(
-                    new Read.Scan(
-                        partition,
-                        Table.PROVIDER_GRANTS,
-                        Keys.FIRST,
-                        Keys.LAST,
-                        ScanLimit.BATCH,
-                        false),
-                    read -> transactions.getLocalSnapshot().readRows(read))));
+        .transformAndConcat(this::scanGrants);
+  }
+
+  public Iterable<ProviderGrant> scanGrants(int partition) {
+    return RowScanner.parseRows(
+        ProviderGrant.parser(),
+        RowScanner.scanRows(
+            new Read.Scan(
+                partition, Table.PROVIDER_GRANTS, Keys.FIRST, Keys.LAST, ScanLimit.BATCH, false),
+            read -> transactions.getLocalSnapshot().readRows(read)));
   }
 
   /**
@@ -120,10 +146,9 @@ public final class ProviderGrants {
     return findDevice(transactions.getLocalSnapshot(), grant);
   }
 
-  /** Returns {@code next}, which is stored unless a sign-in has replaced {@code stored}. */
-  public ProviderGrant replaceGrant(ProviderGrant stored, ProviderGrant.Builder next) {
-    commitIfStored(stored, snapshot -> planPut(snapshot, next.build()));
-    return next.build();
+  /** Returns false if a sign-in or another check has replaced {@code stored}. */
+  public boolean replaceGrant(ProviderGrant stored, ProviderGrant next) {
+    return stored.equals(next) || commitIfStored(stored, snapshot -> planPut(snapshot, next));
   }
 
   public long getSystemTime() {
@@ -132,50 +157,49 @@ public final class ProviderGrants {
 
   /** Returns zero if the cluster was not restored from a backup. */
   public long findLastRestoreTime() {
-    Snapshot snapshot = transactions.getLocalSnapshot();
+    return findLastRestoreTime(transactions.getLocalSnapshot());
+  }
+
+  private static long findLastRestoreTime(Snapshot snapshot) {
     return snapshot.catalog().getLostIntervals().findLastRestoreTime(snapshot.asOf());
   }
 
   public void deleteGrant(ProviderGrant grant) {
-    commitIfStored(grant, snapshot -> planDeletion(snapshot, grant));
+    var _ = commitIfStored(grant, snapshot -> planDeletion(snapshot, grant));
   }
 
   /**
-   * Deletes {@code grant} and lets its device's token expire, unless a sign-in has replaced the
-   * grant. Unlike a revocation, an expiry still lets the tablet upload its sealed actions.
+   * Deletes {@code grant} and lets its device's token expire. Returns false, and does neither, if
+   * the grant has been replaced.
    *
    * @param verb what the provider does to the clinician, for the audit record
    */
-  public void endGrant(ProviderGrant grant, String verb) {
-    commitIfStored(
+  @CanIgnoreReturnValue
+  public boolean endGrant(ProviderGrant grant, String verb) {
+    return commitIfStored(
         grant,
         snapshot -> {
           Proposal proposal = planDeletion(snapshot, grant);
           Credential device = findDevice(snapshot, grant);
-          if (device == null) {
-            return proposal;
-          }
-          proposal
-              .markChanged(Registers.EPOCH)
-              .editCatalog()
-              .setCredential(device.toBuilder().setExpiresAt(snapshot.asOf()));
-          String detail =
-              Principal.of(device).formatActor()
-                  + ", because the identity provider "
-                  + verb
-                  + " clinician "
-                  + device.getClinicianId();
-          return Transactions.addAudit(proposal, snapshot, Principal.ROOT, "expire", "", detail);
+          return device == null
+              ? proposal
+              : AccessService.planExpiry(
+                  snapshot,
+                  proposal,
+                  Principal.of(device),
+                  "the identity provider " + verb + " clinician " + device.getClinicianId());
         });
   }
 
-  private void commitIfStored(ProviderGrant grant, Function<Snapshot, Proposal> planner) {
+  private boolean commitIfStored(ProviderGrant grant, Function<Snapshot, Proposal> planner) {
+    var isStored = new AtomicBoolean();
     commitChange(
         grant,
-        snapshot ->
-            grant.equals(readGrant(snapshot, grant.getDeviceId()))
-                ? planner.apply(snapshot)
-                : new Proposal());
+        snapshot -> {
+          isStored.set(grant.equals(readGrant(snapshot, grant.getDeviceId())));
+          return isStored.get() ? planner.apply(snapshot) : new Proposal();
+        });
+    return isStored.get();
   }
 
   private void commitChange(ProviderGrant grant, Function<Snapshot, Proposal> planner) {
@@ -187,17 +211,8 @@ public final class ProviderGrants {
   }
 
   private static @Nullable Credential findDevice(Snapshot snapshot, ProviderGrant grant) {
-    Credential device =
-        snapshot
-            .catalog()
-            .getCredentials()
-            .get(Credential.Kind.DEVICE, grant.getDeviceId(), snapshot.asOf());
-    return device == null
-            || device.getRevoked()
-            || device.getGeneration() != grant.getGeneration()
-            || Principal.hasExpired(device, snapshot.asOf())
-        ? null
-        : device;
+    return new Principal(Credential.Kind.DEVICE, grant.getDeviceId(), grant.getGeneration())
+        .findValidCredential(snapshot);
   }
 
   private static Proposal planPut(Snapshot snapshot, ProviderGrant grant) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The one-time codes of sign-in links (journal/sign-in-links.md). */
 public final class SignInService {
+  static final String PROVIDER_OPERATION = "signInWithProvider";
+
   private final Cluster cluster;
 
   public SignInService(Cluster cluster) {
@@ -54,7 +56,7 @@ public final class SignInService {
             principal,
             snapshot ->
                 Transactions.addAudit(
-                    new Proposal(), snapshot, principal, "signInWithProvider", "", subject))
+                    new Proposal(), snapshot, principal, PROVIDER_OPERATION, "", subject))
         .systemTime();
   }
 
@@ -68,7 +70,7 @@ public final class SignInService {
       throw new LedgerException(Code.UNAUTHENTICATED, "the sign-in code has expired");
     }
     var refusal = new LedgerException(Code.UNAUTHENTICATED, "the sign-in code was already used");
-    var proposal = new Proposal();
+    var proposal = new Proposal().requireBefore(code.getExpiryTime() + 1);
     proposal.editCatalog().setRefusal(Refusals.encodeRefusal(code.formatId(), refusal));
     proposal.claimExclusive(ClaimKeys.hashResolution(code.formatId()));
     return Transactions.addAudit(proposal, snapshot, code.principal(), "redeemSignInCode", "", "");

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.core.service.access.ProviderAccounts;
 import com.cireda.ledger.core.service.access.SignInService;
 import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
@@ -195,6 +196,10 @@ public final class Ledger {
 
   public AccessService getAccess() {
     return access;
+  }
+
+  public ProviderAccounts getAccounts() {
+    return new ProviderAccounts(cluster);
   }
 
   public SignInService getSignIn() {

@@ -27,7 +27,7 @@ public final class AccessRoutes {
   private static final EnumNames<Credential.Role> ROLES =
       new EnumNames<>(EnumSet.range(Credential.Role.AUDITOR, Credential.Role.SCHEDULER));
   private static final EnumNames<Credential.Kind> KINDS =
-      new EnumNames<>(EnumSet.range(Credential.Kind.USER, Credential.Kind.SOURCE));
+      new EnumNames<>(EnumSet.range(Credential.Kind.USER, Credential.Kind.ACCOUNT));
 
   private final Ledger ledger;
   private final Tokens tokens;
@@ -160,7 +160,11 @@ public final class AccessRoutes {
         request.decodeBody(
             fields -> new Body(fields.get("kind", KINDS::parse), fields.getIdentifier("id")));
     return Replies.ofCommit(
-        getAccess(request).revokeCredential(request.getCaller(), body.kind(), body.id()));
+        body.kind() == Credential.Kind.ACCOUNT
+            ? ledger
+                .getAccounts()
+                .revokeAccount(request.getCaller(), body.id(), request.computeRequestId())
+            : getAccess(request).revokeCredential(request.getCaller(), body.kind(), body.id()));
   }
 
   private Reply rotateSigningKeys(Request request) {

@@ -94,7 +94,9 @@ public final class OidcRoutes {
         body.kind().equals("device")
             ? registerDevice(identity, body.deviceId())
             : registerUser(identity);
-    var _ = ledger.getSignIn().recordProviderSignIn(principal, identity.subject());
+    // A concurrent revocation or release has either seen the token, or is seen here.
+    ledger.getAccounts().bindAccount(identity.person(), principal.kind());
+    var _ = ledger.getSignIn().recordProviderSignIn(principal, identity.person().subject());
     return createReply(principal, identity);
   }
 
@@ -121,11 +123,12 @@ public final class OidcRoutes {
     Principal user = tokens.verifyToken("Bearer " + body.token());
     ledger.getAccess().confirmPrincipal(user);
     Identity identity = getProvider().redeemRefreshToken(body.refreshToken());
-    if (!user.id().equals(ID_PREFIX + identity.username())
+    if (!user.id().equals(ID_PREFIX + identity.person().username())
         || ledger.getAccess().authenticatePrincipal(user).getRole() != getConsoleRole(identity)) {
       throw Problem.UNAUTHENTICATED.toException(
           "The session's user or role has changed; sign in again");
     }
+    ledger.getAccounts().bindAccount(identity.person(), Credential.Kind.USER);
     return createReply(user, identity);
   }
 
@@ -136,12 +139,13 @@ public final class OidcRoutes {
         .findFirst()
         .orElseThrow(() ->
             Problem.FORBIDDEN.toException(
-                identity.username() + " is in no group that may use the console"));
+                identity.person().username() + " is in no group that may use the console"));
   }
 
   private Principal registerUser(Identity identity) {
-    String userId = checkId(ID_PREFIX + identity.username());
+    String userId = checkId(ID_PREFIX + identity.person().username());
     Credential.Role role = getConsoleRole(identity);
+    ledger.getAccounts().bindAccount(identity.person(), Credential.Kind.USER);
     // Each registration adds a version to the user's history.
     return ledger
         .getAccess()
@@ -156,13 +160,15 @@ public final class OidcRoutes {
    */
   private Principal registerDevice(Identity identity, String previousId) {
     if (!identity.roles().contains(IdentityProvider.CLINICIAN_ROLE)) {
-      throw Problem.FORBIDDEN.toException(identity.username() + " is in no group of clinicians");
+      throw Problem.FORBIDDEN.toException(
+          identity.person().username() + " is in no group of clinicians");
     }
     if (identity.authenticatedAt().plus(MAX_TABLET_AUTHENTICATION_AGE).isBefore(Instant.now())) {
       throw Problem.UNAUTHENTICATED.toException(
           "The ID token's auth_time is missing, or over 5 minutes ago");
     }
-    String clinicianId = checkId(identity.username());
+    String clinicianId = checkId(identity.person().username());
+    ledger.getAccounts().bindAccount(identity.person(), Credential.Kind.DEVICE);
     boolean keepsId =
         ledger
             .getAccess()
@@ -173,11 +179,8 @@ public final class OidcRoutes {
         keepsId
             ? previousId
             : ID_PREFIX + Long.toHexString(UUID.randomUUID().getMostSignificantBits());
-    Principal device =
-        ledger.getAccess().putDevice(Principal.ROOT, deviceId, clinicianId).principal();
-    if (identity.refreshToken() != null) {
-      Objects.requireNonNull(clinicians).watchDevice(device, identity.refreshToken());
-    }
+    Principal device = ledger.getAccess().putProviderDevice(deviceId, clinicianId).principal();
+    Objects.requireNonNull(clinicians).watchDevice(device, identity.refreshToken());
     return device;
   }
 

@@ -12,21 +12,21 @@ import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.auth.StorageKeys;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.format.ActionJson;
+import com.cireda.ledger.server.gateway.format.SealedUpload;
 import com.cireda.ledger.server.gateway.format.SyncJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
-import com.cireda.ledger.server.gateway.json.InvalidValueException;
-import com.cireda.ledger.server.gateway.json.JsonFields;
-import com.cireda.ledger.server.gateway.json.Texts;
-import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,18 +34,16 @@ import java.util.stream.Stream;
  */
 public final class SealedActionRoutes {
   private static final int MAX_RELAY_BYTES = 8 << 20;
+  private static final int MAX_DECRYPTIONS_PER_SENDER = 4;
   private static final Base64.Encoder BASE64 = Base64.getEncoder();
 
   private final TabletService tablets;
   private final Tokens tokens;
   private final String adminToken;
+  private final Multiset<Principal> decryptingSenders = ConcurrentHashMultiset.create();
 
   /** {@code undecryptable} has the stated author of each sequence that became a placeholder. */
-  private record Upload(
-      String deviceId,
-      List<AuthoredAction> actions,
-      Map<Long, String> undecryptable,
-      long lastVerdictTime) {}
+  private record Upload(List<AuthoredAction> actions, Map<Long, String> undecryptable) {}
 
   public SealedActionRoutes(TabletService tablets, Tokens tokens, String adminToken) {
     this.tablets = tablets;
@@ -76,14 +74,15 @@ public final class SealedActionRoutes {
 
   private Reply issueKeys(Request request) {
     Principal device = request.getCaller();
-    AsOf<String> confirmed = tablets.confirmClinicianId(device);
-    String clinicianId = confirmed.value();
+    AsOf<TabletService.Clinician> confirmed = tablets.confirmClinician(device);
+    String clinicianId = confirmed.value().clinicianId();
+    String storageKeyId = confirmed.value().storageKeyId();
     StorageKeys keys = getKeys();
     return Replies.ofCommit(
         confirmed.asOf(),
         json -> {
           json.put("clinicianId", clinicianId);
-          json.put("storageKey", BASE64.encodeToString(keys.deriveStorageKey(clinicianId)));
+          json.put("storageKey", BASE64.encodeToString(keys.deriveStorageKey(storageKeyId)));
           json.put("authorKey", BASE64.encodeToString(keys.deriveAuthorKey(clinicianId)));
           json.put("sealingKey", BASE64.encodeToString(keys.getSealingKey()));
           json.put("relayGrant", BASE64.encodeToString(keys.deriveRelayGrant(device.id())));
@@ -92,19 +91,13 @@ public final class SealedActionRoutes {
   }
 
   private Reply relayActions(Request request) {
-    Upload upload =
-        request.decodeBody(fields -> {
-          Upload decoded = decodeUpload(fields, fields.getIdentifier("originDeviceId"));
-          getKeys()
-              .checkRelayGrant(
-                  decoded.deviceId(),
-                  fields.get("relayGrant", SealedActionRoutes::decodeBase64),
-                  !decoded.actions().isEmpty());
-          return decoded;
-        });
+    SealedUpload sealed = SealedUpload.decodeBody(request.getBody(), /* isRelay= */ true);
+    String deviceId = sealed.originDeviceId();
+    getKeys().checkRelayGrant(deviceId, sealed.decodeRelayGrant(), !sealed.actions().isEmpty());
+    Upload upload = decryptUpload(request.getCaller(), deviceId, sealed);
     SyncReply reply =
         tablets.relayActions(
-            request.getCaller(), upload.deviceId(), upload.actions(), upload.lastVerdictTime());
+            request.getCaller(), deviceId, upload.actions(), sealed.lastVerdictTime());
     var reportedAuthorIds = new HashSet<String>();
     for (ActionView result : reply.results()) {
       String authorId = upload.undecryptable().get(result.action().getSequence());
@@ -112,68 +105,57 @@ public final class SealedActionRoutes {
         tablets.reportUndecryptable(result, authorId);
       }
     }
+    // A detail quotes the action, which only its author may read.
+    Set<Long> ownSequences = tablets.listOwnSequences(request.getCaller(), upload.actions());
     return Replies.ofCommit(
         reply.systemTime(),
         json -> {
-          SyncJson.writeResults(json, reply);
+          SyncJson.writeResults(json, reply, ownSequences::contains);
           json.putValue("undecryptable", List.copyOf(upload.undecryptable().keySet()));
         });
   }
 
   private Reply uploadWithGrant(Request request) {
-    record Body(Principal device, Upload upload) {}
-    Body body =
-        request.decodeBody(fields -> {
-          Principal device = tokens.verifyUploadGrant(fields.get("uploadGrant", Texts::checkLabel));
-          return new Body(device, decodeUpload(fields, device.id()));
-        });
-    Upload upload = body.upload();
-    tablets.confirmNotRevoked(body.device());
+    SealedUpload sealed = SealedUpload.decodeBody(request.getBody(), /* isRelay= */ false);
+    Principal device = tokens.verifyUploadGrant(sealed.grant());
+    tablets.confirmNotRevoked(device);
+    Upload upload = decryptUpload(device, device.id(), sealed);
     if (upload.actions().stream().anyMatch(action -> action.clinicianId().isEmpty())) {
       throw Problem.FORBIDDEN.toException(
           "uploadGrant allows only actions that were sealed with an authorKey of this cluster");
     }
     return Replies.ofCommit(
         tablets
-            .relayActions(
-                Principal.ROOT, upload.deviceId(), upload.actions(), upload.lastVerdictTime())
+            .relayActions(Principal.ROOT, device.id(), upload.actions(), sealed.lastVerdictTime())
             .systemTime());
   }
 
-  private Upload decodeUpload(JsonFields fields, String deviceId) {
-    StorageKeys keys = getKeys();
-    var undecryptable = new LinkedHashMap<Long, String>();
-    List<AuthoredAction> actions =
-        fields.getObjects(
-            "actions",
-            SyncJson.MAX_ACTION_COUNT,
-            item -> {
-              long sequence = item.getLong("sequence", 1, Long.MAX_VALUE);
-              String clinicianId = item.find("clinicianId", Texts::checkIdentifier).orElse("");
-              Optional<byte[]> sealed = item.find("sealed", SealedActionRoutes::decodeBase64);
-              byte[] json =
-                  sealed
-                      .flatMap(bytes -> keys.unsealAction(deviceId, clinicianId, bytes))
-                      .orElse(null);
-              if (sealed.isPresent() && json == null) {
-                undecryptable.put(sequence, clinicianId);
-              }
-              return new AuthoredAction(
-                  json == null ? "" : clinicianId,
-                  ActionJson.decodeRelayedAction(json, sequence, item.getFlag("wasConflict")));
-            });
-    return new Upload(
-        deviceId,
-        actions,
-        undecryptable,
-        fields.find("lastVerdictTime", Times::parseTime).orElse(0L));
-  }
-
-  private static byte[] decodeBase64(String text) {
+  /** {@code sender} must be authenticated. Its requests share a few of the node's threads. */
+  private Upload decryptUpload(Principal sender, String deviceId, SealedUpload upload) {
     try {
-      return Base64.getDecoder().decode(text);
-    } catch (IllegalArgumentException _) {
-      throw new InvalidValueException("must be base64");
+      if (decryptingSenders.add(sender, 1) >= MAX_DECRYPTIONS_PER_SENDER) {
+        throw Problem.TOO_MANY_REQUESTS.toException(
+            "This device's earlier uploads are still being decrypted");
+      }
+      StorageKeys keys = getKeys();
+      var undecryptable = new LinkedHashMap<Long, String>();
+      var actions = new ArrayList<AuthoredAction>();
+      for (SealedUpload.SealedAction item : upload.actions()) {
+        byte[] json =
+            item.sealed() == null
+                ? null
+                : keys.unsealAction(deviceId, item.clinicianId(), item.sealed()).orElse(null);
+        if (item.sealed() != null && json == null) {
+          undecryptable.put(item.sequence(), item.clinicianId());
+        }
+        actions.add(
+            new AuthoredAction(
+                json == null ? "" : item.clinicianId(),
+                ActionJson.decodeRelayedAction(json, item.sequence(), item.wasConflict())));
+      }
+      return new Upload(actions, undecryptable);
+    } finally {
+      decryptingSenders.remove(sender);
     }
   }
 }

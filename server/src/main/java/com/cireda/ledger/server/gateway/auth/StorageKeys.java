@@ -39,8 +39,8 @@ public final class StorageKeys {
     return secret.deriveBytes("authorKey", clinicianId);
   }
 
-  public byte[] deriveStorageKey(String clinicianId) {
-    return secret.deriveBytes("storageKey", clinicianId);
+  public byte[] deriveStorageKey(String storageKeyId) {
+    return secret.deriveBytes("storageKey", storageKeyId);
   }
 
   /** Returns the proof that a tablet was once signed in as {@code deviceId}. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /** The request and reply of a sync. Unknown fields are ignored: a newer tablet may send more. */
 public final class SyncJson {
@@ -63,9 +64,21 @@ public final class SyncJson {
   }
 
   public static void writeResults(JsonWriter json, SyncReply reply) throws IOException {
+    writeResults(json, reply, _ -> true);
+  }
+
+  /** Writes the {@code detail} only of the sequences that pass {@code showsDetail}. */
+  public static void writeResults(JsonWriter json, SyncReply reply, LongPredicate showsDetail)
+      throws IOException {
     json.put("acknowledgedThrough", reply.acknowledgedThrough());
     json.putObjects(
-        "results", reply.results(), (_, result) -> VerdictJson.writeResult(json, result, reply));
+        "results",
+        reply.results(),
+        (_, result) ->
+            VerdictJson.writeResult(
+                json,
+                showsDetail.test(result.action().getSequence()) ? result : result.withoutDetail(),
+                reply));
   }
 
   private static SyncService.Request readRequest(JsonReader reader) throws IOException {

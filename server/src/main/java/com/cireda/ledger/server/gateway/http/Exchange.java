@@ -191,7 +191,8 @@ final class Exchange implements Ticket.Task {
     try {
       authenticateCaller();
       Request request = createRequest();
-      if (route.handler() instanceof Route.AsyncHandler) {
+      // The backfill's few slots bound its parsed bodies.
+      if (priority != Priority.BACKFILL) {
         ticket.getReservation().reserveBytes(request.getBody().length);
       }
       Reply reply =
@@ -266,8 +267,11 @@ final class Exchange implements Ticket.Task {
     }
   }
 
+  /** Of the routes with the priority of syncs, only the sync itself uses their workers. */
   private Executor getWorkers() {
-    return node.workers().apply(priority);
+    boolean isBlocking = !(route.handler() instanceof Route.AsyncHandler);
+    return node.workers()
+        .apply(priority == Priority.SYNC && isBlocking ? Priority.INTERACTIVE : priority);
   }
 
   private void reserveBytes(long bodyBytes) {

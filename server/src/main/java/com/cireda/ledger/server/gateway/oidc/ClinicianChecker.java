@@ -6,6 +6,8 @@ import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.access.ProviderGrants;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.gateway.oidc.IdentityProvider.Recheck;
+import com.google.common.collect.ImmutableList;
 import com.nimbusds.jose.EncryptionMethod;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWEAlgorithm;
@@ -15,37 +17,41 @@ import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.DirectDecrypter;
 import com.nimbusds.jose.crypto.DirectEncrypter;
 import java.text.ParseException;
-import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the tokens of the tablets whose clinicians the identity provider no longer accepts. Only the
- * log's leader asks, and only a refusal ends a token, so an outage of the provider ends none.
+ * Asks the identity provider about each tablet's clinician, on the log's leader. A refusal ends the
+ * token, and an acceptance moves the deadline that {@link GrantDeadlines} enforces.
  */
 public final class ClinicianChecker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClinicianChecker.class);
   private static final int MAX_CONCURRENT_CHECK_COUNT = 8;
-
-  /** How long a token lasts once its refresh token can no longer show anything. */
-  private static final long GRACE_MICROS = TimeUnit.DAYS.toMicros(7);
+  private static final int MAX_THROTTLED_ATTEMPT_COUNT = 5;
 
   private final IdentityProvider provider;
+  private final Cluster cluster;
   private final ProviderGrants grants;
   private final ClusterSecret secret;
   private final BooleanSupplier isLeader;
   private final Thread thread;
-  private boolean hasReplacedLostGrants;
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_CHECK_COUNT);
+  private final Set<String> runningDeviceIds = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable String> lastFailure = new AtomicReference<>();
 
   public ClinicianChecker(
       IdentityProvider provider, Cluster cluster, ClusterSecret secret, BooleanSupplier isLeader) {
     this.provider = provider;
+    this.cluster = cluster;
     grants = new ProviderGrants(cluster);
     this.secret = secret;
     this.isLeader = isLeader;
@@ -56,13 +62,13 @@ public final class ClinicianChecker implements AutoCloseable {
     return provider;
   }
 
-  /** Has the provider asked about the clinician of {@code device} until that token ends. */
-  public void watchDevice(Principal device, String refreshToken) {
+  /** Makes the token of {@code device} depend on the provider, which has just accepted its user. */
+  public void watchDevice(Principal device, @Nullable String refreshToken) {
     grants.putGrant(
         ProviderGrant.newBuilder()
             .setDeviceId(device.id())
             .setGeneration(device.generation())
-            .setSealedRefreshToken(sealToken(device.id(), refreshToken))
+            .setSealedRefreshToken(refreshToken == null ? "" : sealToken(device.id(), refreshToken))
             .build());
   }
 
@@ -73,98 +79,143 @@ public final class ClinicianChecker implements AutoCloseable {
 
   private void runChecks() {
     try {
-      while (true) {
-        long startNanos = System.nanoTime();
-        if (isLeader.getAsBoolean()) {
-          checkDevices();
-          Thread.sleep(provider.getRecheckInterval().minusNanos(System.nanoTime() - startNanos));
+      for (; ; Thread.sleep(1000)) {
+        try {
+          checkWhileLeader();
+        } catch (RuntimeException e) {
+          LOG.warn("The checks at the identity provider will start again: {}", e.toString());
         }
-        Thread.sleep(1000);
       }
     } catch (InterruptedException _) {
       // The node is closing.
     }
   }
 
-  private void checkDevices() throws InterruptedException {
-    var permits = new Semaphore(MAX_CONCURRENT_CHECK_COUNT);
-    var lastFailure = new AtomicReference<RuntimeException>();
-    try (ExecutorService checks = Executors.newVirtualThreadPerTaskExecutor()) {
-      if (!hasReplacedLostGrants) {
-        grants.replaceLostGrants();
-        hasReplacedLostGrants = true;
-      }
-      for (ProviderGrant grant : grants.scanGrants()) {
-        permits.acquire();
-        if (!isLeader.getAsBoolean()) {
-          break;
-        }
-        checks.execute(() -> {
-          try {
-            checkDevice(grant);
-          } catch (RuntimeException e) {
-            lastFailure.set(e);
-          } finally {
-            permits.release();
-          }
-        });
-      }
-    } catch (RuntimeException e) {
-      lastFailure.set(e);
+  /**
+   * Spreads each round evenly over its interval, partition by partition. The system time selects
+   * the first partition, so a new leader continues where the previous one was.
+   */
+  private void checkWhileLeader() throws InterruptedException {
+    if (!isLeader.getAsBoolean()) {
+      return;
     }
-    if (lastFailure.get() != null) {
-      LOG.warn(
-          "Some clinicians were not checked at the identity provider: {}",
-          Objects.toString(lastFailure.get()));
+    int partitionCount = cluster.getCatalog().getPartitionCount();
+    long intervalNanos = provider.getRecheckInterval().toNanos();
+    long slotNanos = intervalNanos / partitionCount;
+    long slot = TimeUnit.MICROSECONDS.toNanos(grants.getSystemTime()) / slotNanos;
+    for (long startNanos = System.nanoTime(); isLeader.getAsBoolean(); slot++) {
+      int partition = (int) (slot % partitionCount);
+      List<ProviderGrant> batch = listGrants(partition);
+      for (int index = 0; index < batch.size() && isLeader.getAsBoolean(); index++) {
+        sleepUntil(startNanos + slotNanos / batch.size() * index);
+        startCheck(batch.get(index));
+      }
+      // After a delay, at most one round runs without pauses.
+      startNanos = Math.max(startNanos + slotNanos, System.nanoTime() - intervalNanos);
+      sleepUntil(startNanos);
+      String failure = partition == 0 ? lastFailure.getAndSet(null) : null;
+      if (failure != null) {
+        LOG.warn("Some clinicians were not checked at the identity provider: {}", failure);
+      }
     }
   }
 
-  private void checkDevice(ProviderGrant grant) {
+  /** A halted partition must not delay the others. */
+  private List<ProviderGrant> listGrants(int partition) {
+    try {
+      return ImmutableList.copyOf(grants.scanGrants(partition));
+    } catch (RuntimeException e) {
+      lastFailure.set(e.toString());
+      return List.of();
+    }
+  }
+
+  private static void sleepUntil(long deadlineNanos) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+  }
+
+  private void startCheck(ProviderGrant grant) throws InterruptedException {
+    if (runningDeviceIds.contains(grant.getDeviceId())) {
+      return;
+    }
+    permits.acquire();
+    runningDeviceIds.add(grant.getDeviceId());
+    Thread.startVirtualThread(() -> {
+      try {
+        checkDevice(grant);
+      } catch (RuntimeException | InterruptedException e) {
+        lastFailure.set(e.toString());
+      } finally {
+        runningDeviceIds.remove(grant.getDeviceId());
+        permits.release();
+      }
+    });
+  }
+
+  private void checkDevice(ProviderGrant grant) throws InterruptedException {
     Credential device = grants.findDevice(grant);
     if (device == null) {
       grants.deleteGrant(grant);
       return;
     }
-    long restoreTime = grants.findLastRestoreTime();
-    if (grant.getAcceptedAt() < restoreTime) {
-      // The original cluster may have used the refresh token, and in a rehearsal it still needs it.
-      endAfterGrace(grant, restoreTime);
+    // The original cluster may have used a restored refresh token, and in a rehearsal still needs
+    // it.
+    if (grant.getSealedRefreshToken().isEmpty()
+        || grant.getAcceptedAt() < grants.findLastRestoreTime()) {
       return;
     }
-    String refreshToken;
-    try {
-      JWEObject sealed = JWEObject.parse(grant.getSealedRefreshToken());
-      sealed.decrypt(new DirectDecrypter(deriveKey(grant.getDeviceId())));
-      refreshToken = sealed.getPayload().toString();
-    } catch (ParseException | JOSEException _) {
-      // The clusterSecret has changed, which has also ended the device's token.
-      grants.deleteGrant(grant);
+    String refreshToken = unsealToken(grant);
+    if (refreshToken == null) {
       return;
     }
-    ProviderGrant marked =
-        grant.getMayBeUsed()
-            ? grant
-            : grants.replaceGrant(grant, grant.toBuilder().setMayBeUsed(true));
-    IdentityProvider.Recheck recheck =
-        provider.recheckClinician(device.getClinicianId(), refreshToken);
-    if (recheck.nextRefreshToken() == null && grant.getMayBeUsed()) {
-      endAfterGrace(marked, grant.getAcceptedAt());
-    } else if (recheck.nextRefreshToken() == null || !recheck.isClinician()) {
-      grants.endGrant(marked, "refuses");
+    ProviderGrant marked = grant.toBuilder().setMayBeUsed(!grant.getIsReusable()).build();
+    if (!grants.replaceGrant(grant, marked)) {
+      return;
+    }
+    Recheck recheck = requestRecheck(device.getClinicianId(), refreshToken);
+    ProviderGrant.Builder next = marked.toBuilder();
+    if (recheck.nextRefreshToken() != null) {
+      boolean isSame = recheck.nextRefreshToken().equals(refreshToken);
+      next.setMayBeUsed(false)
+          .setIsReusable(isSame)
+          .setSealedRefreshToken(sealToken(grant.getDeviceId(), recheck.nextRefreshToken()));
+    } else if (recheck.isTokenUnused()) {
+      next.setMayBeUsed(grant.getMayBeUsed());
+    }
+    // The refusal of a refresh token that a lost reply may have used up proves nothing.
+    if (recheck.verdict() == Recheck.Verdict.REFUSED
+        && (recheck.nextRefreshToken() != null || !grant.getMayBeUsed())) {
+      grants.endGrant(marked, recheck.cause());
+      return;
+    }
+    if (recheck.verdict() == Recheck.Verdict.ACCEPTED) {
+      next.setAcceptedAt(grants.getSystemTime());
     } else {
-      var _ =
-          grants.replaceGrant(
-              marked,
-              marked.toBuilder()
-                  .setSealedRefreshToken(sealToken(grant.getDeviceId(), recheck.nextRefreshToken()))
-                  .setAcceptedAt(grants.getSystemTime())
-                  .setMayBeUsed(false));
+      lastFailure.set(recheck.cause());
+    }
+    var _ = grants.replaceGrant(marked, next.build());
+  }
+
+  /** A throttled check keeps its permit while it waits, which slows the whole round. */
+  private Recheck requestRecheck(String clinicianId, String refreshToken)
+      throws InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      Recheck recheck = provider.recheckClinician(clinicianId, refreshToken);
+      if (recheck.retryDelay() == null || attempt == MAX_THROTTLED_ATTEMPT_COUNT) {
+        return recheck;
+      }
+      Thread.sleep(recheck.retryDelay());
     }
   }
 
-  private void endAfterGrace(ProviderGrant grant, long startTime) {
-    if (grants.getSystemTime() >= startTime + GRACE_MICROS) {
-      grants.endGrant(grant, "has for 7 days not confirmed");
+  /** Returns null if the clusterSecret has changed, which has also ended the device's token. */
+  private @Nullable String unsealToken(ProviderGrant grant) {
+    try {
+      JWEObject sealed = JWEObject.parse(grant.getSealedRefreshToken());
+      sealed.decrypt(new DirectDecrypter(deriveKey(grant.getDeviceId())));
+      return sealed.getPayload().toString();
+    } catch (ParseException | JOSEException _) {
+      return null;
     }
   }
 

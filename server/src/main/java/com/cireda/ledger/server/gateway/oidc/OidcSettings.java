@@ -35,6 +35,8 @@ record OidcSettings(
   private static final List<String> ROLES =
       List.of("admin", "steward", "auditor", "scheduler", "clinician");
 
+  private static final int MAX_RECHECK_SECONDS = 86_400;
+
   OidcSettings {
     if (issuer == null || clientId == null || clientId.isBlank() || groups == null) {
       throw new IllegalArgumentException("issuer, clientId and groups are required");
@@ -52,6 +54,8 @@ record OidcSettings(
     if (recheckSeconds < 1) {
       throw new IllegalArgumentException("recheckSeconds must be positive: " + recheckSeconds);
     }
+    // A longer interval would let a token reach its deadline between two rechecks.
+    recheckSeconds = Math.min(recheckSeconds, MAX_RECHECK_SECONDS);
     usernameClaim = Objects.requireNonNullElse(usernameClaim, "preferred_username");
     groupsClaim = Objects.requireNonNullElse(groupsClaim, "groups");
   }
