@@ -5,6 +5,8 @@ const CLOCK_TOLERANCE_MS = 60_000;
 const UNKNOWN_LAG_MS = 15 * 60_000;
 /** An expired package is flagged but still useful, until nobody can be relying on it. */
 const EXPIRED_RETENTION_MS = 7 * 86_400_000;
+/** The error of a clock that has been set by hand, perhaps in another time zone. */
+const CORRECTION_TOLERANCE_MS = 86_400_000;
 const STORAGE_KEY = "cireda-tablet-age";
 
 /** The cluster's time at the last download, and the device's clock just before that request. */
@@ -17,6 +19,8 @@ export interface ClockReading {
   /** The highest age of the download that was ever read, so that a package never gets younger. */
   ageMs: number;
   systemTimeMs: number;
+  /** As `systemTimeMs`, but without a jump that may only have corrected a slow clock. */
+  certainTimeMs: number;
   wasSetBack: boolean;
 }
 
@@ -34,9 +38,14 @@ export function readClock(
   const savedAgeMs = JSON.parse(storage.getItem(STORAGE_KEY) ?? "{}")[reference.systemTimeMs] ?? 0;
   const ageMs = Math.max(elapsedMs, savedAgeMs);
   storage.setItem(STORAGE_KEY, JSON.stringify({ [reference.systemTimeMs]: ageMs }));
+  const systemTimeMs = reference.systemTimeMs + ageMs;
+  const mayBeCorrected =
+    reference.deviceTimeMs < reference.systemTimeMs &&
+    deviceTimeMs + CORRECTION_TOLERANCE_MS >= reference.systemTimeMs;
   return {
     ageMs,
-    systemTimeMs: reference.systemTimeMs + ageMs,
+    systemTimeMs,
+    certainTimeMs: mayBeCorrected ? Math.min(systemTimeMs, deviceTimeMs) : systemTimeMs,
     wasSetBack: elapsedMs < ageMs - CLOCK_TOLERANCE_MS,
   };
 }
@@ -46,7 +55,7 @@ export function isExpired(payload: { expiresAt: string }, clock: ClockReading): 
 }
 
 export function isPastRetention(payload: { expiresAt: string }, clock: ClockReading): boolean {
-  return clock.systemTimeMs >= Date.parse(payload.expiresAt) + EXPIRED_RETENTION_MS;
+  return clock.certainTimeMs >= Date.parse(payload.expiresAt) + EXPIRED_RETENTION_MS;
 }
 
 /** Returns why `item` has become stale since its download, or null if it has not. */

@@ -155,13 +155,23 @@ public final class DeviceClient {
    * Uploads another device's sealed actions. {@code body} is a RelayRequest of the OpenAPI file.
    */
   public SyncReply sendRelay(Object body) {
-    return postJson("relay", body).parseBody(SyncReply.class);
+    return sendRelay(body, false);
+  }
+
+  /** If {@code isSplittable}, the caller can resend fewer actions when the link fails. */
+  public SyncReply sendRelay(Object body, boolean isSplittable) {
+    return transport
+        .execute(createJsonRequest("relay", body).withSplittable(isSplittable))
+        .parseBody(SyncReply.class);
   }
 
   private Reply postJson(String operation, Object body) {
-    return transport.execute(
-        Request.of(
-            "POST", Request.formatPath("/v1/devices/%s/%s", deviceId, operation), token, body));
+    return transport.execute(createJsonRequest(operation, body));
+  }
+
+  private Request createJsonRequest(String operation, Object body) {
+    return Request.of(
+        "POST", Request.formatPath("/v1/devices/%s/%s", deviceId, operation), token, body);
   }
 
   /**

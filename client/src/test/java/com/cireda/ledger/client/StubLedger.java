@@ -1,5 +1,7 @@
 package com.cireda.ledger.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.vertx.core.buffer.Buffer;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,6 +37,14 @@ final class StubLedger {
   volatile boolean truncateReplies;
   volatile int undecidedReplyCount;
   volatile boolean recallHeld;
+  volatile Wire.Recall.Reason recallReason = Wire.Recall.Reason.IDENTITY_CHANGED;
+  volatile int identityVersion = 1;
+
+  /** Whether a reply ends after its head, which announces a package. */
+  volatile boolean truncateDownloads;
+
+  /** The time of the last news. */
+  volatile Instant newsTime = Instant.EPOCH;
   volatile int maxBodyBytes = 8 << 20;
   volatile boolean refusesActions;
 
@@ -75,6 +85,11 @@ final class StubLedger {
       request.response().setStatusCode(413).end("<html>Too large</html>");
       return;
     }
+    if (request.path().endsWith("/news")) {
+      Instant after = Instant.parse(Json.decode(body, JsonNode.class).path("after").asText());
+      sendJson(request, 200, Map.of("news", newsTime.isAfter(after)));
+      return;
+    }
     SyncRequest sync = StubCodec.decodeRequest(request, body);
     if (sync.actions().size() > (refusesActions ? 0 : 1000)) {
       sendJson(request, 400, Map.of("code", "tooManyActions"));
@@ -109,6 +124,13 @@ final class StubLedger {
           .putHeader("Content-Length", "1000")
           .write("\n\177")
           .onComplete(_ -> request.connection().close());
+    } else if (truncateDownloads) {
+      var head = Wire.IncrementalReply.Head.newBuilder().setReply(startReply()).setPackageCount(1);
+      request
+          .response()
+          .putHeader("Content-Length", "1000")
+          .write(Buffer.buffer(Wire.IncrementalReply.newBuilder().setHead(head).build().toByteArray()))
+          .onComplete(_ -> request.connection().close());
     } else if (undecidedReplyCount > 0) {
       undecidedReplyCount = undecidedReplyCount - 1;
       StubCodec.sendReply(request, 202, startReply().build());
@@ -138,6 +160,7 @@ final class StubLedger {
           .forEach(held ->
               reply
                   .addRecallsBuilder()
+                  .setReason(recallReason)
                   .setMemberId(held.memberId())
                   .setPackageId(held.packageId()));
     }
@@ -149,6 +172,7 @@ final class StubLedger {
         Wire.Package.newBuilder()
             .setPackageId("p-" + ++packageCount)
             .setMemberId("m-1")
+            .setIdentityVersion(identityVersion)
             .addRecommendations(
                 Wire.Recommendation.newBuilder().setRuleId("r").setVersion(1).setStalenessIndex(1));
     MessageDigest digest = CompactFormat.createDigest();

@@ -1,5 +1,12 @@
 package com.cireda.ledger.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Supplier;
+import java.nio.file.StandardCopyOption;
+import com.cireda.ledger.client.api.Coding;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.cireda.ledger.client.api.Finding;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +49,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TabletTest {
+  private static final Finding WEIGHT =
+      Finding.ofVital(new Coding("http://loinc.org", "29463-7", "Weight"), 70, "kg");
+
   @TempDir Path directory;
   private StubGateways stubs;
   private StubLedger ledger;
@@ -430,10 +440,103 @@ class TabletTest {
   }
 
   @Test
-  void detectsAChangedByteInAnActionFile() throws IOException {
+  void aKilledSaveLeavesNoFileAfterTheNextLoad() throws IOException {
+    Path leftover = Files.copy(directory.resolve("tablet/state.json"), directory.resolve("tablet/.123.tmp"));
+    tablet = openTablet(transport);
+    assertThat(leftover).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierTabletCannotOverwriteTheActionsOfALaterOne(boolean sharesObject) {
+    var shared = new MemoryTabletStorage();
+    Supplier<Tablet> opener =
+        () ->
+            sharesObject
+                ? new Tablet(new DeviceClient(transport, "d-1", "token"), shared, () -> deviceTime)
+                : openTablet(transport);
+    Tablet earlier = opener.get();
+    earlier.sync();
+    tablet = opener.get();
+    List<Action> actions = recordDecisions(1);
+
+    assertThat(earlier.sync().failure()).hasMessageContaining("another Tablet has written");
+    assertThat(opener.get().getPendingActions()).isEqualTo(actions);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestartRemembersTheClocksHighestReading(boolean recordsAction) {
+    MemberPackage shown = getPackage().payload();
+    deviceTime = StubLedger.START.plus(Duration.ofHours(20));
+    var _ = recordsAction ? tablet.recordFinding(shown, WEIGHT) : getPackage();
+    deviceTime = StubLedger.START.plus(Duration.ofHours(1));
+    tablet = openTablet(transport);
+
+    assertThat(getPackage().isStale()).isTrue();
+    assertThat(tablet.recordFinding(shown, WEIGHT).observation().validFrom())
+        .isEqualTo(StubLedger.START.plus(Duration.ofHours(20)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1", "0, 0", "400, 0"})
+  void twelveDaysOnTheClockErasePackagesUnlessTheyCorrectIt(int lagDays, int expectedCount) {
+    deviceTime = StubLedger.START.minus(Duration.ofDays(lagDays));
+    tablet.sync();
+    deviceTime = deviceTime.plus(Duration.ofDays(12));
+    assertThat(tablet.getPackages()).hasSize(expectedCount);
+  }
+
+  @Test
+  void refusesActionsThatWouldBlockTheQueue() {
+    MemberPackage shown = getPackage().payload();
+    Finding oversized = Finding.ofAllergy(new Coding("system", "code", "x".repeat(70_000)));
+    assertThatThrownBy(() -> tablet.recordFinding(shown, oversized)).hasMessageContaining("finding exceeds");
+    assertThatThrownBy(() -> tablet.retractFinding(shown, oversized)).hasMessageContaining("finding exceeds");
+    assertThatThrownBy(
+            () -> tablet.recordDecision(shown, shown.recommendations().getFirst(), Decision.of(null)))
+        .hasMessage("kind");
+  }
+
+  @Test
+  void newsThatATruncatedDownloadLacksIsReportedAgain() throws InterruptedException {
+    ledger.newsTime = StubLedger.START.plusSeconds(1);
+    ledger.now = StubLedger.START.plusSeconds(2);
+    ledger.truncateDownloads = true;
+    try (var shortTimeout =
+        new Transport(options.withTimeouts(Duration.ofSeconds(1), Duration.ofSeconds(1)))) {
+      tablet = openTablet(shortTimeout);
+      while (!getPackage().isOutdated()) {
+        assertThat(tablet.sync().isComplete()).isFalse();
+      }
+    }
+    tablet = openTablet(transport);
+    assertThat(tablet.awaitNews(Duration.ofSeconds(10))).isTrue();
+
+    ledger.truncateDownloads = false;
+    tablet.sync();
+    assertThat(tablet.awaitNews(Duration.ofMillis(200))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void aLostPackageIsDeletedIfItReflectsAChangeOfIdentity(int identityVersion, int expectedCount) {
+    ledger.identityVersion = identityVersion;
+    tablet.sync();
+    ledger.recallHeld = true;
+    ledger.recallReason = Wire.Recall.Reason.PACKAGE_LOST;
+    tablet.uploadActions();
+    assertThat(tablet.getPackages()).hasSize(expectedCount);
+  }
+
+  @Test
+  void anActionIsLostOnlyIfItsFileAndTheCopyAreDamaged() throws IOException {
     List<Action> actions = recordDecisions(3);
     Path file = directory.resolve(String.format(Locale.ROOT, "tablet/action-%019d.json", 2));
     Files.writeString(file, Files.readString(file).replaceFirst("m-1", "n-1"));
+    assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
+
+    Files.copy(file, file.resolveSibling("copy-" + file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
     assertThatThrownBy(() -> openTablet(transport)).hasMessageContaining(file + " is damaged");
 
     Files.delete(file);
@@ -457,11 +560,7 @@ class TabletTest {
       content[index] ^= 1;
       Files.write(file, content);
       content[index] ^= 1;
-      try {
-        assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
-      } catch (UncheckedIOException e) {
-        assertThat(e).hasMessageContaining(file + " is damaged");
-      }
+      assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
     }
   }
 }

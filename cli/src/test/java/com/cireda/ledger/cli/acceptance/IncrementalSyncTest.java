@@ -1,5 +1,7 @@
 package com.cireda.ledger.cli.acceptance;
 
+import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.api.Identifier;
 import static com.cireda.ledger.testing.LossyProxy.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -141,10 +143,15 @@ class IncrementalSyncTest {
     assertThat(syncTablet()).as("after a change of name").containsExactly(memberIds.get(0));
     assertThat(readRenewal(renamed, ledger.readTime()).isMissingNode()).isTrue();
 
+    MemberPackage renewed = getPayload(1);
     ledger.sendFacts("lab", ledger.createFacts("p1").createPotassium("k", 1, 4.1));
     assertThat(syncTablet())
         .as("after a change of the chart alone")
         .containsExactly(memberIds.get(1));
+    Instant beforeReissue = getPayload(1).systemTime().minusNanos(1000);
+    assertThat(Instant.parse(readRenewal(renewed, beforeReissue).path("systemTime").asText()))
+        .as("the last renewal before the sync's second entry")
+        .isEqualTo(renewed.systemTime());
 
     ledger.sendFacts("lab", ledger.createFacts("p2").createEgfr(2, 20));
     assertThat(syncTablet()).as("after a new version").containsExactly(memberIds.get(2));
@@ -162,6 +169,32 @@ class IncrementalSyncTest {
     assertThat(syncTablet()).as("after a source fell behind").hasSize(3);
     assertThat(syncTablet()).isEmpty();
     assertThat(tablet.getPackages()).allMatch(PackageView::isStale);
+  }
+
+  @Test
+  void aVersionHasTheWatermarksOfAllItsSources() {
+    ledger.skipChecker(); // It knows only the shared sources.
+    downloadCaseload(1);
+    Member member = ledger.createMember("p0");
+    List<String> sourceIds = IntStream.range(0, 12).mapToObj(index -> ledger.toId("lab" + index)).toList();
+    for (String sourceId : sourceIds) {
+      var _ = ledger.getAdmin().putSource(sourceId, new Source("lab", null, "linked", null));
+    }
+    ledger
+        .getAdmin()
+        .enrollMembers(
+            List.of(
+                new Member(
+                    member.memberId(),
+                    member.name(),
+                    member.birthDate(),
+                    member.sex(),
+                    null,
+                    sourceIds.stream().map(id -> new Identifier(id, "p0")).toList())));
+    ledger.sendFacts("lab", ledger.createFacts("p0").createEgfr(2, 20));
+    syncTablet();
+
+    assertThat(getPayload(0).recommendations().getFirst().watermarks().keySet()).containsAll(sourceIds);
   }
 
   @Test

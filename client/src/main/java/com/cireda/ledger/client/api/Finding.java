@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type vital, allergy or medicationStatement
  * @param validFrom null for the time at which it is recorded
+ * @param recordId only in a retraction, the id of the finding that it withdraws
  */
 public record Finding(
     String type,
@@ -20,7 +21,36 @@ public record Finding(
     @Nullable String unit,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean negated,
     @Nullable Instant validFrom,
-    @Nullable Instant validTo) {
+    @Nullable Instant validTo,
+    @Nullable String recordId) {
+  public Finding(
+      String type,
+      String system,
+      String code,
+      @Nullable String display,
+      @Nullable Double value,
+      @Nullable String unit,
+      boolean negated,
+      @Nullable Instant validFrom,
+      @Nullable Instant validTo) {
+    this(type, system, code, display, value, unit, negated, validFrom, validTo, null);
+  }
+
+  /** Names a finding of a chart or a recommendation, in order to retract it. */
+  public static Finding ofRecorded(Recommendation.Evidence fact) {
+    return new Finding(
+        Objects.requireNonNull(fact.type(), "type"),
+        Objects.requireNonNull(fact.system(), "system"),
+        Objects.requireNonNull(fact.code(), "code"),
+        fact.display(),
+        fact.value() instanceof Number number ? number.doubleValue() : null,
+        fact.unit(),
+        fact.negated(),
+        null,
+        null,
+        fact.recordId());
+  }
+
   public static Finding ofVital(Coding sign, double value, String unit) {
     return new Finding(
         "vital", sign.system(), sign.code(), sign.display(), value, unit, false, null, null);
@@ -77,6 +107,7 @@ public record Finding(
         unit,
         negated,
         Objects.requireNonNullElse(validFrom, time),
-        validTo);
+        validTo,
+        recordId);
   }
 }

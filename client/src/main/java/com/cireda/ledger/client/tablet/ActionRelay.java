@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.tablet;
 
+import com.cireda.ledger.client.transport.UnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.DeviceClient;
@@ -38,8 +39,8 @@ final class ActionRelay {
 
   ActionRelay(DeviceClient carrier, TabletStorage storage) {
     this.carrier = carrier;
-    this.storage = storage;
-    state = storage.loadState();
+    this.storage = new FencedStorage(storage);
+    state = this.storage.loadState();
     outbox = new Outbox(state);
   }
 
@@ -64,10 +65,9 @@ final class ActionRelay {
   /** Returns whether the cluster has every action. */
   private boolean sendBatch() {
     List<Action> pending = outbox.getPendingActions();
-    List<Action> actions =
-        batchLimit
-            .selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending)
-            .actions();
+    BatchLimit.Batch batch =
+        batchLimit.selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending);
+    List<Action> actions = batch.actions();
     DeviceKeys origin = state.deviceKeys().getLast();
     Optional<SyncReply.Result> lastVerdict = outbox.findLastVerdict();
     SyncReply reply;
@@ -78,8 +78,17 @@ final class ActionRelay {
                   origin.deviceId(),
                   origin.relayGrant(),
                   lastVerdict.map(SyncReply.Result::systemTime).orElse(null),
-                  actions.stream().map(this::sealAction).toList()));
+                  actions.stream().map(this::sealAction).toList()),
+              /* isSplittable= */ actions.size() > 1);
+    } catch (UnavailableException e) {
+      if (!batchLimit.tryShrink(batch, e)) {
+        throw e;
+      }
+      return false;
     } catch (ApiException e) {
+      if (batchLimit.tryShrink(batch, e)) {
+        return false;
+      }
       long cursor = e.getProblem().path("acknowledgedThrough").asLong();
       switch (e.getCode()) {
         case "lostSystemTime" ->

@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
+import com.cireda.ledger.client.transport.UnavailableException;
+import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Json;
 import java.time.Duration;
@@ -41,8 +43,17 @@ final class BatchLimit {
     }
   }
 
-  void recordFailure(Batch batch) {
-    ceilingBytes = batch.byteCount() / 2;
-    limitBytes = batch.byteCount() / 4;
+  /** Returns whether a smaller batch may avoid {@code failure}, and if so lowers the limit. */
+  boolean tryShrink(Batch batch, RuntimeException failure) {
+    boolean mayHelp =
+        (failure instanceof UnavailableException unavailable && unavailable.isSplitAdvised())
+            || (failure instanceof ApiException refusal
+                && refusal.getStatus() == 413
+                && batch.actions().size() > 1);
+    if (mayHelp) {
+      ceilingBytes = batch.byteCount() / 2;
+      limitBytes = batch.byteCount() / 4;
+    }
+    return mayHelp;
   }
 }

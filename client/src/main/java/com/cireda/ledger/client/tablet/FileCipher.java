@@ -39,14 +39,25 @@ record FileCipher(@Nullable SecretKey key) {
     }
   }
 
-  /** Also encrypts a file that was written without a key. */
+  /** Converts a file that was written without a key. */
+  void encryptFile(Path file) throws IOException {
+    if (key != null) {
+      byte[] stored = Files.readAllBytes(file);
+      if (!isEncrypted(stored)) {
+        writeFile(file, stored);
+      }
+    }
+  }
+
+  private static boolean isEncrypted(byte[] stored) {
+    return stored.length >= HEADER.length + NONCE_BYTES
+        && Arrays.mismatch(stored, HEADER) == HEADER.length;
+  }
+
   byte[] readFile(Path file) throws IOException {
     byte[] stored = Files.readAllBytes(file);
     int offset = HEADER.length + NONCE_BYTES;
-    if (stored.length < offset || Arrays.mismatch(stored, HEADER) != HEADER.length) {
-      if (key != null) {
-        writeFile(file, stored);
-      }
+    if (!isEncrypted(stored)) {
       return stored;
     }
     if (key == null) {

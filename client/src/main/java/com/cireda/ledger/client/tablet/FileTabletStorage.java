@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
+import java.nio.file.DirectoryStream;
+import java.util.stream.StreamSupport;
 import com.cireda.ledger.client.api.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,8 +16,12 @@ import javax.crypto.SecretKey;
 
 /**
  * Keeps {@code state.json} and one file per action appended since, readable by their owner only.
+ * Each has a copy without packages, which is read if the file is damaged.
  */
 public final class FileTabletStorage implements TabletStorage {
+  private static final String COPY_PREFIX = "copy-";
+
+  private final DirectoryLock lock;
   private final Path directory;
   private final Path stateFile;
   private final FileCipher cipher;
@@ -33,6 +39,7 @@ public final class FileTabletStorage implements TabletStorage {
   private FileTabletStorage(Path directory, FileCipher cipher) {
     this.cipher = cipher;
     this.directory = directory;
+    lock = new DirectoryLock(directory);
     stateFile = directory.resolve("state.json");
   }
 
@@ -40,51 +47,72 @@ public final class FileTabletStorage implements TabletStorage {
   public TabletState loadState() {
     try {
       Files.createDirectories(directory);
-      TabletState saved =
-          Files.exists(stateFile)
-              ? ChecksummedJson.readFile(stateFile, TabletState.class, cipher)
-              : TabletState.EMPTY;
-      List<Action> appended = new ArrayList<>();
-      for (Path file : listActionFiles()) {
-        appended.add(ChecksummedJson.readFile(file, Action.class, cipher));
-      }
-      return saved.withActions(appended);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return lock.runRead(() -> {
+      // A killed write leaves its temporary file, which may have every package.
+      deleteFiles(".*.tmp");
+      for (Path file : listFiles("{," + COPY_PREFIX + "}{state,action-*}.json")) {
+        cipher.encryptFile(file);
+      }
+      TabletState saved =
+          Files.exists(stateFile) ? readFile(stateFile, TabletState.class) : TabletState.EMPTY;
+      List<Action> appended = new ArrayList<>();
+      for (Path file : listFiles("action-*")) {
+        appended.add(readFile(file, Action.class));
+      }
+      return saved.withActions(appended);
+    });
   }
 
   @Override
   public void appendAction(Action action) {
-    try {
-      ChecksummedJson.writeFile(
-          directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence())),
-          action,
-          cipher);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Path file = directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence()));
+    lock.runWrite(() -> writeFile(file, action, action));
   }
 
   @Override
   public void saveState(TabletState state) {
-    try {
-      ChecksummedJson.writeFile(stateFile, state, cipher);
+    lock.runWrite(() -> {
+      writeFile(stateFile, state, state.withoutPackages());
       // Action files that survive a crash here are ignored on loading, by lastSequence.
-      for (Path file : listActionFiles()) {
-        Files.delete(file);
+      deleteFiles("{action-*," + COPY_PREFIX + "action-*,.*.tmp}");
+    });
+  }
+
+  /** The copy is never older than a write that has returned. */
+  private void writeFile(Path file, Object value, Object copy) throws IOException {
+    ChecksummedJson.writeFile(getCopy(file), copy, cipher);
+    ChecksummedJson.writeFile(file, value, cipher);
+  }
+
+  private <T> T readFile(Path file, Class<T> type) throws IOException {
+    try {
+      return ChecksummedJson.readFile(file, type, cipher);
+    } catch (IOException damage) {
+      try {
+        return ChecksummedJson.readFile(getCopy(file), type, cipher);
+      } catch (IOException e) {
+        damage.addSuppressed(e);
+        throw damage;
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
-  private List<Path> listActionFiles() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .filter(file -> file.getFileName().toString().startsWith("action-"))
-          .sorted()
-          .toList();
+  private static Path getCopy(Path file) {
+    return file.resolveSibling(COPY_PREFIX + file.getFileName());
+  }
+
+  private void deleteFiles(String glob) throws IOException {
+    for (Path file : listFiles(glob)) {
+      Files.delete(file);
+    }
+  }
+
+  private List<Path> listFiles(String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
+      return StreamSupport.stream(files.spliterator(), false).sorted().toList();
     }
   }
 }

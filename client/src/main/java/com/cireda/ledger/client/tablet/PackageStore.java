@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.tablet;
 
+import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SignedPackage;
@@ -33,7 +34,7 @@ final class PackageStore {
   private final KeySet keys;
 
   /** Without bundles. */
-  private final Stored.Download download;
+  private Stored.Download download;
 
   private PackageStore(String deviceId, KeySet keys, Stored.Download download) {
     this.deviceId = deviceId;
@@ -88,6 +89,7 @@ final class PackageStore {
                 .setRenewal(head.getRenewal())
                 .addAllRenewed(renewed)
                 .setSystemTime(head.getReply().getSystemTime())
+                .setCompleteTime(CompactCodec.toMicros(getCompleteDownloadTime()))
                 .setKeySetTag(hasKeys ? head.getKeySetTag() : getKeySetTag())
                 .build());
     packagesByMember.values().stream()
@@ -110,6 +112,10 @@ final class PackageStore {
     packagesByMember.put(verified.issued().memberId(), verified);
   }
 
+  void markComplete() {
+    download = download.toBuilder().clearCompleteTime().build();
+  }
+
   KeySet getKeys() {
     return keys;
   }
@@ -121,6 +127,11 @@ final class PackageStore {
   /** Returns the system time of the last reply with packages. */
   Instant getDownloadTime() {
     return CompactJson.toInstant(download.getSystemTime());
+  }
+
+  /** Returns the system time of the last reply whose packages have all arrived. */
+  Instant getCompleteDownloadTime() {
+    return download.hasCompleteTime() ? CompactJson.toInstant(download.getCompleteTime()) : getDownloadTime();
   }
 
   boolean isOutdated(MemberPackage payload) {

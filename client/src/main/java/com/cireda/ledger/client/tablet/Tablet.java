@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
+import java.util.Objects;
+import com.cireda.ledger.client.api.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.DeviceClient;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A device that works offline. Thread-safe: decisions can be recorded while a sync runs. */
 public final class Tablet {
   private static final int TEXT_BYTES_MAX = 16 * 1024;
+  private static final int FINDING_BYTES_MAX = 64 * 1024;
 
   private final DeviceClient client;
   private final InstantSource clock;
@@ -86,8 +89,9 @@ public final class Tablet {
    */
   public Action recordDecision(
       MemberPackage shown, Recommendation recommendation, Decision decision) {
-    checkText("overrideReason", decision.overrideReason());
-    checkText("note", decision.note());
+    Objects.requireNonNull(decision.kind(), "kind");
+    String overrideReason = checkText("overrideReason", decision.overrideReason());
+    String note = checkText("note", decision.note());
     return store.queueAction(
         shown,
         sequence ->
@@ -99,13 +103,18 @@ public final class Tablet {
                 recommendation.version(),
                 decision.kind(),
                 clock.instant().truncatedTo(ChronoUnit.MILLIS),
-                decision.overrideReason(),
-                decision.note(),
+                overrideReason,
+                note,
                 decision.deferUntil()));
   }
 
-  /** As {@link #recordDecision}, for a finding about the member of {@code shown}. */
+  /**
+   * As {@link #recordDecision}, for a finding about the member of {@code shown}.
+   *
+   * @throws IllegalArgumentException if {@code finding} exceeds 64 KiB of JSON
+   */
   public Action recordFinding(MemberPackage shown, Finding finding) {
+    checkSize(finding);
     Instant now = clock.instant().truncatedTo(ChronoUnit.MILLIS);
     return store.queueAction(
         shown,
@@ -114,8 +123,12 @@ public final class Tablet {
                 sequence, shown, "observe", now, finding.withDefaultTime(store.toSystemTime(now))));
   }
 
-  /** Queues the withdrawal of the clinician's own mistaken {@code finding}. */
+  /**
+   * Queues the withdrawal of the clinician's own mistaken {@code finding}: the observation of the
+   * action that recorded it, or {@link Finding#ofRecorded}. One that fits several goes to review.
+   */
   public Action retractFinding(MemberPackage shown, Finding finding) {
+    checkSize(finding);
     return store.queueAction(
         shown,
         sequence ->
@@ -127,10 +140,18 @@ public final class Tablet {
                 finding));
   }
 
-  private static void checkText(String field, @Nullable String text) {
+  private static void checkSize(Finding finding) {
+    if (Json.encode(finding).length > FINDING_BYTES_MAX) {
+      throw new IllegalArgumentException("finding exceeds " + FINDING_BYTES_MAX + " bytes of JSON");
+    }
+  }
+
+  /** Replaces unpaired surrogates, which a compact sync and a relay would send differently. */
+  private static @Nullable String checkText(String field, @Nullable String text) {
     if (text != null && text.getBytes(UTF_8).length > TEXT_BYTES_MAX) {
       throw new IllegalArgumentException(field + " exceeds " + TEXT_BYTES_MAX + " bytes of UTF-8");
     }
+    return text == null ? null : new String(text.getBytes(UTF_8), UTF_8);
   }
 
   /**
@@ -146,7 +167,7 @@ public final class Tablet {
    * false after {@code timeout}.
    */
   public boolean awaitNews(Duration timeout) throws InterruptedException {
-    return client.awaitNews(store.getDownloadTime(), timeout);
+    return client.awaitNews(store.getCompleteDownloadTime(), timeout);
   }
 
   /** Uploads the outbox and applies recalls, without downloading packages. */

@@ -86,6 +86,11 @@ public record TabletState(
     return withOutbox(sequence, entries);
   }
 
+  TabletState withoutPackages() {
+    return new TabletState(
+        lastSequence, outbox, List.of(), keys, keysFetchedAt, latestDeviceTime, notices, "", clockLagMillis, deviceKeys);
+  }
+
   TabletState withOutbox(long sequence, List<OutboxEntry> entries) {
     return new TabletState(
         sequence,

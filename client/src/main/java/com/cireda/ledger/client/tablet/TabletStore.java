@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.tablet;
 
+import java.io.UncheckedIOException;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -31,6 +32,12 @@ final class TabletStore {
   private static final Duration EXPIRED_RETENTION = Duration.ofDays(7);
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
+  /** A restart forgets at most this much of the clock's progress. */
+  private static final Duration CLOCK_SAVE_INTERVAL = Duration.ofMinutes(5);
+
+  /** The error of a clock that has been set by hand, perhaps in another time zone. */
+  private static final Duration CORRECTION_TOLERANCE = Duration.ofDays(1);
+
   private final String deviceId;
   private final TabletStorage storage;
   private final InstantSource clock;
@@ -42,6 +49,7 @@ final class TabletStore {
   /** The clock's highest reading since the last download, so that packages never get younger. */
   private Instant latestDeviceTime;
 
+  private Instant savedDeviceTime;
   private long clockLagMillis;
 
   /** A failed save may have stored its state, with other sequences than those in memory. */
@@ -55,14 +63,15 @@ final class TabletStore {
 
   TabletStore(String deviceId, TabletStorage storage, InstantSource clock) {
     this.deviceId = deviceId;
-    this.storage = storage;
+    this.storage = new FencedStorage(storage);
     this.clock = clock;
-    TabletState state = storage.loadState();
+    TabletState state = this.storage.loadState();
     outbox = new Outbox(state);
     packages = PackageStore.loadStored(deviceId, state);
     notices = state.notices();
     deviceKeys = state.deviceKeys();
     latestDeviceTime = state.latestDeviceTime();
+    savedDeviceTime = latestDeviceTime;
     clockLagMillis = state.clockLagMillis();
   }
 
@@ -86,21 +95,34 @@ final class TabletStore {
     }
     latestDeviceTime = deviceTime;
     Instant now = deviceTime.plusMillis(clockLagMillis);
+    // A clock that has reached the time of the download may have been corrected, and lag no more.
+    Instant certainTime =
+        deviceTime.plus(CORRECTION_TOLERANCE).isBefore(packages.getDownloadTime()) ? now : deviceTime;
     if (undeleted.addAll(
-            packages.removePackages(held -> now.isAfter(held.expiresAt().plus(EXPIRED_RETENTION))))
+            packages.removePackages(held -> certainTime.isAfter(held.expiresAt().plus(EXPIRED_RETENTION))))
         || packages.getPackages().stream()
             .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
       saveState(outbox, packages);
+    } else if (isClockUnsaved()) {
+      try {
+        saveState(outbox, packages);
+      } catch (UncheckedIOException _) {
+        // The packages stay readable. The next action or sync reports the failure.
+      }
     }
     return held -> new PackageView(held, now, false, packages.isOutdated(held));
+  }
+
+  private boolean isClockUnsaved() {
+    return latestDeviceTime.isAfter(savedDeviceTime.plus(CLOCK_SAVE_INTERVAL));
   }
 
   synchronized NoticeInbox getNotices() {
     return notices;
   }
 
-  synchronized Instant getDownloadTime() {
-    return packages.getDownloadTime();
+  synchronized Instant getCompleteDownloadTime() {
+    return packages.getCompleteDownloadTime();
   }
 
   synchronized long getKeySetTag() {
@@ -120,9 +142,9 @@ final class TabletStore {
     return List.copyOf(outbox.getPendingActions());
   }
 
-  /** Returns the estimate of the cluster's time at {@code deviceTime}. */
+  /** Returns the estimate of the cluster's time at {@code deviceTime}, which never falls. */
   synchronized Instant toSystemTime(Instant deviceTime) {
-    return deviceTime.plusMillis(clockLagMillis);
+    return Collections.max(List.of(deviceTime, latestDeviceTime)).plusMillis(clockLagMillis);
   }
 
   synchronized void markNoticeRead(SyncReply.Notice notice) {
@@ -149,6 +171,7 @@ final class TabletStore {
       throw new IllegalStateException(
           "the access of this package's clinician to device " + deviceId + " has ended");
     }
+    var _ = createViewFactory();
     if (hasFailedSave) {
       saveState(outbox, packages);
     }
@@ -246,6 +269,18 @@ final class TabletStore {
     saveState(outbox, packages);
   }
 
+  /**
+   * Whether {@code recall} deletes its package. One that a restore lost stays valid, unless it
+   * reflects a merge or split, which may be lost too.
+   */
+  synchronized boolean isDeletion(SyncReply.Recall recall) {
+    return !recall.reason().equals("packageLost")
+        || packages
+            .findPackage(recall.memberId())
+            .filter(held -> held.packageId().equals(recall.packageId()) && held.identityVersion() > 1)
+            .isPresent();
+  }
+
   /** A recalled package must not be shown again, even if the rest of the reply is unusable. */
   synchronized void deleteRecalled(List<SyncReply.Recall> recalls) {
     if (!recalls.isEmpty()) {
@@ -273,6 +308,10 @@ final class TabletStore {
         .ifPresent(replaced ->
             undeleted.add(new SyncRequest.Held(replaced.memberId(), replaced.packageId())));
     download.putPackage(verified);
+  }
+
+  synchronized void completeDownload(PackageStore download) {
+    download.markComplete();
   }
 
   /** The first save of {@code download} also stores {@code received}, and returns its results. */
@@ -363,5 +402,6 @@ final class TabletStore {
     outbox = newOutbox;
     packages = newPackages;
     latestDeviceTime = deviceTime;
+    savedDeviceTime = deviceTime;
   }
 }

@@ -212,10 +212,9 @@ final class TabletSync {
       reader = client.openSync(exchange.request(), exchange.held(), exchange.options());
       batchLimit.recordSuccess(exchange.batch(), Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (UnavailableException e) {
-      if (!e.isSplitAdvised()) {
+      if (!batchLimit.tryShrink(exchange.batch(), e)) {
         throw e;
       }
-      batchLimit.recordFailure(exchange.batch());
       return Progress.PARTIAL;
     } catch (ApiException e) {
       return handleRefusal(exchange, e);
@@ -232,8 +231,7 @@ final class TabletSync {
     if (isTokenRefusal(refusal)) {
       store.applyRevocation();
     }
-    if (refusal.getStatus() == 413 && exchange.batch().actions().size() > 1) {
-      batchLimit.recordFailure(exchange.batch());
+    if (batchLimit.tryShrink(exchange.batch(), refusal)) {
       return Progress.PARTIAL;
     }
     switch (refusal.getCode()) {
@@ -304,9 +302,8 @@ final class TabletSync {
       history.lastReplacedReplyTime = reply.systemTime();
       store.applyRevocation();
     }
-    // A lost package stays valid; storeReply erases only the facts that were kept from it.
-    List<SyncReply.Recall> deletions =
-        reply.recalls().stream().filter(recall -> !recall.reason().equals("packageLost")).toList();
+    // For the other recalls, storeReply erases only the facts that were kept from the package.
+    List<SyncReply.Recall> deletions = reply.recalls().stream().filter(store::isDeletion).toList();
     recalls.addAll(deletions);
     store.deleteRecalled(deletions);
     List<Action> actions = exchange.request().actions();
@@ -367,6 +364,7 @@ final class TabletSync {
       addResults(received, store.saveDownload(received, download, false));
       throw truncation;
     }
+    store.completeDownload(download);
     addResults(
         received,
         store.saveDownload(received, download, head.getReply().getUnavailableCount() == 0));

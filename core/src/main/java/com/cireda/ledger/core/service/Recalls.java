@@ -60,6 +60,15 @@ final class Recalls {
     }
   }
 
+  /** Reports a held package that a restore lost, unless it is recalled anyway. */
+  void addUnreplaced(HeldPackage item) {
+    if (isLost(snapshot, item.packageId())
+        && !candidates.contains(item)
+        && reassigned.stream().map(Recall::held).noneMatch(item::equals)) {
+      lost.add(item);
+    }
+  }
+
   /** Adds a package that any device of the clinician may have received. */
   void addCited(HeldPackage item) {
     if (hasIdentityChanged(

@@ -147,6 +147,9 @@ final class SyncAssembly {
     if (!isUploadOnly) {
       request.inbox().cited().forEach(recalls::addCited);
     }
+    if (followsClinician && !request.includePackages() && !isUploadOnly) {
+      request.held().forEach(recalls::addUnreplaced);
+    }
     acknowledgedThrough = findAcknowledgedThrough(plan, pushedRows);
   }
 

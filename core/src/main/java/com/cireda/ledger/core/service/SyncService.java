@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.LostIntervals.Interval;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.catalog.Schedule;
@@ -149,10 +150,14 @@ public final class SyncService {
     return cluster.getCatalog().getCredentials().getSigningKeys(reply.systemTime());
   }
 
-  /** Returns when {@code packageId} was issued, or zero if a restore has lost that history. */
+  /**
+   * Returns when {@code packageId} was issued, or zero if the device's copies of its versions may
+   * differ from a reply's: a restore has lost that history, or engine version 4 abridged them.
+   */
   public long findIssueTime(String packageId) {
     long issuedAt = PackageIds.parseSystemTime(packageId);
     return cluster.getCatalog().getLostIntervals().findInterval(issuedAt, Long.MAX_VALUE) == null
+            && issuedAt >= cluster.getCatalog().getEnvironments().findEngineStartTime(5)
         ? issuedAt
         : 0;
   }

@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.Recall;
+import com.cireda.ledger.core.service.SyncService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -218,6 +221,20 @@ class FindingReviewTest {
 
     tablet.retractFinding("b", allergy.getObservation());
     assertThat(tablet.syncActions()).containsExactly("APPLIED");
+  }
+
+  @Test
+  void anUploadReportsAHeldPackageThatARestoreLost() {
+    visits.takeBackup();
+    mergeAndDownload();
+    var held = new HeldPackage("a", tablet.packages.get("a").issued().getPackageId());
+    visits.restoreBackup();
+
+    var upload =
+        new SyncService.Request(List.of(), List.of(held), false)
+            .withInbox(new SyncService.Inbox(true, List.of()));
+    assertThat(visits.scenario.ledger.getSync().syncDevice(tablet.principal, upload).recalls())
+        .containsExactly(new Recall(held, Recall.Reason.PACKAGE_LOST));
   }
 
   @Test

@@ -140,7 +140,9 @@ class CdsHooksTest {
     assertThat(node.post(SERVICE + "/feedback", token, feedback).listTexts("/results", "outcome"))
         .containsExactly("rejected", "applied");
     assertThat(node.post(SERVICE + "/feedback", token, feedback).listTexts("/results", "outcome"))
-        .isEmpty();
+        .containsExactly("rejected", "applied");
+    assertThat(node.post(SERVICE + "/feedback", token, feedback).listTexts("/results", "sequence"))
+        .containsExactly("1", "2");
   }
 
   @Test

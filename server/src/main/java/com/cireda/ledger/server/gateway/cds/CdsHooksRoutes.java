@@ -139,10 +139,11 @@ public final class CdsHooksRoutes {
         request.decodeBody(body ->
             body.ignoreUnknownFields()
                 .getObjects("feedback", SyncJson.MAX_ACTION_COUNT, CdsHooksRoutes::readFeedback));
-    SyncReply reply = new FeedbackRecorder(ledger).recordFeedback(getDevice(request), actions);
+    var outcome = new FeedbackRecorder(ledger).recordFeedback(getDevice(request), actions);
+    SyncReply reply = outcome.reply();
     return Replies.ofCommit(
             reply.systemTime(),
-            json -> json.putObjects("results", reply.results(), VerdictJson::writeAction))
+            json -> json.putObjects("results", outcome.results(), VerdictJson::writeAction))
         .withStatus(reply.complete() ? 200 : 202);
   }
 

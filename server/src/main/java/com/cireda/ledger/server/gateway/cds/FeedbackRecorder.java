@@ -1,5 +1,8 @@
 package com.cireda.ledger.server.gateway.cds;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.PageRequest;
@@ -27,16 +30,19 @@ final class FeedbackRecorder {
     this.ledger = ledger;
   }
 
+  /** {@code results} has a verdict per action, unless {@code reply} is incomplete. */
+  record Outcome(SyncReply reply, List<ActionView> results) {}
+
   /** Saves those of {@code actions} that the device has not saved before. */
-  SyncReply recordFeedback(Principal device, List<Action> actions) {
+  Outcome recordFeedback(Principal device, List<Action> actions) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       // The cursor is read before the saved actions: a concurrent repeat then either shows among
       // them or has taken the next number.
       SyncReply current = syncActions(device, List.of());
-      Set<Action> saved = readSavedActions(device, actions);
+      Map<Action, ActionView> saved = readSavedActions(device, actions);
       List<Action> numbered = new ArrayList<>();
-      for (Action action : actions) {
-        if (saved.add(action)) {
+      for (Action action : new LinkedHashSet<>(actions)) {
+        if (!saved.containsKey(action)) {
           numbered.add(
               action.toBuilder()
                   .setSequence(current.acknowledgedThrough() + numbered.size() + 1)
@@ -44,7 +50,10 @@ final class FeedbackRecorder {
         }
       }
       try {
-        return numbered.isEmpty() ? current : syncActions(device, numbered);
+        SyncReply reply = numbered.isEmpty() ? current : syncActions(device, numbered);
+        reply.results().forEach(result -> saved.put(getContent(result), result));
+        return new Outcome(
+            reply, reply.complete() ? actions.stream().map(saved::get).toList() : List.of());
       } catch (LedgerException e) {
         if (e.getCode() != LedgerException.Code.SEQUENCE_REUSED) {
           throw e;
@@ -55,13 +64,17 @@ final class FeedbackRecorder {
         "Concurrent feedback took the next sequence " + MAX_ATTEMPTS + " times");
   }
 
+  private static Action getContent(ActionView saved) {
+    return saved.action().toBuilder().setMemberId(saved.getMemberId()).clearSequence().build();
+  }
+
   private SyncReply syncActions(Principal device, List<Action> actions) {
     return ledger.getSync().syncDevice(device, new SyncService.Request(actions, List.of(), false));
   }
 
-  /** Returns the device's actions on the members of {@code actions}, without their sequences. */
-  private Set<Action> readSavedActions(Principal device, List<Action> actions) {
-    Set<Action> saved = new HashSet<>();
+  /** Returns the device's actions on the members of {@code actions}, by their content. */
+  private Map<Action, ActionView> readSavedActions(Principal device, List<Action> actions) {
+    Map<Action, ActionView> saved = new HashMap<>();
     for (String memberId : actions.stream().map(Action::getMemberId).distinct().toList()) {
       for (String cursor = ""; cursor != null; ) {
         Page<ActionView> page =
@@ -71,8 +84,7 @@ final class FeedbackRecorder {
                     device, memberId, new PageRequest(OptionalLong.empty(), cursor, PAGE_LIMIT));
         page.items().stream()
             .filter(view -> view.deviceId().equals(device.id()))
-            .forEach(view ->
-                saved.add(view.action().toBuilder().setMemberId(memberId).clearSequence().build()));
+            .forEach(view -> saved.putIfAbsent(getContent(view), view));
         cursor = page.nextCursor();
       }
     }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.gateway.sync;
 
+import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.partition.VersionId;
@@ -126,13 +128,16 @@ final class BundleWriter implements RenderedVersions {
     return computeContentTag(encoder, view, findChart(view), key);
   }
 
-  /** It covers the key, so that a package is issued again before its own key can be revoked. */
+  /**
+   * It covers the key, so that a package is issued again before its own key can be revoked. It
+   * differs from the tag of release 0.4.0, whose versions lacked watermarks.
+   */
   private long computeContentTag(
       PackageEncoder encoder,
       PackageView view,
       CompactCharts.@Nullable Rendering chart,
       SigningKey key) {
-    digest.update((key.getKeyId() + '\0' + view.clinicianId() + '\0').getBytes(UTF_8));
+    digest.update((key.getKeyId() + '\0' + view.clinicianId() + '\1').getBytes(UTF_8));
     if (chart != null) {
       digest.update(chart.digest());
     }

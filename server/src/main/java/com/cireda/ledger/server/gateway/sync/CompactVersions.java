@@ -27,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompactVersions {
   /**
-   * What an incremental reply has of a version's or a manifest's watermarks, unless more sources
-   * are behind.
-   */
-  static final int ABRIDGED_WATERMARK_COUNT = 8;
-
-  /**
    * The digest, the indexes of the two interned parts, the number of bytes between them, and the
    * system time.
    */
@@ -40,27 +34,25 @@ final class CompactVersions {
       DIGEST_BYTES + 2 * Short.BYTES + Integer.BYTES + Long.BYTES;
 
   private final ByteCache cache;
-  private final boolean abridgesWatermarks;
   private final InternTable<byte[]> parts = new InternTable<>(Function.identity());
 
-  CompactVersions(ByteCache cache, boolean abridgesWatermarks) {
-    this.abridgesWatermarks = abridgesWatermarks;
+  CompactVersions(ByteCache cache) {
     this.cache = cache;
   }
 
   /** Returns an entry, which starts with the version's digest. */
   byte @Nullable [] findEntry(VersionId id) {
-    return cache.get(encodeKey(id), true);
+    return cache.get(id.encodeKey(), true);
   }
 
   /** Adds the entries of those {@code ids} that have one to {@code found}. */
   void findEntries(List<VersionId> ids, Map<VersionId, byte[]> found) {
-    cache.getAll(ids, this::encodeKey, RenderedVersions.MAX_HELD_BYTES, found::put);
+    cache.getAll(ids, VersionId::encodeKey, RenderedVersions.MAX_HELD_BYTES, found::put);
     CacheCounter.VERSIONS.recordLookups(ids.size(), found.size());
   }
 
   byte[] addEntry(RecommendationVersion version) {
-    Wire.Version wire = encodeVersion(version);
+    Wire.Version wire = WireMessages.encodeVersion(version);
     byte[] plain = wire.toByteArray();
     // Fields are serialized in order. Any other offsets would only intern less.
     int conclusionEnd =
@@ -70,13 +62,9 @@ final class CompactVersions {
             .setSummary(wire.getSummary())
             .build()
             .getSerializedSize();
-    int watermarksEnd =
-        wire.hasWatermarksOmitted()
-            ? wire.toBuilder().clearWatermarksOmitted().build().getSerializedSize()
-            : plain.length;
-    int sourcesStart = watermarksEnd - wire.getWatermarks().getSerializedSize();
+    int sourcesStart = plain.length - wire.getWatermarks().getSerializedSize();
     int sourcesEnd =
-        watermarksEnd
+        plain.length
             - wire.getWatermarks().toBuilder().clearSourceIds().build().getSerializedSize();
     short conclusionIndex = parts.internRange(plain, 0, conclusionEnd);
     short sourcesIndex = parts.internRange(plain, sourcesStart, sourcesEnd);
@@ -92,30 +80,8 @@ final class CompactVersions {
             .put(plain, middleStart, sourcesStart - middleStart)
             .put(plain, tailStart, plain.length - tailStart)
             .array();
-    cache.put(encodeKey(VersionId.of(version)), entry);
+    cache.put(VersionId.of(version).encodeKey(), entry);
     return entry;
-  }
-
-  private byte[] encodeKey(VersionId id) {
-    return abridgesWatermarks ? Keys.getSuccessor(id.encodeKey()) : id.encodeKey();
-  }
-
-  private Wire.Version encodeVersion(RecommendationVersion version) {
-    int omittedCount = version.getWatermarksCount() - ABRIDGED_WATERMARK_COUNT;
-    if (!abridgesWatermarks || omittedCount <= 0) {
-      return WireMessages.encodeVersion(version);
-    }
-    List<Watermark> oldest =
-        version.getWatermarksList().stream()
-            .sorted(Comparator.comparing(Watermark::hasTime).thenComparingLong(Watermark::getTime))
-            .limit(ABRIDGED_WATERMARK_COUNT)
-            .sorted(Comparator.comparing(Watermark::getSourceId))
-            .toList();
-    return WireMessages.encodeVersion(
-            version.toBuilder().clearWatermarks().addAllWatermarks(oldest).build())
-        .toBuilder()
-        .setWatermarksOmitted(omittedCount)
-        .build();
   }
 
   static long getSystemTime(byte[] entry) {

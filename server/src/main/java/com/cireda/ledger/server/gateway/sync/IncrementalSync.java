@@ -80,7 +80,7 @@ public final class IncrementalSync {
         offeredIndexes.put(request.held().get(index).memberId(), index);
       }
     }
-    writer = versions.createIncrementalWriter(reader.getHeldDigests());
+    writer = versions.createBundleWriter(reader.getHeldDigests());
   }
 
   /** The attached writes follow the actions, so that a refused sync applies none of them. */
@@ -151,7 +151,7 @@ public final class IncrementalSync {
   }
 
   private SyncReply repeatSync(Set<String> reissuedIds, SyncReply discarded) {
-    writer = versions.createIncrementalWriter(reader.getHeldDigests());
+    writer = versions.createBundleWriter(reader.getHeldDigests());
     SyncReply reply =
         service.syncDevice(
             httpRequest.getCaller(),

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serializes the packages of one reply, and then the manifest of what they share. */
 final class PackageEncoder {
+  /** The current watermarks of an incremental reply, unless more sources are behind. */
+  private static final int ABRIDGED_WATERMARK_COUNT = 8;
+
   static final int EXPECTED_PACKAGE_BYTES = 448;
 
   private final WireWriter payload = new WireWriter(2 * EXPECTED_PACKAGE_BYTES);
@@ -62,7 +65,7 @@ final class PackageEncoder {
         sources.stream()
             .collect(
                 Comparators.least(
-                    CompactVersions.ABRIDGED_WATERMARK_COUNT,
+                    ABRIDGED_WATERMARK_COUNT,
                     Comparator.comparingLong(Freshness::getStaleAt)
                         .thenComparing(Source::getSourceId))));
     long systemTime = packages.getFirst().getSystemTime();

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.sync;
 
+import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.Cluster;
@@ -33,20 +34,18 @@ public final class VersionCache {
       long divergenceCount,
       JsonVersions json,
       CompactVersions compact,
-      CompactVersions incremental,
       JsonCharts jsonCharts,
       CompactCharts compactCharts,
       CheckpointQueue checkpoints) {
     Generation(long divergenceCount) {
-      this(divergenceCount, createCache(5), new CheckpointQueue());
+      this(divergenceCount, new CheckpointQueue());
     }
 
-    Generation(long divergenceCount, ByteCache compactCache, CheckpointQueue checkpoints) {
+    Generation(long divergenceCount, CheckpointQueue checkpoints) {
       this(
           divergenceCount,
           new JsonVersions(createCache(4)),
-          new CompactVersions(compactCache, false),
-          new CompactVersions(compactCache, true),
+          new CompactVersions(createCache(5)),
           new JsonCharts(createCache(10), checkpoints),
           new CompactCharts(createCache(6), createCache(100), checkpoints),
           checkpoints);
@@ -61,7 +60,6 @@ public final class VersionCache {
   private final LongSupplier divergenceCount;
   private final LongAdder writerCount = new LongAdder();
   private volatile boolean hasJsonClient;
-  private volatile boolean hasIncrementalClient;
   private volatile Generation current = new Generation(0);
 
   public VersionCache(LongSupplier divergenceCount) {
@@ -89,26 +87,16 @@ public final class VersionCache {
     return new BundleWriter(generation.compact(), generation.compactCharts(), heldDigests);
   }
 
-  BundleWriter createIncrementalWriter(List<Long> heldDigests) {
-    writerCount.increment();
-    hasIncrementalClient = true;
-    Generation generation = getGeneration();
-    return new BundleWriter(generation.incremental(), generation.compactCharts(), heldDigests);
-  }
-
   /**
-   * Returns false after the last device. The JSON and incremental forms are loaded only once a sync
-   * has asked for them.
+   * Returns false after the last device. The JSON form is loaded only once a sync has asked for it.
    */
   boolean loadNextDevice(StandingVersions source) {
     Generation generation = getGeneration();
     boolean loadsJson = hasJsonClient;
     Predicate<VersionId> lacksCompact = id -> generation.compact().findEntry(id) == null;
     Predicate<VersionId> lacksJson = id -> loadsJson && generation.json().findFragment(id) == null;
-    Predicate<VersionId> lacksIncremental =
-        id -> hasIncrementalClient && generation.incremental().findEntry(id) == null;
     Iterator<RecommendationVersion> versions =
-        source.readNextDevice(lacksCompact.or(lacksJson).or(lacksIncremental));
+        source.readNextDevice(lacksCompact.or(lacksJson));
     if (versions == null) {
       return false;
     }
@@ -118,9 +106,6 @@ public final class VersionCache {
       loadedBytes += version.getSerializedSize();
       if (lacksCompact.test(VersionId.of(version))) {
         var _ = generation.compact().addEntry(version);
-      }
-      if (lacksIncremental.test(VersionId.of(version))) {
-        var _ = generation.incremental().addEntry(version);
       }
       if (lacksJson.test(VersionId.of(version))) {
         var _ = generation.json().addVersion(version);

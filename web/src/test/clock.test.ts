@@ -1,0 +1,19 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { isPastRetention, readClock } from "../main/tablet/clock";
+
+const DAY_MS = 86_400_000;
+
+test("the correction of a slow clock erases no package, but elapsed time does", () => {
+  const systemTimeMs = Date.parse("2027-01-06T00:00:00Z");
+  const payload = { expiresAt: new Date(systemTimeMs + 4 * DAY_MS).toISOString() };
+  const isErased = (lagDays: number, advanceDays: number) => {
+    const deviceTimeMs = systemTimeMs - lagDays * DAY_MS;
+    const clock = readClock({ systemTimeMs, deviceTimeMs }, deviceTimeMs + advanceDays * DAY_MS, {
+      getItem: () => null,
+      setItem: () => {},
+    });
+    return isPastRetention(payload, clock);
+  };
+  assert.deepEqual([isErased(12, 12), isErased(0, 12), isErased(400, 12)], [false, true, true]);
+});
