@@ -69,14 +69,14 @@ final class FindingCharts {
     long highestRevision =
         streamRevisions()
             .filter(stored ->
-                stored.getPatientId().equals(holderId)
+                stored.getPatientId().equals(fact.getPatientId())
                     && stored.getRecordId().equals(fact.getRecordId()))
             .mapToLong(Fact::getRevision)
             .max()
             .orElse(0);
     addedByHolder.put(
         holderId,
-        fact.clearSystemTime().setPatientId(holderId).setRevision(highestRevision + 1).build());
+        fact.clearSystemTime().setRevision(highestRevision + 1).build());
   }
 
   void writeFacts() {

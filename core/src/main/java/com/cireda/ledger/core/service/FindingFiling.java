@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.google.common.collect.Sets;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
@@ -86,15 +87,45 @@ final class FindingFiling {
               + snapshot.getMember(targetId).getMergedInto()
               + "'");
     }
-    charts.loadCharts(
-        FactHolders.listSurvivors(
-            snapshot, reviewed.getMemberId(), issuedAt, reviewed.systemTime()));
+    charts.loadCharts(listSurvivors());
     if (reviewed.action().getKind() == Action.Kind.OBSERVE) {
       fileFinding();
     } else {
       fileRetraction();
     }
     charts.writeFacts();
+  }
+
+  /** Instead of resolving the review, adds the markers that its action lacks. */
+  void planMarkers() {
+    // A suspended member's chart cannot be read, and all its rules are unassessed.
+    charts.loadCharts(
+        Sets.filter(
+            listSurvivors(),
+            id -> snapshot.findMember(id) != null
+                && !snapshot.catalog().getSuspensions().isSuspended(id, snapshot.asOf())));
+    String disputeId = FindingMarkers.formatDisputeId(recordId);
+    if (charts.streamRevisions().map(Fact::getQuarantineId).anyMatch(disputeId::equals)) {
+      return;
+    }
+    var retraction = new FindingRetraction(reviewed.action(), reviewed.deviceId(), findAuthor());
+    for (String holderId : charts.getHolderIds()) {
+      if (reviewed.action().getKind() == Action.Kind.OBSERVE) {
+        Fact finding =
+            createFinding().setPatientId(reviewed.getMemberId()).setSystemTime(reviewed.systemTime()).build();
+        charts.addFact(holderId, FindingMarkers.markPossible(finding, holderId, snapshot.asOf()).toBuilder());
+      } else {
+        for (Fact carrier : retraction.listCarriers(charts.listEffective(holderId))) {
+          charts.addFact(
+              holderId, FindingMarkers.markRetractable(carrier, disputeId, snapshot.asOf()).toBuilder());
+        }
+      }
+    }
+    charts.writeFacts();
+  }
+
+  private Set<String> listSurvivors() {
+    return FactHolders.listSurvivors(snapshot, reviewed.getMemberId(), issuedAt, reviewed.systemTime());
   }
 
   private void fileFinding() {
@@ -129,7 +160,7 @@ final class FindingFiling {
           .setActionTime(reviewed.systemTime())
           .setMemberId(reviewed.getMemberId())
           .setVerdict(reviewed.verdict().toByteString());
-      charts.addFact(targetId, finding);
+      charts.addFact(targetId, finding.setPatientId(targetId));
       for (String id : retractionIds) {
         charts.addFact(
             targetId,
@@ -147,8 +178,8 @@ final class FindingFiling {
   }
 
   /**
-   * Returns null if a retraction has withdrawn the finding's markers. Before engine version 5, a
-   * finding in review got none.
+   * Returns null if a retraction has withdrawn the finding's markers. One from before engine
+   * version 5 may have none yet.
    */
   private Fact.@Nullable Builder findPossibleFinding() {
     String disputeId = FindingMarkers.formatDisputeId(recordId);
@@ -156,7 +187,11 @@ final class FindingFiling {
     return charts.streamRevisions().anyMatch(isMarker)
             && charts.listEffective().stream().noneMatch(isMarker)
         ? null
-        : Findings.createFact(
+        : createFinding();
+  }
+
+  private Fact.Builder createFinding() {
+    return Findings.createFact(
             reviewed.action(),
             reviewed.deviceId(),
             findAuthor(),

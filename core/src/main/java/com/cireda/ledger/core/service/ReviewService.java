@@ -69,7 +69,7 @@ public final class ReviewService {
     }
   }
 
-  private static Page<StoredReview> readPage(
+  static Page<StoredReview> readPage(
       Snapshot snapshot, String memberId, boolean openOnly, PageRequest page) {
     List<String> memberIds = MemberLists.listMemberIds(snapshot, memberId);
     Predicate<StoredReview> filter =

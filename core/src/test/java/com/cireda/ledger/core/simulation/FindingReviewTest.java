@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.EarlierFindings;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.service.SyncService;
@@ -179,6 +182,31 @@ class FindingReviewTest {
     visits.listFindingReviews().forEach(review -> visits.fileReview(review, "a"));
     assertThat(listFindings()).isEmpty();
     assertNoFlags();
+  }
+
+  @Test
+  void theUpgradeFlagsTheFindingsThatAreInReview() {
+    var earlier = new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a", "b");
+    earlier.scenario.ingestFacts("b", "pb order rx:308182 1");
+    Device device = earlier.addDevice("tablet");
+    device.recordFinding("a", ALLERGY);
+    device.retractFinding("a", device.recordFinding("a", WEIGHT + "kg").getObservation());
+    earlier.mergeMembers("a", "b");
+    var _ = device.syncActions();
+    assertThat(device.listIncompleteSections("b")).isEmpty();
+
+    earlier.scenario.cluster.getLog().raiseEngineVersion(5);
+    Cluster gateway = earlier.scenario.cluster.connectGateway(_ -> {});
+    gateway.awaitCatalog(earlier.scenario.cluster.getLastPosition().index());
+    new EarlierFindings(gateway).flagNextReviews();
+    var _ = device.syncActions();
+    assertThat(device.listIncompleteSections("b")).containsExactly(ChartSection.ALLERGIES, ChartSection.VITALS);
+    assertThat(device.listUnassessedRules("b")).containsExactly("drug-allergy");
+
+    earlier.listFindingReviews().forEach(review -> earlier.fileReview(review, "b"));
+    var _ = device.syncActions();
+    assertThat(earlier.listFindings("b")).map(Fact::getRecordId).containsExactly("tablet/1");
+    assertThat(device.listIncompleteSections("b")).isEmpty();
   }
 
   @Test

@@ -1,5 +1,13 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.core.service.NewsDetector;
+import com.cireda.ledger.core.view.SyncReply;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashSet;
+import java.util.stream.Stream;
+import com.cireda.ledger.core.view.Trace;
+import com.cireda.ledger.core.storage.Read;
 import java.util.List;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.model.Severity;
@@ -15,12 +23,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
 import com.google.common.reflect.Reflection;
 
-/** Syncs whose entries commit although their device gets no reply. */
+/** Syncs that are repeated, abandoned or sent beside a fault. */
 class RepeatedSyncTest {
   private final VisitScenario visits = new VisitScenario("a");
   private final ScenarioLedger scenario = visits.scenario;
@@ -44,26 +53,112 @@ class RepeatedSyncTest {
   @ParameterizedTest
   @EnumSource(names = {"UNAVAILABLE", "UNAUTHENTICATED"})
   void aFailureAfterTheCommitIsNoRefusal(Code code) {
+    var outcomes = new HashSet<Object>();
+    for (int callCount = 0; callCount < 12; callCount++) {
+      var request =
+          new SyncService.Request(List.of(tablet.recordFinding("a", "allergy rx:723 0")), List.of(), true);
+      outcomes.add(
+          new Ledger(createClosingGateway(code, callCount))
+              .getSync()
+              .startSync(tablet.principal, request.withCharts(true), _ -> {}, Runnable::run)
+              .handle((reply, failure) ->
+                  reply != null ? reply.complete() : ((LedgerException) failure.getCause()).getCode())
+              .join());
+    }
+
+    assertThat(outcomes).contains(Code.OUTCOME_UNKNOWN).isSubsetOf(Code.OUTCOME_UNKNOWN, true, false);
+  }
+
+  /** Returns a gateway that fails with {@code code} from {@code callCount} reads after a commit. */
+  private Cluster createClosingGateway(Code code, int callCount) {
     var isCommitted = new AtomicBoolean();
+    var remainingCount = new AtomicInteger(callCount);
     Cluster gateway = scenario.cluster.connectGateway(_ -> isCommitted.set(true));
     gateway.awaitCatalog(scenario.cluster.getLastPosition().index());
-    Cluster failing =
-        Reflection.newProxy(
-            Cluster.class,
-            (_, method, arguments) -> {
-              if (isCommitted.get() && method.getName().equals("getCatalog")) {
-                throw new LedgerException(code, "injected");
-              }
-              return method.invoke(gateway, arguments);
-            });
-    var request =
-        new SyncService.Request(List.of(tablet.recordFinding("a", "allergy rx:723 0")), List.of(), true);
-    SyncService service = new Ledger(failing).getSync();
+    return Reflection.newProxy(
+        Cluster.class,
+        (_, method, arguments) -> {
+          if (isCommitted.get()
+              && List.of("getCatalog", "readRows").contains(method.getName())
+              && remainingCount.getAndDecrement() <= 0) {
+            throw new LedgerException(code, "injected");
+          }
+          return method.invoke(gateway, arguments);
+        });
+  }
 
-    assertThatThrownBy(
-            () -> service.startSync(tablet.principal, request, _ -> {}, Runnable::run).join())
-        .cause()
-        .hasFieldOrPropertyWithValue("code", Code.OUTCOME_UNKNOWN);
+  @Test
+  @KnownIssue(value = "IB8", failure = "devices that hold the recalled package")
+  void anAbandonedSyncWithoutACursorConfirmsNoRecall() {
+    var held = new HeldPackage("a", tablet.packages.get("a").issued().getPackageId());
+    var abandoned = new SyncService.Request(List.of(), List.of(), false);
+    scenario.enrollMember("b");
+    String changeId = "c" + scenario.getTime();
+    visits.mergeMembers("b", "a");
+    for (SyncService.Request request :
+        List.of(new SyncService.Request(List.of(), List.of(held), false), abandoned)) {
+      var _ = scenario.ledger.getSync().syncDevice(tablet.principal, request);
+    }
+
+    Trace trace = scenario.ledger.getIdentity().traceChange(ROOT, changeId, ScenarioLedger.FIRST_PAGE).value();
+    assertThat(trace.listUncorrectedDevices())
+        .as("devices that hold the recalled package")
+        .containsExactly("tablet");
+  }
+
+  @Test
+  @KnownIssue(value = "RC49", failure = "acknowledgedThrough beside a halted partition")
+  void aResendBesideAHaltedPartitionSavesItsNewActions() {
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    int partition = gateway.getCatalog().getPartition("a");
+    Device device =
+        visits.addDevice(
+            Stream.of("d", "e", "f", "g")
+                .filter(id -> gateway.getCatalog().getPartition(id) != partition)
+                .findFirst()
+                .orElseThrow());
+    device.recordFinding("a", "allergy rx:723 0");
+    var _ = device.syncActions();
+    device.recordFinding("a", "allergy rx:1191 0");
+
+    SyncReply reply =
+        new Ledger(createFailingGateway(partition, /* isHalted= */ true))
+            .getSync()
+            .syncDevice(device.principal, new SyncService.Request(device.actions, List.of(), true));
+    assertThat(reply.acknowledgedThrough()).as("acknowledgedThrough beside a halted partition").isEqualTo(2);
+  }
+
+  @Test
+  @KnownIssue(value = "RD40", failure = "news beside a silent partition")
+  void aPartitionThatIsNotYetHaltedDelaysNoOtherNews() {
+    var watch = new NewsDetector.Watch(tablet.principal, scenario.getTime());
+    scenario.ingestFacts("a", "o order rx:860975 9; e lab loinc:33914-3 1 value=24 unit=mL/min");
+    var _ = tablet.syncActions();
+    int partition = scenario.cluster.pickNode().getCatalog().getPartition("a");
+    var detector =
+        new NewsDetector(createFailingGateway((partition + 1) % SimulatedNode.PARTITION_COUNT, /* isHalted= */ false));
+
+    var hasNews = new AtomicBoolean();
+    Throwable failure = catchThrowable(() -> hasNews.set(detector.readNews().test(watch)));
+    assertThat(hasNews).as("news beside a silent partition, after %s", failure).isTrue();
+  }
+
+  /** Returns a current gateway whose reads of {@code partition} fail. */
+  private Cluster createFailingGateway(int partition, boolean isHalted) {
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    gateway.awaitCatalog(scenario.cluster.getLastPosition().index());
+    return Reflection.newProxy(
+        Cluster.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("isHalted")) {
+            return isHalted && arguments[0].equals(partition);
+          }
+          if (method.getName().equals("readRows")
+              && ((List<?>) arguments[1]).stream().anyMatch(read -> ((Read) read).partition() == partition)) {
+            throw new LedgerException(Code.UNAVAILABLE, "injected");
+          }
+          return method.invoke(gateway, arguments);
+        });
   }
 
   private List<Worklist.Item> listUndelivered() {

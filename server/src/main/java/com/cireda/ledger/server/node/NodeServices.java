@@ -10,6 +10,7 @@ import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.EarlierFindings;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
@@ -259,6 +260,11 @@ final class NodeServices implements NodeRuntime {
         "earlier-losses",
         Duration.ofMillis(250),
         () -> runOnOneMember(earlierLosses::flagNextMembers));
+    var earlierFindings = new EarlierFindings(cluster);
+    tasks.schedulePeriodicTask(
+        "earlier-findings",
+        Duration.ofMillis(250),
+        () -> runOnOneMember(earlierFindings::flagNextReviews));
     tasks.schedulePeriodicTask(
         "rules", Duration.ofMillis(100), rulePreparation::prepareStagedRules);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);

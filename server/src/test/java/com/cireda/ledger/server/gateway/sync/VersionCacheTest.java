@@ -42,7 +42,7 @@ class VersionCacheTest {
     for (int number = 0; number < 200; number++) {
       version.addWatermarksBuilder().setSourceId("pharmacy-" + number).setTime(1_000_000L * number);
     }
-    var versions = new CompactVersions(new ByteCache(1 << 20, 1), false);
+    var versions = new CompactVersions(new ByteCache(1 << 20, 1));
 
     byte[] entry = versions.addEntry(version.build());
 
