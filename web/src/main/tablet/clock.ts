@@ -50,7 +50,10 @@ export function readClock(
   };
 }
 
-export function isExpired(payload: { expiresAt: string }, clock: ClockReading): boolean {
+export function isExpired(
+  payload: { expiresAt: string },
+  clock: Pick<ClockReading, "systemTimeMs">,
+): boolean {
   return clock.systemTimeMs >= Date.parse(payload.expiresAt);
 }
 
@@ -62,7 +65,7 @@ export function isPastRetention(payload: { expiresAt: string }, clock: ClockRead
 export function explainAging(
   item: Pick<Schemas["Staleness"], "stale" | "staleAt"> & { reassessAt?: string },
   payload: { expiresAt: string; systemTime?: string },
-  clock: ClockReading,
+  clock: Omit<ClockReading, "certainTimeMs">,
 ): string | null {
   if (isExpired(payload, clock)) {
     return "This package has expired.";

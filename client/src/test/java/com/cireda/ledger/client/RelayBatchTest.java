@@ -1,37 +1,39 @@
 package com.cireda.ledger.client;
 
-import java.util.List;
-import com.cireda.ledger.client.transport.TransportOptions;
-import com.cireda.ledger.client.tablet.TabletState;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.cireda.ledger.client.tablet.MemoryTabletStorage;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.LongStream;
-import java.time.Instant;
-import java.nio.charset.StandardCharsets;
-import java.util.Base64;
-import java.nio.file.Path;
-import java.net.URI;
-import com.cireda.ledger.client.tablet.OutboxEntry;
-import java.time.Duration;
-import com.cireda.ledger.client.tablet.TabletStorage;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.atomic.AtomicLong;
-import com.cireda.ledger.client.tablet.NoticeInbox;
-import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.client.transport.Transport;
-import com.cireda.ledger.client.tablet.Tablet;
-import java.time.InstantSource;
-import com.cireda.ledger.client.api.Action;
-import java.util.Map;
-import com.cireda.ledger.client.api.KeySet;
-import com.cireda.ledger.client.api.DeviceKeys;
-import org.junit.jupiter.params.ParameterizedTest;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.DeviceKeys;
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.KeySet;
+import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.NoticeInbox;
+import com.cireda.ledger.client.tablet.OutboxEntry;
+import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.client.tablet.TabletState;
+import com.cireda.ledger.client.tablet.TabletStorage;
+import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.client.transport.TransportOptions;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class RelayBatchTest {
-  private static final String KEY = Base64.getEncoder().encodeToString("k".repeat(32).getBytes(StandardCharsets.UTF_8));
+  private static final String KEY =
+      Base64.getEncoder().encodeToString("k".repeat(32).getBytes(StandardCharsets.UTF_8));
   private static final DeviceKeys KEYS = new DeviceKeys("d-0", "nurse", KEY, KEY, KEY);
 
   private final AtomicLong savedCount = new AtomicLong();
@@ -45,7 +47,8 @@ class RelayBatchTest {
             if (!request.path().endsWith("/relay")) {
               sendJson(request, 200, KEYS);
             } else if (body.length <= 4000) {
-              sendJson(request, 200, saveActions(Json.decode(body, JsonNode.class).path("actions")));
+              sendJson(
+                  request, 200, saveActions(Json.decode(body, JsonNode.class).path("actions")));
             } else if (closesConnection) {
               var _ = request.connection().close();
             } else {
@@ -58,7 +61,9 @@ class RelayBatchTest {
       try (var transport = new Transport(options)) {
         var carrier =
             new Tablet(
-                new DeviceClient(transport, "d-1", "token"), new MemoryTabletStorage(), InstantSource.system());
+                new DeviceClient(transport, "d-1", "token"),
+                new MemoryTabletStorage(),
+                InstantSource.system());
         assertThat(carrier.relayActions(createStorage()).failure()).isNull();
       }
     }
@@ -69,19 +74,24 @@ class RelayBatchTest {
     List<Map<String, Object>> results =
         actions.findValues("sequence").stream()
             .map(sequence ->
-                Map.<String, Object>of("sequence", sequence, "outcome", "applied", "systemTime", StubLedger.START))
+                Map.<String, Object>of(
+                    "sequence", sequence, "outcome", "applied", "systemTime", StubLedger.START))
             .toList();
     return Map.of(
-        "systemTime", StubLedger.START,
-        "acknowledgedThrough", savedCount.addAndGet(results.size()),
-        "results", results);
+        "systemTime",
+        StubLedger.START,
+        "acknowledgedThrough",
+        savedCount.addAndGet(results.size()),
+        "results",
+        results);
   }
 
   private static TabletStorage createStorage() {
     List<OutboxEntry> entries =
         LongStream.rangeClosed(1, 40)
             .mapToObj(sequence ->
-                new Action(sequence, "m", "p", "m:r", 1, "accept", StubLedger.START, null, null, null))
+                new Action(
+                    sequence, "m", "p", "m:r", 1, "accept", StubLedger.START, null, null, null))
             .map(action -> new OutboxEntry(action, null))
             .toList();
     var storage = new MemoryTabletStorage();

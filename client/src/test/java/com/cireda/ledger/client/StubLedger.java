@@ -1,7 +1,5 @@
 package com.cireda.ledger.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.vertx.core.buffer.Buffer;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,7 +9,9 @@ import com.cireda.ledger.client.api.SignedPackage;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -45,6 +45,7 @@ final class StubLedger {
 
   /** The time of the last news. */
   volatile Instant newsTime = Instant.EPOCH;
+
   volatile int maxBodyBytes = 8 << 20;
   volatile boolean refusesActions;
 
@@ -129,7 +130,8 @@ final class StubLedger {
       request
           .response()
           .putHeader("Content-Length", "1000")
-          .write(Buffer.buffer(Wire.IncrementalReply.newBuilder().setHead(head).build().toByteArray()))
+          .write(
+              Buffer.buffer(Wire.IncrementalReply.newBuilder().setHead(head).build().toByteArray()))
           .onComplete(_ -> request.connection().close());
     } else if (undecidedReplyCount > 0) {
       undecidedReplyCount = undecidedReplyCount - 1;

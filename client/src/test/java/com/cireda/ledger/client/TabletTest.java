@@ -1,17 +1,12 @@
 package com.cireda.ledger.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Supplier;
-import java.nio.file.StandardCopyOption;
-import com.cireda.ledger.client.api.Coding;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.cireda.ledger.client.api.Finding;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Coding;
+import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -34,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,12 +37,16 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TabletTest {
   private static final Finding WEIGHT =
@@ -441,7 +441,8 @@ class TabletTest {
 
   @Test
   void aKilledSaveLeavesNoFileAfterTheNextLoad() throws IOException {
-    Path leftover = Files.copy(directory.resolve("tablet/state.json"), directory.resolve("tablet/.123.tmp"));
+    Path leftover =
+        Files.copy(directory.resolve("tablet/state.json"), directory.resolve("tablet/.123.tmp"));
     tablet = openTablet(transport);
     assertThat(leftover).doesNotExist();
   }
@@ -491,10 +492,12 @@ class TabletTest {
   void refusesActionsThatWouldBlockTheQueue() {
     MemberPackage shown = getPackage().payload();
     Finding oversized = Finding.ofAllergy(new Coding("system", "code", "x".repeat(70_000)));
-    assertThatThrownBy(() -> tablet.recordFinding(shown, oversized)).hasMessageContaining("finding exceeds");
-    assertThatThrownBy(() -> tablet.retractFinding(shown, oversized)).hasMessageContaining("finding exceeds");
-    assertThatThrownBy(
-            () -> tablet.recordDecision(shown, shown.recommendations().getFirst(), Decision.of(null)))
+    assertThatThrownBy(() -> tablet.recordFinding(shown, oversized))
+        .hasMessageContaining("finding exceeds");
+    assertThatThrownBy(() -> tablet.retractFinding(shown, oversized))
+        .hasMessageContaining("finding exceeds");
+    assertThatThrownBy(() ->
+            tablet.recordDecision(shown, shown.recommendations().getFirst(), Decision.of(null)))
         .hasMessage("kind");
   }
 
@@ -536,7 +539,10 @@ class TabletTest {
     Files.writeString(file, Files.readString(file).replaceFirst("m-1", "n-1"));
     assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
 
-    Files.copy(file, file.resolveSibling("copy-" + file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(
+        file,
+        file.resolveSibling("copy-" + file.getFileName()),
+        StandardCopyOption.REPLACE_EXISTING);
     assertThatThrownBy(() -> openTablet(transport)).hasMessageContaining(file + " is damaged");
 
     Files.delete(file);

@@ -1,21 +1,22 @@
 package com.cireda.ledger.client;
 
-import java.nio.file.Path;
-import com.cireda.ledger.testing.KnownIssue;
-import com.cireda.ledger.client.transport.TransportOptions;
-import io.vertx.core.http.HttpServerRequest;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
-import com.cireda.ledger.client.transport.Transport;
-import io.vertx.core.Vertx;
-import com.cireda.ledger.client.transport.Request;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.testing.KnownIssue;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerRequest;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TricklingReplyTest {
   @Test
@@ -26,28 +27,32 @@ class TricklingReplyTest {
       BiConsumer<HttpServerRequest, byte[]> handler =
           (request, _) -> {
             if (isFirst.getAndSet(false)) {
-              writeSlowly(request, 20);
+              request.response().setChunked(true);
+              writeSlowly(request, 60);
             } else {
               request.response().end("prompt");
             }
           };
       List<URI> gateways = List.of(stubs.startGateway(handler), stubs.startGateway(handler));
-      try (var transport = new Transport(TransportOptions.of(gateways, stubs.caFile))) {
+      Duration hedgeDelay = Duration.ofSeconds(3);
+      try (var transport =
+          new Transport(
+              TransportOptions.of(gateways, stubs.caFile).withFailover(hedgeDelay, hedgeDelay))) {
         assertThat(transport.execute(Request.get("/", null)).decodeBody())
-            .as("the gateway that answers")
             .asString(StandardCharsets.UTF_8)
+            .as("the gateway that answers")
             .isEqualTo("prompt");
       }
     }
   }
 
-  /** Writes ten bytes a second, so that the reply lasts twice the default {@code hedgeDelay}. */
+  /** Writes ten bytes a second, so that the reply lasts twice the {@code hedgeDelay}. */
   private static void writeSlowly(HttpServerRequest request, int remainingCount) {
     if (remainingCount == 0) {
       request.response().end();
       return;
     }
-    request.response().setChunked(true).write(".");
+    request.response().write(".");
     Vertx.currentContext().owner().setTimer(100, _ -> writeSlowly(request, remainingCount - 1));
   }
 }

@@ -1,16 +1,16 @@
 package com.cireda.ledger.cli.acceptance;
 
-import com.cireda.ledger.client.api.Source;
-import com.cireda.ledger.client.api.Identifier;
 import static com.cireda.ledger.testing.LossyProxy.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Merge;
+import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
@@ -176,7 +176,8 @@ class IncrementalSyncTest {
     ledger.skipChecker(); // It knows only the shared sources.
     downloadCaseload(1);
     Member member = ledger.createMember("p0");
-    List<String> sourceIds = IntStream.range(0, 12).mapToObj(index -> ledger.toId("lab" + index)).toList();
+    List<String> sourceIds =
+        IntStream.range(0, 12).mapToObj(index -> ledger.toId("lab" + index)).toList();
     for (String sourceId : sourceIds) {
       var _ = ledger.getAdmin().putSource(sourceId, new Source("lab", null, "linked", null));
     }
@@ -194,7 +195,8 @@ class IncrementalSyncTest {
     ledger.sendFacts("lab", ledger.createFacts("p0").createEgfr(2, 20));
     syncTablet();
 
-    assertThat(getPayload(0).recommendations().getFirst().watermarks().keySet()).containsAll(sourceIds);
+    assertThat(getPayload(0).recommendations().getFirst().watermarks().keySet())
+        .containsAll(sourceIds);
   }
 
   @Test

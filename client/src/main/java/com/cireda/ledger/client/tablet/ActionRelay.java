@@ -1,6 +1,5 @@
 package com.cireda.ledger.client.tablet;
 
-import com.cireda.ledger.client.transport.UnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.DeviceClient;
@@ -9,6 +8,7 @@ import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.transport.ApiException;
+import com.cireda.ledger.client.transport.UnavailableException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.Base64;

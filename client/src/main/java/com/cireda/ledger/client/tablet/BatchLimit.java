@@ -1,9 +1,9 @@
 package com.cireda.ledger.client.tablet;
 
-import com.cireda.ledger.client.transport.UnavailableException;
-import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.transport.ApiException;
+import com.cireda.ledger.client.transport.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 

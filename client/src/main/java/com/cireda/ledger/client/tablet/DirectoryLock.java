@@ -2,14 +2,14 @@ package com.cireda.ledger.client.tablet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.List;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
-import java.util.OptionalLong;
+import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Serializes the users of one directory, in any process. The lock file counts the writes, so that a
@@ -57,7 +57,10 @@ final class DirectoryLock {
       synchronized (MONITORS.get(Math.floorMod(file.hashCode(), MONITORS.size()))) {
         try (FileChannel channel =
                 FileChannel.open(
-                    file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                    file,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE);
             FileLock _ = channel.lock()) {
           ByteBuffer counter = ByteBuffer.allocate(Long.BYTES);
           var _ = channel.read(counter, 0);

@@ -1,13 +1,16 @@
 package com.cireda.ledger.client.tablet;
 
-import java.io.IOException;
-import java.util.WeakHashMap;
-import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Map;
 import com.cireda.ledger.client.api.Action;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
-/** One user's view of a storage object, which refuses to overwrite what another user has written. */
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One user's view of a storage object, which refuses to overwrite what another user has written.
+ */
 final class FencedStorage implements TabletStorage {
   private static final Map<TabletStorage, AtomicLong> WRITE_COUNTS =
       Collections.synchronizedMap(new WeakHashMap<>());

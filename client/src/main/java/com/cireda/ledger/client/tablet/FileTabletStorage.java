@@ -1,17 +1,16 @@
 package com.cireda.ledger.client.tablet;
 
-import java.nio.file.DirectoryStream;
-import java.util.stream.StreamSupport;
 import com.cireda.ledger.client.api.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import javax.crypto.SecretKey;
 
 /**
@@ -68,7 +67,8 @@ public final class FileTabletStorage implements TabletStorage {
 
   @Override
   public void appendAction(Action action) {
-    Path file = directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence()));
+    Path file =
+        directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence()));
     lock.runWrite(() -> writeFile(file, action, action));
   }
 

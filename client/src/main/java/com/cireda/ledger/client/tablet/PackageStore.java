@@ -1,10 +1,10 @@
 package com.cireda.ledger.client.tablet;
 
-import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SignedPackage;
 import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.compact.CompactJson;
 import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.protocol.CompactFormat;
@@ -131,7 +131,9 @@ final class PackageStore {
 
   /** Returns the system time of the last reply whose packages have all arrived. */
   Instant getCompleteDownloadTime() {
-    return download.hasCompleteTime() ? CompactJson.toInstant(download.getCompleteTime()) : getDownloadTime();
+    return download.hasCompleteTime()
+        ? CompactJson.toInstant(download.getCompleteTime())
+        : getDownloadTime();
   }
 
   boolean isOutdated(MemberPackage payload) {

@@ -1,13 +1,12 @@
 package com.cireda.ledger.client.tablet;
 
-import java.util.Objects;
-import com.cireda.ledger.client.api.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.AccessReply;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Finding;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.SyncReply;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -88,7 +88,16 @@ public record TabletState(
 
   TabletState withoutPackages() {
     return new TabletState(
-        lastSequence, outbox, List.of(), keys, keysFetchedAt, latestDeviceTime, notices, "", clockLagMillis, deviceKeys);
+        lastSequence,
+        outbox,
+        List.of(),
+        keys,
+        keysFetchedAt,
+        latestDeviceTime,
+        notices,
+        "",
+        clockLagMillis,
+        deviceKeys);
   }
 
   TabletState withOutbox(long sequence, List<OutboxEntry> entries) {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.client.tablet;
 
-import java.io.UncheckedIOException;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -8,6 +7,7 @@ import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.protocol.Wire;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -97,9 +97,12 @@ final class TabletStore {
     Instant now = deviceTime.plusMillis(clockLagMillis);
     // A clock that has reached the time of the download may have been corrected, and lag no more.
     Instant certainTime =
-        deviceTime.plus(CORRECTION_TOLERANCE).isBefore(packages.getDownloadTime()) ? now : deviceTime;
+        deviceTime.plus(CORRECTION_TOLERANCE).isBefore(packages.getDownloadTime())
+            ? now
+            : deviceTime;
     if (undeleted.addAll(
-            packages.removePackages(held -> certainTime.isAfter(held.expiresAt().plus(EXPIRED_RETENTION))))
+            packages.removePackages(
+                held -> certainTime.isAfter(held.expiresAt().plus(EXPIRED_RETENTION))))
         || packages.getPackages().stream()
             .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
       saveState(outbox, packages);
@@ -277,7 +280,8 @@ final class TabletStore {
     return !recall.reason().equals("packageLost")
         || packages
             .findPackage(recall.memberId())
-            .filter(held -> held.packageId().equals(recall.packageId()) && held.identityVersion() > 1)
+            .filter(
+                held -> held.packageId().equals(recall.packageId()) && held.identityVersion() > 1)
             .isPresent();
   }
 

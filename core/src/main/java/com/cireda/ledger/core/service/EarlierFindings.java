@@ -1,10 +1,11 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.model.ReviewResolution;
-import com.cireda.ledger.core.view.Page;
-import com.cireda.ledger.core.partition.ActionReviews;
-import java.util.OptionalLong;
 import com.cireda.ledger.core.catalog.Environments;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.partition.ActionReviews;
+import com.cireda.ledger.core.view.Page;
+import java.util.OptionalLong;
+
 /**
  * Adds, once per cluster, the markers of the findings and retractions that engine version 4 left in
  * review. Each step is idempotent, so several nodes may run it at once. Not thread-safe.
@@ -31,7 +32,11 @@ public final class EarlierFindings {
     long upgradeTime = environments.findEngineStartTime(5);
     if (snapshot.getEnvironment().engineVersion() < 5
         || environments.findEngineStartTime(4) >= upgradeTime
-        || snapshot.catalog().getAppliedRequests().findSystemTime(REQUEST_ID, snapshot.asOf()).isPresent()) {
+        || snapshot
+            .catalog()
+            .getAppliedRequests()
+            .findSystemTime(REQUEST_ID, snapshot.asOf())
+            .isPresent()) {
       return;
     }
     Page<StoredReview> page =
@@ -41,8 +46,11 @@ public final class EarlierFindings {
             /* openOnly= */ true,
             new PageRequest(OptionalLong.of(upgradeTime), cursor, REVIEWS_PER_STEP));
     for (StoredReview review : page.items()) {
-      if (FindingFiling.needsFiling(review.getItem()) && !ActionReviews.isUndermined(review.getItem())) {
-        var _ = transactions.commitPlan(Principal.ROOT, latest -> planMarkers(latest, review.toView().reviewId()));
+      if (FindingFiling.needsFiling(review.getItem())
+          && !ActionReviews.isUndermined(review.getItem())) {
+        var _ =
+            transactions.commitPlan(
+                Principal.ROOT, latest -> planMarkers(latest, review.toView().reviewId()));
       }
     }
     String nextCursor = page.nextCursor();

@@ -74,9 +74,7 @@ final class FindingCharts {
             .mapToLong(Fact::getRevision)
             .max()
             .orElse(0);
-    addedByHolder.put(
-        holderId,
-        fact.clearSystemTime().setRevision(highestRevision + 1).build());
+    addedByHolder.put(holderId, fact.clearSystemTime().setRevision(highestRevision + 1).build());
   }
 
   void writeFacts() {

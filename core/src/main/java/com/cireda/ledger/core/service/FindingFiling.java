@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import com.google.common.collect.Sets;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
@@ -16,6 +15,7 @@ import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -102,8 +102,9 @@ final class FindingFiling {
     charts.loadCharts(
         Sets.filter(
             listSurvivors(),
-            id -> snapshot.findMember(id) != null
-                && !snapshot.catalog().getSuspensions().isSuspended(id, snapshot.asOf())));
+            id ->
+                snapshot.findMember(id) != null
+                    && !snapshot.catalog().getSuspensions().isSuspended(id, snapshot.asOf())));
     String disputeId = FindingMarkers.formatDisputeId(recordId);
     if (charts.streamRevisions().map(Fact::getQuarantineId).anyMatch(disputeId::equals)) {
       return;
@@ -112,12 +113,17 @@ final class FindingFiling {
     for (String holderId : charts.getHolderIds()) {
       if (reviewed.action().getKind() == Action.Kind.OBSERVE) {
         Fact finding =
-            createFinding().setPatientId(reviewed.getMemberId()).setSystemTime(reviewed.systemTime()).build();
-        charts.addFact(holderId, FindingMarkers.markPossible(finding, holderId, snapshot.asOf()).toBuilder());
+            createFinding()
+                .setPatientId(reviewed.getMemberId())
+                .setSystemTime(reviewed.systemTime())
+                .build();
+        charts.addFact(
+            holderId, FindingMarkers.markPossible(finding, holderId, snapshot.asOf()).toBuilder());
       } else {
         for (Fact carrier : retraction.listCarriers(charts.listEffective(holderId))) {
           charts.addFact(
-              holderId, FindingMarkers.markRetractable(carrier, disputeId, snapshot.asOf()).toBuilder());
+              holderId,
+              FindingMarkers.markRetractable(carrier, disputeId, snapshot.asOf()).toBuilder());
         }
       }
     }
@@ -125,7 +131,8 @@ final class FindingFiling {
   }
 
   private Set<String> listSurvivors() {
-    return FactHolders.listSurvivors(snapshot, reviewed.getMemberId(), issuedAt, reviewed.systemTime());
+    return FactHolders.listSurvivors(
+        snapshot, reviewed.getMemberId(), issuedAt, reviewed.systemTime());
   }
 
   private void fileFinding() {
@@ -192,12 +199,12 @@ final class FindingFiling {
 
   private Fact.Builder createFinding() {
     return Findings.createFact(
-            reviewed.action(),
-            reviewed.deviceId(),
-            findAuthor(),
-            issuedAt,
-            reviewed.systemTime(),
-            snapshot.getEnvironment().engineVersion());
+        reviewed.action(),
+        reviewed.deviceId(),
+        findAuthor(),
+        issuedAt,
+        reviewed.systemTime(),
+        snapshot.getEnvironment().engineVersion());
   }
 
   private void fileRetraction() {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.catalog.LostIntervals.Interval;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.catalog.Schedule;

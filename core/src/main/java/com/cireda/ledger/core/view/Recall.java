@@ -6,7 +6,10 @@ public record Recall(HeldPackage held, Reason reason) {
   public enum Reason {
     IDENTITY_CHANGED,
     DEVICE_REASSIGNED,
-    /** For a cited package, or a held one in a sync without packages. The restore may also have lost a merge that its facts reflect. */
+    /**
+     * For a cited package, or a held one in a sync without packages. The restore may also have lost
+     * a merge that its facts reflect.
+     */
     PACKAGE_LOST
   }
 }

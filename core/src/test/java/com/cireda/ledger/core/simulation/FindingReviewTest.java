@@ -1,11 +1,5 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.EarlierFindings;
-import com.cireda.ledger.core.view.HeldPackage;
-import com.cireda.ledger.core.view.Recall;
-import com.cireda.ledger.core.service.SyncService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,11 +7,17 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.EarlierFindings;
 import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -186,7 +186,8 @@ class FindingReviewTest {
 
   @Test
   void theUpgradeFlagsTheFindingsThatAreInReview() {
-    var earlier = new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a", "b");
+    var earlier =
+        new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a", "b");
     earlier.scenario.ingestFacts("b", "pb order rx:308182 1");
     Device device = earlier.addDevice("tablet");
     device.recordFinding("a", ALLERGY);
@@ -200,7 +201,8 @@ class FindingReviewTest {
     gateway.awaitCatalog(earlier.scenario.cluster.getLastPosition().index());
     new EarlierFindings(gateway).flagNextReviews();
     var _ = device.syncActions();
-    assertThat(device.listIncompleteSections("b")).containsExactly(ChartSection.ALLERGIES, ChartSection.VITALS);
+    assertThat(device.listIncompleteSections("b"))
+        .containsExactly(ChartSection.ALLERGIES, ChartSection.VITALS);
     assertThat(device.listUnassessedRules("b")).containsExactly("drug-allergy");
 
     earlier.listFindingReviews().forEach(review -> earlier.fileReview(review, "b"));

@@ -1,11 +1,11 @@
 package com.cireda.ledger.core.simulation;
 
-import org.junit.jupiter.api.Test;
-import com.cireda.ledger.testing.KnownIssue;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
+import com.cireda.ledger.testing.KnownIssue;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 
 class RepeatedCorrectionTest {
   @Test
@@ -19,14 +19,18 @@ class RepeatedCorrectionTest {
     for (int revision = 1; revision <= 40; revision++) {
       int earlierCount = countRows(visits, node);
       visits.scenario.ingestFacts(
-          "a", "e lab loinc:33914-3 1 value=20.%02d unit=mL/min revision=%d".formatted(revision, revision));
+          "a",
+          "e lab loinc:33914-3 1 value=20.%02d unit=mL/min revision=%d"
+              .formatted(revision, revision));
       var _ = tablet.syncActions();
       rowCounts.add(countRows(visits, node) - earlierCount);
       tablet.dismissAlert("a", "metformin-renal");
       var _ = tablet.syncActions();
     }
 
-    assertThat(rowCounts.getLast()).as("rows that one correction writes").isLessThan(2 * rowCounts.get(4));
+    assertThat(rowCounts.getLast())
+        .as("rows that one correction writes")
+        .isLessThan(2 * rowCounts.get(4));
   }
 
   private static int countRows(VisitScenario visits, SimulatedNode node) {

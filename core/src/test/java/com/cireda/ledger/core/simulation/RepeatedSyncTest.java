@@ -1,33 +1,32 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.testing.KnownIssue;
-import com.cireda.ledger.core.service.NewsDetector;
-import com.cireda.ledger.core.view.SyncReply;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.HashSet;
-import java.util.stream.Stream;
-import com.cireda.ledger.core.view.Trace;
-import com.cireda.ledger.core.storage.Read;
-import java.util.List;
-import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.model.Severity;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.outbound.Worklist;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.cireda.ledger.core.service.Cluster;
-import org.junit.jupiter.api.Test;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.view.HeldPackage;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.params.provider.EnumSource;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.cireda.ledger.core.model.Severity;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.NewsDetector;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.core.view.Trace;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Syncs that are repeated, abandoned or sent beside a fault. */
 class RepeatedSyncTest {
@@ -56,17 +55,22 @@ class RepeatedSyncTest {
     var outcomes = new HashSet<Object>();
     for (int callCount = 0; callCount < 12; callCount++) {
       var request =
-          new SyncService.Request(List.of(tablet.recordFinding("a", "allergy rx:723 0")), List.of(), true);
+          new SyncService.Request(
+              List.of(tablet.recordFinding("a", "allergy rx:723 0")), List.of(), true);
       outcomes.add(
           new Ledger(createClosingGateway(code, callCount))
               .getSync()
               .startSync(tablet.principal, request.withCharts(true), _ -> {}, Runnable::run)
               .handle((reply, failure) ->
-                  reply != null ? reply.complete() : ((LedgerException) failure.getCause()).getCode())
+                  reply != null
+                      ? reply.complete()
+                      : ((LedgerException) failure.getCause()).getCode())
               .join());
     }
 
-    assertThat(outcomes).contains(Code.OUTCOME_UNKNOWN).isSubsetOf(Code.OUTCOME_UNKNOWN, true, false);
+    assertThat(outcomes)
+        .contains(Code.OUTCOME_UNKNOWN)
+        .isSubsetOf(Code.OUTCOME_UNKNOWN, true, false);
   }
 
   /** Returns a gateway that fails with {@code code} from {@code callCount} reads after a commit. */
@@ -100,7 +104,12 @@ class RepeatedSyncTest {
       var _ = scenario.ledger.getSync().syncDevice(tablet.principal, request);
     }
 
-    Trace trace = scenario.ledger.getIdentity().traceChange(ROOT, changeId, ScenarioLedger.FIRST_PAGE).value();
+    Trace trace =
+        scenario
+            .ledger
+            .getIdentity()
+            .traceChange(ROOT, changeId, ScenarioLedger.FIRST_PAGE)
+            .value();
     assertThat(trace.listUncorrectedDevices())
         .as("devices that hold the recalled package")
         .containsExactly("tablet");
@@ -125,7 +134,9 @@ class RepeatedSyncTest {
         new Ledger(createFailingGateway(partition, /* isHalted= */ true))
             .getSync()
             .syncDevice(device.principal, new SyncService.Request(device.actions, List.of(), true));
-    assertThat(reply.acknowledgedThrough()).as("acknowledgedThrough beside a halted partition").isEqualTo(2);
+    assertThat(reply.acknowledgedThrough())
+        .as("acknowledgedThrough beside a halted partition")
+        .isEqualTo(2);
   }
 
   @Test
@@ -136,7 +147,9 @@ class RepeatedSyncTest {
     var _ = tablet.syncActions();
     int partition = scenario.cluster.pickNode().getCatalog().getPartition("a");
     var detector =
-        new NewsDetector(createFailingGateway((partition + 1) % SimulatedNode.PARTITION_COUNT, /* isHalted= */ false));
+        new NewsDetector(
+            createFailingGateway(
+                (partition + 1) % SimulatedNode.PARTITION_COUNT, /* isHalted= */ false));
 
     var hasNews = new AtomicBoolean();
     Throwable failure = catchThrowable(() -> hasNews.set(detector.readNews().test(watch)));
@@ -154,7 +167,8 @@ class RepeatedSyncTest {
             return isHalted && arguments[0].equals(partition);
           }
           if (method.getName().equals("readRows")
-              && ((List<?>) arguments[1]).stream().anyMatch(read -> ((Read) read).partition() == partition)) {
+              && ((List<?>) arguments[1])
+                  .stream().anyMatch(read -> ((Read) read).partition() == partition)) {
             throw new LedgerException(Code.UNAVAILABLE, "injected");
           }
           return method.invoke(gateway, arguments);

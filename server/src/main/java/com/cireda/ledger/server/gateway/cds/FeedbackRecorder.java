@@ -1,8 +1,5 @@
 package com.cireda.ledger.server.gateway.cds;
 
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.PageRequest;
@@ -14,10 +11,11 @@ import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /** Saves feedback as a device's actions. Feedback has no sequence numbers, so this assigns them. */
 final class FeedbackRecorder {

@@ -1,7 +1,5 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.server.gateway.http.Reply;
-import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.partition.VersionId;
@@ -13,6 +11,7 @@ import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.google.common.collect.Lists;

@@ -3,18 +3,15 @@ package com.cireda.ledger.server.gateway.sync;
 import static com.cireda.ledger.protocol.CompactFormat.DIGEST_BYTES;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.CacheCounter;
-import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.InternTable;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

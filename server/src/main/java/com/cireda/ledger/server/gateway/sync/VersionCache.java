@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.Cluster;
@@ -11,6 +10,7 @@ import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.CheckpointQueue;
 import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
+import com.cireda.ledger.server.gateway.http.Reply;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -95,8 +95,7 @@ public final class VersionCache {
     boolean loadsJson = hasJsonClient;
     Predicate<VersionId> lacksCompact = id -> generation.compact().findEntry(id) == null;
     Predicate<VersionId> lacksJson = id -> loadsJson && generation.json().findFragment(id) == null;
-    Iterator<RecommendationVersion> versions =
-        source.readNextDevice(lacksCompact.or(lacksJson));
+    Iterator<RecommendationVersion> versions = source.readNextDevice(lacksCompact.or(lacksJson));
     if (versions == null) {
       return false;
     }

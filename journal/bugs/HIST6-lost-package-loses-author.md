@@ -1,0 +1,15 @@
+# HIST6, TAB15, RD20, RC13: An action on a lost package had no author
+
+**Who found it:** two model testers and a model reviewer.
+
+**How it showed:** After a restore, resent actions showed under "An unknown clinician" and raised no notice. A resent allergy flagged nothing. A resent retraction could not be filed, and a filed finding could never be retracted. A held package that showed a lost merge was not recalled by an upload.
+
+**Cause:** The author was derived from the package alone, and any restore made it unknown.
+
+**Fix:** `DeviceAuthors` takes the author whose key sealed a relayed action, which is now stored with it, or else the device's only recorded clinician since the backup. Where neither exists, the device stands for the author when a retraction is matched. Such actions give notices, which name only a member of the caseload, and [flag the chart](TAB2-finding-in-review-counts-as-absent.md). A sync without packages reports each held lost package, and the Java tablet deletes one whose member was merged or split. The tablet app always downloads in the same sync.
+
+**Limit:** If a restore loses a reassignment and its reversal, an unsealed action of the clinician in between is attributed to the device's recorded clinician.
+
+**Stored by 0.4.0:** Its actions keep their empty clinician in every answer, but a filing derives the author.
+
+**Test:** `FindingReviewTest.actionsOnALostPackageKeepTheirAuthorAndFlagTheChart`, `onlyASealedCopyProvesTheAuthorAcrossALostReassignment` and `anUploadReportsAHeldPackageThatARestoreLost`; `TabletTest.aLostPackageIsDeletedIfItReflectsAChangeOfIdentity`.

@@ -1,0 +1,13 @@
+# SYNC6, HIST8: A finding kept an impossible start
+
+**Who found it:** two model testers.
+
+**How it showed:** Under a clock that was reset to 1970, a weight was applied, but no chart or rule had it (SYNC6). A finding with a future date kept that date (HIST8).
+
+**Cause:** Only the instant was bounded, and only from above.
+
+**Fix:** A start that equals the device's clock, and precedes the cited package by over 5 minutes, becomes the package's time; an end that would then have passed moves with it. A future date is dropped with its instant. The origin keeps the stated time. The Java tablet's default time never falls.
+
+**Stored by 0.4.0:** Such a finding starts before its package. The upgrade does not change it.
+
+**Test:** `FindingReviewTest.aTimeFromAResetClockStartsWithThePackage` and `onlyAStatedDateInTheFutureIsReplaced`.
