@@ -50,8 +50,8 @@ record AsOfReads(FixtureClient client, List<AsOfRoute> routes) {
         idSets.add(Map.of("memberId", memberId, "otherMemberId", previousId));
       }
       previousId = memberId;
-      recordSplitPreviews(member, members, asOf);
     }
+    recordSplitPreviews(members, asOf);
     recordRoutes(_ -> true, idSets, from, asOf);
     List<Map<String, String>> identifiers =
         members.stream()
@@ -75,7 +75,7 @@ record AsOfReads(FixtureClient client, List<AsOfRoute> routes) {
       String path = formatMemberPath(member);
       var changeTimes = new TreeSet<Instant>();
       for (String resource :
-          List.of("/versions?", "/facts?history=true&", "/packages?", "/actions?")) {
+          List.of("/edits?", "/versions?", "/facts?history=true&", "/packages?", "/actions?")) {
         client
             .getAdmin()
             .get(path + resource + "asOf=" + asOf)
@@ -120,26 +120,26 @@ record AsOfReads(FixtureClient client, List<AsOfRoute> routes) {
     }
   }
 
-  /** Previews the undoing of each merge into {@code member}, and the loss of one identifier. */
-  private void recordSplitPreviews(JsonNode member, List<JsonNode> members, Instant asOf) {
-    String memberId = member.required("memberId").asText();
-    List<JsonNode> identifiers = member.path("identifiers").valueStream().toList();
-    if (identifiers.size() > 1) {
-      recordSplitPreview(memberId, List.of(identifiers.getLast()), "preview-target", asOf);
+  /** Previews the undoing of each merge, and each member's loss of one identifier. */
+  private void recordSplitPreviews(List<JsonNode> members, Instant asOf) {
+    for (JsonNode member : members) {
+      List<JsonNode> identifiers = member.path("identifiers").valueStream().toList();
+      if (identifiers.size() > 1) {
+        recordSplitPreview(
+            member.required("memberId").asText(),
+            List.of(identifiers.getLast()),
+            "preview-target",
+            asOf);
+      }
     }
-    for (JsonNode merged : members) {
-      if (merged.path("mergedInto").asText().equals(memberId)) {
-        List<JsonNode> formerIdentifiers =
-            client
-                .getAdmin()
-                .get(formatMemberPath(merged) + "/versions?asOf=" + asOf)
-                .findValues("identifiers")
-                .stream()
-                .flatMap(JsonNode::valueStream)
-                .filter(identifiers::contains)
-                .distinct()
-                .toList();
-        recordSplitPreview(memberId, formerIdentifiers, merged.required("memberId").asText(), asOf);
+    for (JsonNode change :
+        client.getAdmin().getAllPages("/v1/identity/changes?asOf=" + asOf, "changes")) {
+      if (change.required("kind").asText().equals("merge")) {
+        recordSplitPreview(
+            change.required("intoMemberId").asText(),
+            change.path("identifiers").valueStream().toList(),
+            change.required("fromMemberId").asText(),
+            asOf);
       }
     }
   }
