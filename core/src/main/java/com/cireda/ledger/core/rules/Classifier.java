@@ -169,7 +169,7 @@ record Classifier(
     private BitSet systemicFormSets = NO_SETS;
     private List<Integer> ingredients = List.of();
 
-    /** Whether the source itself sent a code of a system that no list covers completely. */
+    /** Whether the fact has a code of a system that no list covers completely. */
     private boolean hasOpenEndedCode;
 
     private boolean hasUnknownCoding;
@@ -190,16 +190,18 @@ record Classifier(
       if (composition != null) {
         addComposition(composition);
       }
+      boolean isMapped = vocabulary.hasMapping(fact.getSourceId(), system, text);
+      // Only the mapping of a code to itself states that the value sets rightly omit it.
       boolean isOpenEnded =
           code.system().equals(IndexedFact.isResult(fact.getType()) ? Code.LOINC : Code.SNOMED)
-              && !vocabulary.hasMapping(fact.getSourceId(), system, text)
+              && (!isMapped || (engineVersion >= 5 && !code.equals(Code.normalize(system, text))))
               && !isIgnored(code);
       hasOpenEndedCode |= isOpenEnded;
       if ((composition != null && (engineVersion < 3 || !IndexedFact.isResult(fact.getType())))
           || isListedFor(fact, listedSets)
           || (isKnownWithoutListing(fact, code) && !isDoubtful(code))) {
         status = Status.CLASSIFIED;
-        hasConclusiveCoding |= !isOpenEnded || !listedSets.isEmpty();
+        hasConclusiveCoding |= !isOpenEnded || isMapped || !listedSets.isEmpty();
       } else if (!isIgnored(code)) {
         hasUnknownCoding = true;
       } else if (status == Status.UNCLASSIFIED) {
@@ -238,7 +240,12 @@ record Classifier(
     private List<String> listDisplays() {
       var displays = new ArrayList<>(List.of(fact.getDisplay()));
       for (Coding other : fact.getOtherCodingsList()) {
-        if (Code.isStandardSystem(Code.normalizeSystem(other.getSystem()))) {
+        if (Code.isStandardSystem(
+            engineVersion < 5
+                ? Code.normalizeSystem(other.getSystem())
+                : vocabulary
+                    .translateCode(fact.getSourceId(), other.getSystem(), other.getCode())
+                    .system())) {
           displays.add(other.getDisplay());
         }
       }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.function.Predicate;
+import java.util.TreeSet;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
@@ -121,8 +123,25 @@ record CompiledRule(
     Set<RecordKey> records = context.getStandingRecords();
     return records != null
         && (clauses.size() == 1
-            || streamFacts(clause.supporting, context)
-                .anyMatch(fact -> records.contains(RecordKey.of(fact.fact()))));
+            || isEstablished(
+                clause, fact -> records.contains(RecordKey.of(fact.fact())), context));
+  }
+
+  /**
+   * Returns whether the cited facts show that {@code clause} has fired. They do not if another
+   * clause accounts for them all, unless this one adds nothing to the support of that.
+   */
+  private boolean isEstablished(
+      Clause clause, Predicate<IndexedFact> isCited, EvaluationContext context) {
+    if (context.getEngineVersion() < 5) {
+      return streamFacts(clause.supporting, context).anyMatch(isCited);
+    }
+    List<IndexedFact> support = streamFacts(clause.supporting, context).toList();
+    List<IndexedFact> cited = FactList.selectItems(support, isCited);
+    return !cited.isEmpty()
+        && clauses.stream()
+            .map(other -> new TreeSet<>(streamFacts(other.supporting, context).toList()))
+            .noneMatch(other -> other.containsAll(cited) && !other.containsAll(support));
   }
 
   private static void addIgnoredCandidates(
@@ -140,13 +159,12 @@ record CompiledRule(
    */
   RuleOutcome updateEvidence(RuleOutcome.Fires standing, EvaluationContext context) {
     var effective = new HashSet<>(context.getInputFacts());
-    if (!effective.containsAll(standing.supporting())) {
+    if (!effective.containsAll(standing.supporting()) || hasReclassifiedSupport(context)) {
       return CLEAR;
     }
     List<Clause> standingClauses =
         clauses.stream()
-            .filter(
-                clause -> streamFacts(clause.supporting, context).anyMatch(context::isNonExpiring))
+            .filter(clause -> isEstablished(clause, context::isNonExpiring, context))
             .toList();
     var supporting = new ArrayList<>(standing.supporting());
     Set<RecordKey> supportingKeys =
@@ -175,6 +193,13 @@ record CompiledRule(
         standing.severity(), standing.summary(), supporting, List.copyOf(contradicting), List.of());
   }
 
+  /** Whether a change of terminology has taken a supporting fact out of this rule's value sets. */
+  private boolean hasReclassifiedSupport(EvaluationContext context) {
+    return context.getEngineVersion() >= 5
+        && context.getInputFacts().getIndexedFacts().stream()
+            .anyMatch(fact -> context.isNonExpiring(fact) && !mayRead(fact));
+  }
+
   private static Stream<IndexedFact> streamFacts(
       List<Expression> expressions, EvaluationContext context) {
     return expressions.stream().flatMap(expression -> evaluateFacts(expression, context).stream());
@@ -200,11 +225,19 @@ record CompiledRule(
   private RuleOutcome describeFinding(
       List<Clause> firedClauses, List<Candidate> candidates, EvaluationContext context) {
     int findingIndex = findings.size() - 1;
+    int firstUnknownIndex = findingIndex;
     var evidence = new Evidence(context.getInputFacts());
     for (Clause clause : firedClauses) {
       for (int index = 0; index < findingIndex; index++) {
-        if (clause.findingConditions.get(index).evaluate(context).equals(true)) {
+        Object result = clause.findingConditions.get(index).evaluate(context);
+        if (result.equals(true)) {
           findingIndex = index;
+        } else if (result instanceof CelUnknownSet cause && context.getEngineVersion() >= 5) {
+          List<Candidate> causes = context.listCandidates(cause);
+          candidates.addAll(causes);
+          if (listRecords(causes).isEmpty()) {
+            firstUnknownIndex = Math.min(firstUnknownIndex, index);
+          }
         }
         addIgnoredCandidates(clause.findingConditions.get(index), context, candidates);
       }
@@ -220,7 +253,8 @@ record CompiledRule(
         finding.summary,
         evidence.getSupporting(),
         evidence.getContradicting(),
-        listRecords(candidates));
+        listRecords(candidates),
+        /* indeterminate= */ firstUnknownIndex < findingIndex);
   }
 
   private static List<IndexedFact> evaluateFacts(Expression expression, EvaluationContext context) {

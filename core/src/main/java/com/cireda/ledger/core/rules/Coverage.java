@@ -1,5 +1,9 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.NavigableMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.HashMap;
 import static com.cireda.ledger.core.rules.TimeFilters.DAY_MICROS;
 
 import java.util.ArrayList;
@@ -70,10 +74,22 @@ final class Coverage {
   private static List<Fill> listFills(FactList list, boolean hasLongestSupplies) {
     DateSearch search = list.context().getDateSearch();
     var fills = new ArrayList<Fill>(list.facts().size());
+    List<IndexedFact> dated =
+        list.context().getEngineVersion() < 5
+            ? List.of()
+            : FactList.selectItems(list.facts(), IndexedFact::hasDateOnlyStart);
+    var startsByDate = new HashMap<String, Long>();
+    var countedStarts = new TreeMap<Long, Long>();
+    for (IndexedFact fact : dated) {
+      countedStarts.put(
+          fact.start(),
+          startsByDate.computeIfAbsent(fact.fact().getValidFromDate(), _ -> fact.start()));
+    }
     for (IndexedFact fact : list.facts()) {
       long supply = fact.getSupplyMicros(list.context().getFormat());
       if (search == null || !fact.hasImpreciseDate()) {
-        fills.add(new Fill(fact.start(), fact.start(), supply));
+        long start = findCountedStart(fact.start(), countedStarts);
+        fills.add(new Fill(start, start, supply));
         continue;
       }
       DateSearch.Range start = search.getRange(FactTime.ofStart(fact));
@@ -88,6 +104,16 @@ final class Coverage {
               Math.clamp(supply, 0, TimeFilters.MAX_DAYS * DAY_MICROS)));
     }
     return fills;
+  }
+
+  /**
+   * A local day spans two UTC days, so a fill within the day of a date-only one counts with it.
+   *
+   * @param countedStarts maps the start of each date to the earliest start of that date in any zone
+   */
+  private static long findCountedStart(long start, NavigableMap<Long, Long> countedStarts) {
+    Map.Entry<Long, Long> day = countedStarts.floorEntry(start);
+    return day != null && start < day.getKey() + DAY_MICROS ? day.getValue() : start;
   }
 
   /**

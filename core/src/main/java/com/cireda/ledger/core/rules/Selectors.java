@@ -115,14 +115,22 @@ final class Selectors {
                 return false;
               }
               if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {
-                return context.isRetainedFill(fact)
-                    || context.isBefore(findSupplyEnd(fact, context).plus(grace + shift));
+                return !hasStopped(fact, shift, context)
+                    && (context.isRetainedFill(fact)
+                        || context.isBefore(findSupplyEnd(fact, context).plus(grace + shift)));
               }
               return !isEndedByAuthor.test(fact)
                   && (!fact.fact().hasValidTo()
                       || context.isUnexpired(FactTime.ofEnd(fact).plus(shift)));
             });
     return addUndatedStops(separateUnconfirmedOrders(current, shift), codes, shift);
+  }
+
+  private static boolean hasStopped(IndexedFact fill, long shift, EvaluationContext context) {
+    return context.getEngineVersion() >= 5
+        && fill.fact().hasValidTo()
+        && fill.hasQualifier("stopped")
+        && !context.isUnexpired(FactTime.ofEnd(fill).plus(shift));
   }
 
   private static FactTime findSupplyEnd(IndexedFact fill, EvaluationContext context) {

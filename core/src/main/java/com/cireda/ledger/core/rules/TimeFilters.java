@@ -47,6 +47,25 @@ final class TimeFilters {
     return recent;
   }
 
+  /** Keeps the facts whose period includes an instant of the last {@code days} days. */
+  static FactList selectOverlapping(FactList list, long days) {
+    long window = convertDaysToMicros(days);
+    EvaluationContext context = list.context();
+    return list.filter(fact ->
+        isOngoing(fact)
+            || (fact.fact().hasValidTo() && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
+            || context.isUnexpired(FactTime.ofStart(fact).plus(window)));
+  }
+
+  /** Without an end, a state continues, whereas a service or a measurement is an instant. */
+  private static boolean isOngoing(IndexedFact fact) {
+    return !fact.fact().hasValidTo()
+        && switch (fact.fact().getType()) {
+          case CONDITION, ALLERGY, ENCOUNTER, MEDICATION_ORDER, MEDICATION_STATEMENT -> true;
+          default -> fact.hasQualifier("ongoing");
+        };
+  }
+
   static FactList selectActive(FactList list) {
     return list.filter(fact -> list.context().isUnexpired(FactTime.ofEnd(fact)));
   }

@@ -342,8 +342,11 @@ valueSets:
     title: Kidney failure or dialysis
     codes:
       SNOMED: [46177005, 105502003, 236435004, 428937001, 428982002, 429075005, 443143006,
-        443596009, 714152005, 90771000119100, 90791000119104]
+        443596009, 714152005, 90771000119100, 90791000119104,
+        # Procedures.
+        71192002, 108241001, 265764009, 302497006]
       ICD: [N18.6, Z99.2, Z49*, Z91.15*, Z91.A5*, I95.3]
+      CPT: [90935, 90937, 90945, 90947, 90999]
     keywords: [dialysis, hemodialysis, haemodialysis, end stage renal, end stage kidney, ESRD]
   diabetes:
     title: Diabetes
@@ -540,7 +543,7 @@ rules:
       - raasInhibitor.negatedMedications().since(drugs)
 
   - id: anticoagulant-nsaid
-    version: 2
+    version: 3
     title: Anticoagulant with a systemic NSAID
     citations:
       - HL7 Potential Drug-Drug Interaction CDS guide, warfarin and NSAIDs
@@ -548,7 +551,8 @@ rules:
     let:
       anticoagulants: anticoagulant.taking(30)
       nsaids: nsaid.taking(30)
-      bleeds: bleeding.diagnoses()
+      bleeds: bleeding.events().overlapping(365)
+      diagnoses: bleeding.diagnoses()
       steroids: corticosteroid.taking(30)
     when: anticoagulants.exists() && nsaids.exists()
     findings:
@@ -557,7 +561,11 @@ rules:
         summary: Anticoagulant and NSAID with further bleeding risk. Ask the prescriber to stop the NSAID.
       - severity: warning
         summary: Anticoagulant and NSAID together raise the risk of bleeding. Consider another analgesic.
-    supporting: [anticoagulants, nsaids, bleeds, steroids]
+    supporting:
+      - anticoagulants
+      - nsaids
+      - "diagnoses.isEmpty() ? bleeds.latest() : diagnoses"
+      - steroids
     contradicting:
       - protonPumpInhibitor.taking(30)
       - anticoagulant.negatedMedications().since(anticoagulants)
@@ -583,7 +591,7 @@ rules:
       - warfarin.negatedMedications().since(drugs)
 
   - id: opioid-benzodiazepine
-    version: 2
+    version: 3
     title: Opioid with a benzodiazepine
     citations:
       - CDC Clinical Practice Guideline for Prescribing Opioids for Pain (2022), recommendation 11
@@ -593,7 +601,7 @@ rules:
       benzodiazepines: benzodiazepine.taking(30)
     when: >-
       opioids.exists() && benzodiazepines.exists() && age >= 18
-      && hospice.events().latest().within(90).isEmpty()
+      && hospice.events().overlapping(90).isEmpty()
     findings:
       - severity: critical
         summary: Opioid and benzodiazepine together can depress breathing. Review both and offer naloxone.
@@ -603,12 +611,12 @@ rules:
       - otherDepressant.taking(30)
     contradicting:
       - cancerOrSickleCell.diagnoses()
-      - palliativeCare.events().latest().within(365)
+      - palliativeCare.events().overlapping(365).latest()
       - opioid.negatedMedications().since(opioids)
       - benzodiazepine.negatedMedications().since(benzodiazepines)
 
   - id: fall-risk-medication
-    version: 2
+    version: 3
     title: Fall-risk medication after a fall
     citations:
       - NCQA HEDIS, potentially harmful drug-disease interactions in older adults
@@ -618,7 +626,7 @@ rules:
       lastFall: fall.events().latest().within(365)
     when: >-
       lastFall.exists() && drugs.exists() && age >= 65
-      && palliativeCare.events().latest().within(365).isEmpty()
+      && palliativeCare.events().overlapping(365).isEmpty()
     findings:
       - severity: warning
         summary: Fell within a year and takes a drug that raises the risk of falls. Review the drug.
@@ -649,7 +657,7 @@ rules:
       - diabetes.negated()
 
   - id: statin-gap
-    version: 3
+    version: 4
     title: Diabetes without a statin
     citations:
       - CMS MIPS quality measure 438, statin therapy
@@ -658,8 +666,8 @@ rules:
       diagnoses: diabetes.diagnoses()
     when: >-
       diagnoses.exists() && !statin.taking(30).exists() && age >= 40 && age <= 75
-      && palliativeCare.events().latest().within(365).isEmpty()
-      && statinAllergy.allergies().isEmpty() && dialysis.diagnoses().isEmpty()
+      && palliativeCare.events().overlapping(365).isEmpty()
+      && statinAllergy.allergies().isEmpty() && dialysis.events().overlapping(365).isEmpty()
     findings:
       - severity: info
         summary: Diabetes at age 40 to 75 with no current statin. Discuss statin therapy.

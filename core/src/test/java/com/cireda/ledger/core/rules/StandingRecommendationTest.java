@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.model.Fact;
 import static com.cireda.ledger.core.rules.FactNotation.BUNDLED;
 import static com.cireda.ledger.core.rules.FactNotation.DAY;
 import static com.cireda.ledger.core.rules.FactNotation.NOW;
@@ -65,6 +66,25 @@ class StandingRecommendationTest {
             List.of());
     assertThat(version.getVersion() + " " + FactNotation.formatOutcome(finding))
         .isEqualTo(expected);
+  }
+
+  /** The fill j has a statin and a diabetes drug. Only the diabetes drugs have a gap at first. */
+  @ParameterizedTest
+  @CsvSource({
+    "'behind=pharmacy', 'j,m'",
+    "'behind=pharmacy; n fill rx:6809 -29 supply=1', 'j,m,n'",
+    "'born=1966-06-15', 'j,m,s,t'"
+  })
+  void aFillOfTwoClassesEstablishesNoFurtherGap(String added, String expectedRecordIds) {
+    String chart =
+        "j fill rx:593411 90 supply=30 also=rx:36567 qualifier=mixture; m fill rx:6809 20 supply=7;"
+            + " s fill rx:36567 60 supply=30; t fill rx:36567 30 supply=30";
+    evaluateMember(FactNotation.parseInput(chart), NOW);
+    evaluateMember(FactNotation.parseInput(chart + ";" + added), NOW + 30 * DAY);
+
+    assertThat(standing.get("refill-gap").getSupportingList())
+        .map(Fact::getRecordId)
+        .containsExactlyInAnyOrder(expectedRecordIds.split(",", -1));
   }
 
   /** The ledger relies on this when it does not evaluate the members of a silent source. */

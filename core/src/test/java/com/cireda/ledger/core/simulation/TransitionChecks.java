@@ -55,15 +55,12 @@ record TransitionChecks(
     if (ABSENCE_RULE_IDS.contains(rule.id())
         && !Collections.disjoint(behindKinds, rule.neededKinds())) {
       assertThat(before).as("%s stood before a needed source was late", rule.id()).isNotNull();
-      // A version does not record the class of a gap, so a cited fill of two classes stands for
-      // both.
-      if (rule.id().equals("refill-gap")
-          && after.supporting().stream().noneMatch(TransitionChecks::namesBothDrugs)) {
+      if (rule.id().equals("refill-gap")) {
         // A correction may change the drug of a record that was already cited.
         for (String drugCode : Set.of(FactGenerator.METFORMIN, FactGenerator.SIMVASTATIN)) {
           assertThat(
-                  !namesDrug(after.supporting().stream(), drugCode)
-                      || namesDrug(
+                  !namesOnlyDrug(after.supporting().stream(), drugCode)
+                      || namesOnlyDrug(
                           before.supporting().stream().flatMap(facts::streamRecord), drugCode))
               .as("the gap in %s preceded the late source: %s, then %s", drugCode, before, after)
               .isTrue();
@@ -72,15 +69,17 @@ record TransitionChecks(
     }
   }
 
-  private static boolean namesBothDrugs(Fact fill) {
-    return namesDrug(Stream.of(fill), FactGenerator.METFORMIN)
-        && namesDrug(Stream.of(fill), FactGenerator.SIMVASTATIN);
+  /** A fill of both drugs supports a gap in either, and so proves neither, before or after. */
+  private static boolean namesOnlyDrug(Stream<Fact> revisions, String code) {
+    return revisions.anyMatch(fact ->
+        namesDrug(fact, code)
+            && !(namesDrug(fact, FactGenerator.METFORMIN)
+                && namesDrug(fact, FactGenerator.SIMVASTATIN)));
   }
 
-  private static boolean namesDrug(Stream<Fact> revisions, String code) {
-    return revisions.anyMatch(fact ->
-        fact.getCode().equals(code)
-            || fact.getOtherCodingsList().stream().anyMatch(other -> other.getCode().equals(code)));
+  private static boolean namesDrug(Fact fact, String code) {
+    return fact.getCode().equals(code)
+        || fact.getOtherCodingsList().stream().anyMatch(other -> other.getCode().equals(code));
   }
 
   /** While a pharmacy is behind, only a later fill of its drug displaces a cited one. */

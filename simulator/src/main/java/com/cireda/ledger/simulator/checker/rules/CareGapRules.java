@@ -1,5 +1,8 @@
 package com.cireda.ledger.simulator.checker.rules;
 
+import java.util.function.ToLongFunction;
+import java.util.Objects;
+import java.util.Comparator;
 import static com.cireda.ledger.simulator.checker.rules.Outcome.createFinding;
 import static com.cireda.ledger.simulator.checker.rules.Terms.filterFacts;
 import static com.cireda.ledger.simulator.checker.rules.Terms.selectLatest;
@@ -70,14 +73,14 @@ final class CareGapRules {
     terms.markPossible(
         List.of(),
         fact ->
-            terms.isCurrentDiagnosis(fact)
+            terms.isRecentDiagnosis(fact)
                 || (fact.type().equals("allergy") && terms.isActive(fact)));
     boolean isEligible =
         terms.hasReachedAge(40)
             && !terms.hasReachedAge(76)
             && terms.selectPalliativeCare().isEmpty()
             && terms.selectAllergies(terms.getFacts(ValueSet.STATIN)).isEmpty()
-            && terms.selectDiagnoses(ValueSet.DIALYSIS).isEmpty();
+            && terms.selectOverlapping(365, ValueSet.DIALYSIS).isEmpty();
     return new Outcome(
         Truth.of(isEligible)
             .and(terms.containsDiagnosis(diagnoses, terms::isCurrentDiagnosis))
@@ -189,15 +192,16 @@ final class CareGapRules {
   }
 
   private static Truth detectGap(Terms terms, List<Fact> fills) {
+    ToLongFunction<Fact> getTime = fill -> findCountedTime(fill, fills);
     NavigableMap<Long, List<Fact>> fillsByDay = new TreeMap<>();
     fills.forEach(fill ->
         fillsByDay
-            .computeIfAbsent(Math.floorDiv(fill.validFrom(), DAY), _ -> new ArrayList<>())
+            .computeIfAbsent(Math.floorDiv(getTime.applyAsLong(fill), DAY), _ -> new ArrayList<>())
             .add(fill));
     if (fillsByDay.size() < 2) {
       return terms.concludeFromAbsence(false);
     }
-    long firstFillTime = getEarliestTime(fills);
+    long firstFillTime = getEarliestTime(fills, getTime);
     long supplyEnd = firstFillTime;
     long totalSupply = 0;
     for (List<Fact> sameDay : fillsByDay.values()) {
@@ -206,7 +210,7 @@ final class CareGapRules {
               .mapToLong(fill -> Math.max(0, fill.getSupplyEnd() - fill.validFrom()))
               .max()
               .orElseThrow();
-      supplyEnd = Math.max(supplyEnd, getEarliestTime(sameDay)) + supply;
+      supplyEnd = Math.max(supplyEnd, getEarliestTime(sameDay, getTime)) + supply;
       totalSupply += supply;
     }
     // Coverage rises until supplyEnd and falls afterwards, so it is at least 80% in one interval.
@@ -217,7 +221,23 @@ final class CareGapRules {
     return isCovered ? Truth.FALSE : terms.concludeFromAbsence(true);
   }
 
-  private static long getEarliestTime(List<Fact> facts) {
-    return facts.stream().mapToLong(Fact::validFrom).min().orElseThrow();
+  /** A fill within the day of a date-only one counts at that date's earliest start. */
+  private static long findCountedTime(Fact fill, List<Fact> fills) {
+    return fills.stream()
+        .filter(dated ->
+            dated.validFromDay() != null
+                && dated.validFrom() <= fill.validFrom()
+                && fill.validFrom() < dated.validFrom() + DAY)
+        .max(Comparator.comparingLong(Fact::validFrom))
+        .map(dated ->
+            getEarliestTime(
+                Terms.filterFacts(
+                    fills, other -> Objects.equals(other.validFromDay(), dated.validFromDay())),
+                Fact::validFrom))
+        .orElse(fill.validFrom());
+  }
+
+  private static long getEarliestTime(List<Fact> facts, ToLongFunction<Fact> getTime) {
+    return facts.stream().mapToLong(getTime).min().orElseThrow();
   }
 }

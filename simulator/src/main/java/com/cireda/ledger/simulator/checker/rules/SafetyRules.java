@@ -85,11 +85,15 @@ final class SafetyRules {
     return new Outcome(
         terms.isTaking(ValueSet.ANTICOAGULANT).and(terms.isTaking(ValueSet.NSAID)),
         () -> {
-          List<Fact> bleeds = terms.selectDiagnoses(ValueSet.BLEEDING);
+          List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.BLEEDING);
+          List<Fact> bleeds =
+              diagnoses.isEmpty()
+                  ? selectLatest(terms.selectOverlapping(365, ValueSet.BLEEDING))
+                  : diagnoses;
           List<Fact> steroids = terms.selectActiveMedications(ValueSet.CORTICOSTEROID);
           if (!terms.hasReachedAge(66) && steroids.isEmpty()) {
             terms.markPossible(
-                bleeds, fact -> terms.isCurrentDiagnosis(fact) || terms.isCurrent(fact, false, 0));
+                bleeds, fact -> terms.isRecentDiagnosis(fact) || terms.isCurrent(fact, false, 0));
           }
           return createFinding(
               terms.hasReachedAge(66) || !bleeds.isEmpty() || !steroids.isEmpty()
@@ -107,12 +111,12 @@ final class SafetyRules {
     List<Fact> opioids = terms.selectActiveMedications(ValueSet.OPIOID);
     terms.markPossible(
         List.of(),
-        fact -> List.of("procedure", "claim").contains(fact.type()) && terms.isWithin(90, fact));
+        fact -> List.of("procedure", "claim").contains(fact.type()) && terms.overlaps(90, fact));
     List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
     return new Outcome(
         Truth.of(
                 terms.hasReachedAge(18)
-                    && terms.selectWithinDays(90, terms.selectEvents(ValueSet.HOSPICE)).isEmpty())
+                    && terms.selectOverlapping(90, ValueSet.HOSPICE).isEmpty())
             .and(terms.isTaking(ValueSet.OPIOID))
             .and(terms.isTaking(ValueSet.BENZODIAZEPINE)),
         () ->

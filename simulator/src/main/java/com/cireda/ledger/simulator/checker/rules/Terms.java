@@ -173,6 +173,9 @@ final class Terms {
     return fact.isMedication()
         && !fact.negated()
         && hasReached(fact.validFrom() + timeShift)
+        && (!fact.qualifiers().contains("stopped")
+            || fact.validTo() == Micros.NEVER
+            || isUnexpired(fact, fact.validTo() + timeShift))
         && (isUnexpired(fact, endOfUse + timeShift) || isRetained(fact));
   }
 
@@ -309,10 +312,28 @@ final class Terms {
   }
 
   List<Fact> selectPalliativeCare() {
-    List<Fact> care = selectWithinDays(365, selectLatest(selectEvents(ValueSet.PALLIATIVE_CARE)));
+    List<Fact> care = selectOverlapping(365, ValueSet.PALLIATIVE_CARE);
     markPossible(
-        care, fact -> fact.isEvent() && !fact.type().equals("encounter") && isWithin(365, fact));
-    return care;
+        care, fact -> fact.isEvent() && !fact.type().equals("encounter") && overlaps(365, fact));
+    return selectLatest(care);
+  }
+
+  List<Fact> selectOverlapping(int days, ValueSet set) {
+    return filterFacts(selectEvents(set), event -> overlaps(days, event));
+  }
+
+  /** Whether the period of {@code event} includes an instant of the last {@code days} days. */
+  boolean overlaps(int days, Fact event) {
+    boolean isRecent =
+        event.validTo() == Micros.NEVER
+            ? List.of("condition", "encounter").contains(event.type())
+                || event.qualifiers().contains("ongoing")
+            : isUnexpired(event, event.validTo() + days * DAY);
+    return isRecent || isWithin(days, event);
+  }
+
+  boolean isRecentDiagnosis(Fact fact) {
+    return List.of("condition", "claim").contains(fact.type()) && overlaps(365, fact);
   }
 
   static List<Fact> selectLatest(List<Fact> facts) {
