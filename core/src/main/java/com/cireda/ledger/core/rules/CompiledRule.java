@@ -1,7 +1,5 @@
 package com.cireda.ledger.core.rules;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -123,8 +123,7 @@ record CompiledRule(
     Set<RecordKey> records = context.getStandingRecords();
     return records != null
         && (clauses.size() == 1
-            || isEstablished(
-                clause, fact -> records.contains(RecordKey.of(fact.fact())), context));
+            || isEstablished(clause, fact -> records.contains(RecordKey.of(fact.fact())), context));
   }
 
   /**

@@ -1,14 +1,14 @@
 package com.cireda.ledger.core.rules;
 
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.HashMap;
 import static com.cireda.ledger.core.rules.TimeFilters.DAY_MICROS;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 

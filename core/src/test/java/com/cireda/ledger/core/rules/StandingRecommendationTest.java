@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.rules;
 
-import com.cireda.ledger.core.model.Fact;
 import static com.cireda.ledger.core.rules.FactNotation.BUNDLED;
 import static com.cireda.ledger.core.rules.FactNotation.DAY;
 import static com.cireda.ledger.core.rules.FactNotation.NOW;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.EvaluationResult;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationVersion;

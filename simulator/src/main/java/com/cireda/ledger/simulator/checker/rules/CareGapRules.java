@@ -1,8 +1,5 @@
 package com.cireda.ledger.simulator.checker.rules;
 
-import java.util.function.ToLongFunction;
-import java.util.Objects;
-import java.util.Comparator;
 import static com.cireda.ledger.simulator.checker.rules.Outcome.createFinding;
 import static com.cireda.ledger.simulator.checker.rules.Terms.filterFacts;
 import static com.cireda.ledger.simulator.checker.rules.Terms.selectLatest;
@@ -10,12 +7,15 @@ import static com.cireda.ledger.simulator.checker.wire.Micros.DAY;
 
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The rules that fire on the absence of a fact. */
 final class CareGapRules {

@@ -114,9 +114,7 @@ final class SafetyRules {
         fact -> List.of("procedure", "claim").contains(fact.type()) && terms.overlaps(90, fact));
     List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
     return new Outcome(
-        Truth.of(
-                terms.hasReachedAge(18)
-                    && terms.selectOverlapping(90, ValueSet.HOSPICE).isEmpty())
+        Truth.of(terms.hasReachedAge(18) && terms.selectOverlapping(90, ValueSet.HOSPICE).isEmpty())
             .and(terms.isTaking(ValueSet.OPIOID))
             .and(terms.isTaking(ValueSet.BENZODIAZEPINE)),
         () ->
