@@ -14,6 +14,7 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -73,6 +74,22 @@ public final class MemberIndex {
     byte[] after = Keys.getSuccessor(Keys.encode(last.indexKey, last.memberId));
     return scanRange(
         Arrays.compareUnsigned(start, after) > 0 ? start : after, Keys.getPrefixEnd(start));
+  }
+
+  /** Lists, in order, the words of members' names that start with {@code prefix}. */
+  public List<String> listWords(String prefix) {
+    var words = new ArrayList<String>();
+    String keyPrefix = BlockingKeys.formatNamePrefix(prefix);
+    for (var last = new Posting("", ""); ; ) {
+      Posting next = Iterables.getFirst(scanPostings(keyPrefix, last), null);
+      if (next == null) {
+        return words;
+      }
+      String key = next.indexKey.substring(0, next.indexKey.indexOf(' '));
+      words.add(prefix + key.substring(keyPrefix.length()));
+      // This follows every key of the word, and precedes those of longer words.
+      last = new Posting(key + '!', "");
+    }
   }
 
   /** Streams a few of the names that have {@code word}, other than those of {@code exceptIds}. */

@@ -3,9 +3,11 @@ package com.cireda.ledger.core.patient;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.base.Splitter;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -40,6 +42,15 @@ public final class Placeholders {
           "(?i)(john|jane) doe|doe,? (john|jane)|test (test|patient)|.*\\b(trauma|baby ?(boy|girl))\\b.*");
   private static final List<String> POSSIBLE_NAME_WORDS = List.of("doe", "test", "trauma", "baby");
   private static final Set<String> UNIX_EPOCH_DATES = Set.of("1969-12-31", "1970-01-01");
+
+  /**
+   * The dates that Excel for Mac, SAS, Unix and DOS write for a time of zero, in days from
+   * 1970-01-01.
+   */
+  private static final List<Long> EPOCH_DAYS =
+      Stream.of("1904-01-01", "1960-01-01", "1969-12-31", "1970-01-01", "1980-01-01")
+          .map(date -> LocalDate.parse(date).toEpochDay())
+          .toList();
 
   /** Sequences, and the numbers of specimen Social Security cards. */
   private static final Set<String> NUMBER_DIGESTS =
@@ -82,6 +93,18 @@ public final class Placeholders {
   /** As {@link #isPossibleName}, for a birth date. */
   public static boolean isPossibleBirthDate(String birthDate) {
     return UNIX_EPOCH_DATES.contains(birthDate);
+  }
+
+  /**
+   * Returns whether {@code stated} has a death on a date that systems write for none, and {@code
+   * known} does not.
+   */
+  public static boolean hasPossibleDeath(Demographics stated, Demographics known) {
+    return stated.hasDeceasedAt()
+        && !DeathReports.hasEqualDeaths(stated, known)
+        && EPOCH_DAYS.stream()
+            .anyMatch(
+                day -> LifeDates.isSameDeath(TimeUnit.DAYS.toMicros(day), stated.getDeceasedAt()));
   }
 
   /** Returns {@code stated} without the values, and the words of a name, that describe nobody. */

@@ -103,6 +103,9 @@ public final class Reconciliation {
                         && field.compareValues(stated, person) != Agreement.SAME
                         && !field.hasEqualValues(stated, known.getCurrent())
                         && times.isLatest(FIELDS.indexOf(field)));
+    if (Placeholders.hasPossibleDeath(stated, known.getCurrent()) && hasLatestVitalStatus()) {
+      return Optional.of("the date of death may be a placeholder");
+    }
     return replacesValue
         ? Optional.of("the new name or birth date may be a placeholder")
         : Optional.empty();

@@ -180,6 +180,31 @@ class CandidateTest {
     }
   }
 
+  @Test
+  void aSearchFindsAnIncompleteWordOfALongName() {
+    match.putMember("m", "Odile Tarrow Quennell; 1941-11-03");
+    match.putMember("other", "Odile Tarrant; 1950-02-03");
+    long asOf = match.runMatcher();
+
+    assertThat(searchMembers("Odile Tarr", "", asOf)).containsExactly("m", "other");
+    assertThat(searchMembers("Tarrow Quen", "", asOf)).containsExactly("m");
+  }
+
+  @Test
+  void aCrosswalkRowThatASpreadsheetRoundedIsRefused() {
+    match.putMember("m", RUTH);
+    match.sendPatient("4000123456789120", RUTH);
+
+    assertThat(
+            linkPatients(
+                false,
+                toLink("m", "4000123456789010"),
+                toLink("m", "4.00012E+15"),
+                toLink("m", "4000123456789120")))
+        .map(LinkOutcome::status)
+        .containsExactly(Status.REFUSED, Status.REFUSED, Status.LINKED);
+  }
+
   private List<String> searchMembers(String name, String birthDate, long asOf) {
     var query = MemberQuery.of(name, birthDate);
     return MatchLedger.readPages(

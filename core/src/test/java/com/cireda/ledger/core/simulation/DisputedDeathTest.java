@@ -4,6 +4,7 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
@@ -13,9 +14,11 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.service.ingestion.EarlierDeathDisputes;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.view.Advice;
 import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +32,8 @@ class DisputedDeathTest {
   private static final String RULE_ID = "metformin-renal";
   private static final long DEATH_TIME = FactNotation.NOW - 2 * FactNotation.DAY + 1000;
 
-  private final ScenarioLedger scenario = new ScenarioLedger();
-  private final MatchLedger match = new MatchLedger(scenario);
+  private ScenarioLedger scenario = new ScenarioLedger();
+  private MatchLedger match = new MatchLedger(scenario);
 
   @BeforeEach
   void enrollMembers() {
@@ -67,6 +70,38 @@ class DisputedDeathTest {
 
     assertThat(listItems("clinic")).map(QuarantineItem::getQuarantineId).containsExactly("record");
     assertDisputed();
+  }
+
+  @Test
+  void theItemOfARecordThatDoubtsALinkFlagsEveryType() {
+    match.putMember("m", "Margaret Okafor; 1941-11-23; female; 4HX2KM7WP19");
+    match.sendPatient("p", "Margaret Okafor; 1941-11-23; female; 4HX2KM7WP19");
+    match.runMatcher();
+    String cause =
+        match
+            .sendStatements(
+                "lab",
+                false,
+                MatchLedger.parseStatement("p", "Margaret Okafor; 1941-11-23; female; 7TR4NA2CD58"))
+            .getFirst()
+            .cause();
+
+    saveItems(
+        "lab",
+        List.of(
+            QuarantineItem.newBuilder()
+                .setQuarantineId("record")
+                .addPatientIds("p")
+                .addTypes(Fact.Type.ENCOUNTER)
+                .setCause(cause)
+                .build()),
+        List.of());
+
+    var _ = scenario.createAcceptances("tablet");
+    assertThat(listItems("lab")).map(QuarantineItem::getQuarantineId).containsExactly("record");
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .map(Advice.CannotAssess::ruleId)
+        .contains(RULE_ID);
   }
 
   @Test
@@ -210,6 +245,42 @@ class DisputedDeathTest {
 
     assertAlive("m");
     assertThat(readDeath("other")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 18_000_000_000L, 315_532_800_000_000L})
+  void aDeathAtTimeZeroOfACommonSystemNeedsASteward(long deceasedAt) {
+    reportDeath("claims", "m", deceasedAt);
+    assertAlive("m");
+
+    editMember("m", deceasedAt);
+    assertThat(scenario.formatStanding("m", RULE_ID)).contains("critical");
+  }
+
+  @Test
+  void anOpenItemOfAnEarlierReleaseKeepsTheRulesOnAfterTheUpgrade() throws IOException {
+    scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
+    match = new MatchLedger(scenario);
+    enrollMembers();
+    reportDeath("claims", "m", DEATH_TIME);
+    saveItems(
+        "clinic",
+        List.of(
+            QuarantineItem.newBuilder()
+                .setQuarantineId("record")
+                .addPatientIds("m")
+                .setCause(
+                    "patient 'm' is stated to be alive, but a death is recorded from elsewhere")
+                .build()),
+        List.of());
+    BundleUpgradeTest.upgradeCluster(scenario);
+    assertDeceased();
+
+    EarlierDeathDisputes.markItems(scenario.cluster.connectGateway(_ -> {}));
+    assertDisputed();
+
+    saveItems("clinic", List.of(), List.of("record"));
+    assertDeceased();
   }
 
   private void assertAlive(String memberId) {

@@ -367,6 +367,7 @@ class LinkOrderTest {
 
     assertThat(linked.send(corrected, "medicareNumber"))
         .isEqualTo(PatientOutcome.Status.CONTRADICTED);
+    assertThat(linked.readOutcome(patient)).isEqualTo("flagged");
     unlinked.send(corrected, "medicareNumber");
     unlinked.sendInOrder(List.of(member));
 

@@ -36,7 +36,12 @@ final class MemberModel {
       String ruleId, int number, long time, Content content, Map<String, Long> watermarks) {}
 
   record IssuedPackage(
-      String memberId, String deviceId, long time, int identityVersion, List<Version> shown) {}
+      String memberId,
+      String deviceId,
+      long time,
+      int identityVersion,
+      List<Version> shown,
+      Set<Identifier> chartIdentifiers) {}
 
   /** {@code cited} and {@code version} are null when the device cited unknown ones. */
   record SavedAction(

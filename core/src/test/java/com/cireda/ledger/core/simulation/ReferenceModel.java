@@ -16,6 +16,7 @@ import com.cireda.ledger.core.simulation.MemberModel.Version;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -211,7 +212,8 @@ final class ReferenceModel {
       member.packages.stream()
           .filter(issued ->
               issued.identityVersion() == member.identityVersion
-                  || issued.shown().stream().anyMatch(affected::contains))
+                  || issued.shown().stream().anyMatch(affected::contains)
+                  || (!isMerge && !Collections.disjoint(issued.chartIdentifiers(), citable)))
           .forEach(change.packages::add);
     }
     parentIds.forEach((member, parentId) -> member.mergedInto = parentId);
@@ -368,7 +370,8 @@ final class ReferenceModel {
               deviceId,
               time,
               member.identityVersion,
-              List.copyOf(member.standing.values())));
+              List.copyOf(member.standing.values()),
+              request.includeCharts() ? Set.copyOf(member.identifiers) : Set.of()));
     }
   }
 

@@ -13,6 +13,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
@@ -297,6 +298,16 @@ class SplitAfterUpgradeTest {
                 || !listCauses().isEmpty())
         .as("member a is alive or flagged")
         .isTrue();
+  }
+
+  @Test
+  void aRepeatedMergeThatAnEarlierReleaseDidNotRecordNeedsASteward() {
+    var event = new IdentityEvent(IdentityEvent.Kind.MERGE, "a", "b", scenario.getTime(), "");
+    splitAfterUpgrade();
+
+    assertThatThrownBy(
+            () -> ledger.getPatients().applyEvent(sourcePrincipal, SOURCE_ID, event, false))
+        .hasMessageContaining("have been split since");
   }
 
   private void splitBeforeUpgrade() {

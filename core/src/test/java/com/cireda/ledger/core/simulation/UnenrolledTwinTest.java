@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source registers a twin, who is no member, with the number of the sibling, who is. */
 class UnenrolledTwinTest {
@@ -64,6 +65,17 @@ class UnenrolledTwinTest {
     } else {
       assertThat(match.listItemPatientIds("lab")).containsExactly("p");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Jack Ray", ""})
+  void aMinorNeedsTheSameName(String twinName) {
+    String sharedFields = SHARED_FIELDS.replace("1941", "2019");
+    match.putMember("m", "John Ray" + sharedFields);
+    match.sendPatient("p", twinName + sharedFields);
+    match.sendStatements("clinic", false, parseStatement("q", "John Ray" + sharedFields));
+
+    assertThat(match.listCandidates()).containsExactly("PROBABLE m p");
   }
 
   private void assertEveryOrder(

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.ingestion.EarlierDeathDisputes;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
@@ -372,6 +373,7 @@ final class NodeServices implements NodeRuntime {
       ledger.getRules().upgradeUneditedRules();
       new IndexBuilder(cluster).indexUnlinkedCharts();
       new EarlierSplits(cluster).repairSplits();
+      EarlierDeathDisputes.markItems(cluster);
       health.markStarted();
       new BootstrapMarker(config).writeMarker();
     }

@@ -73,7 +73,22 @@ record TraceCheck(
         replays,
         memberId -> isRestoredOrMoved(memberId) ? listFactsOfSplitMember(facts) : movedFacts);
     Set<String> packageIds =
-        checkPackages(trace, packages, shown -> isAffected(shown, endedIdentityVersions, versions));
+        checkPackages(
+            trace,
+            packages,
+            shown ->
+                isAffected(shown, endedIdentityVersions, versions)
+                    || (shown.chart() != null
+                        && mayShowFacts(shown, endedIdentityVersions, change.identifiers())),
+            // A summary does not tell whether its package had a chart.
+            shown ->
+                (shown.chart() != null || !shown.isComplete())
+                    && mayShowFacts(
+                        shown,
+                        endedIdentityVersions,
+                        shown.memberId().equals(change.fromMemberId())
+                            ? change.identifiers()
+                            : getIdentifiersOfSplitMember()));
 
     List<SentAction> citing =
         actions.stream()
@@ -108,13 +123,34 @@ record TraceCheck(
                 .isPresent());
   }
 
-  private Set<Evidence> listFactsOfSplitMember(FactTimeline facts) {
-    Set<Identifier> identifiers =
-        catalog
+  /**
+   * Returns whether the package precedes a split, and its member had one of {@code identifiers}.
+   */
+  private boolean mayShowFacts(
+      ShownState shown, Map<String, Integer> endedIdentityVersions, Set<Identifier> identifiers) {
+    return catalog
             .members()
-            .findState(change.fromMemberId(), change.time() - 1)
-            .map(MemberState::identifiers)
-            .orElse(change.identifiers());
+            .findSurvivor(change.fromMemberId(), change.time())
+            .equals(change.fromMemberId())
+        && endedIdentityVersions.containsKey(shown.memberId())
+        && shown.time() < change.time()
+        && catalog
+            .members()
+            .findState(shown.memberId(), shown.time())
+            .filter(state -> !Collections.disjoint(state.identifiers(), identifiers))
+            .isPresent();
+  }
+
+  private Set<Identifier> getIdentifiersOfSplitMember() {
+    return catalog
+        .members()
+        .findState(change.fromMemberId(), change.time() - 1)
+        .map(MemberState::identifiers)
+        .orElse(change.identifiers());
+  }
+
+  private Set<Evidence> listFactsOfSplitMember(FactTimeline facts) {
+    Set<Identifier> identifiers = getIdentifiersOfSplitMember();
     return selectEvidence(facts.listRecords(identifiers).flatMap(List::stream).toList(), _ -> true);
   }
 
@@ -187,7 +223,10 @@ record TraceCheck(
   }
 
   private Set<String> checkPackages(
-      Trace trace, List<ShownState> packages, Predicate<ShownState> isAffected) {
+      Trace trace,
+      List<ShownState> packages,
+      Predicate<ShownState> isAffected,
+      Predicate<ShownState> mayBeAffected) {
     Set<String> knownIds = packages.stream().map(ShownState::packageId).collect(Collectors.toSet());
     Set<String> listed = new HashSet<>();
     Set<String> fromLostReplies = new HashSet<>();
@@ -209,7 +248,10 @@ record TraceCheck(
           syncs.findConfirmationTime(change.time(), read.getTime(), item.packageId()));
     }
     Set<String> required =
-        packages.stream().filter(isAffected).map(ShownState::packageId).collect(Collectors.toSet());
+        packages.stream()
+            .filter(isAffected.or(mayBeAffected.and(shown -> listed.contains(shown.packageId()))))
+            .map(ShownState::packageId)
+            .collect(Collectors.toSet());
     compareItems("package", listed, required, fromLostReplies::contains);
     return required;
   }

@@ -99,7 +99,7 @@ public final class BlockingKeys {
     return formatNamePrefix(word, "");
   }
 
-  static String formatNamePrefix(String... words) {
+  public static String formatNamePrefix(String... words) {
     return 'n' + String.join(" ", words);
   }
 }

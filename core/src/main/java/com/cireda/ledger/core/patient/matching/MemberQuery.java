@@ -4,6 +4,8 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A search for members. Each of {@code words} must start a word of the name, and {@code birthDate}
@@ -37,6 +39,22 @@ public record MemberQuery(List<String> words, String birthDate) {
     return List.of(
         BlockingKeys.formatNamePrefix(fullWords.getLast(), fullWords.getFirst()),
         BlockingKeys.formatNamePrefix(fullWords.getFirst(), fullWords.getLast()));
+  }
+
+  /**
+   * Adds the starts of the keys in which the incomplete last word comes first, given the {@code
+   * completions} of a word.
+   */
+  public List<String> listKeyPrefixes(Function<String, List<String>> completions) {
+    List<String> fullWords = new PersonName(words, "").listFullWords();
+    return birthDate.length() == DateAgreement.DATE_LENGTH || fullWords.size() < 2
+        ? listKeyPrefixes()
+        : Stream.concat(
+                listKeyPrefixes().stream(),
+                completions.apply(fullWords.getLast()).stream()
+                    .map(word -> BlockingKeys.formatNamePrefix(word, fullWords.getFirst())))
+            .distinct()
+            .toList();
   }
 
   public boolean matchesMember(Demographics demographics) {

@@ -22,9 +22,11 @@ import com.cireda.ledger.core.patient.matching.PersonName;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ import java.util.stream.Stream;
  * link and keep it, so the order of arrival does not matter. For one thread.
  */
 public final class AutomaticLinks {
+  private static final int ADULT_AGE_YEARS = 18;
   private static final String UNSUPPORTED =
       "their numbers, names, birth dates or multiple birth no longer support that";
 
@@ -150,6 +153,9 @@ public final class AutomaticLinks {
         || !MatchPolicy.permitsLink(comparison)
         || (!comparison.name().isAtLeast(NameAgreement.VARIANT) && mayBeMasked(holders, patient))) {
       return Doubt.of(UNSUPPORTED);
+    }
+    if (comparison.name() != NameAgreement.SAME && isMinor(person)) {
+      return Doubt.of("a minor, who may live with a twin, needs the same name");
     }
     if (holders.getOmittedCount() > 0) {
       return Doubt.of("so many patients have its number that it is a placeholder");
@@ -290,6 +296,11 @@ public final class AutomaticLinks {
                 && view.readIdentity(other).compareWith(person).birthDate()
                     != DateAgreement.DIFFERENT)
         .findFirst();
+  }
+
+  private boolean isMinor(Person person) {
+    LocalDate today = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(snapshot.asOf()));
+    return person.birthDate().compareTo(today.minusYears(ADULT_AGE_YEARS).toString()) > 0;
   }
 
   private static boolean hasSameWords(MemberIdentity identity, Person person) {

@@ -5,11 +5,13 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.patient.Placeholders;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,20 @@ record DeathEdit(
       FamilyDeaths deaths = FamilyDeaths.of(snapshot, planned, memberId);
       recordStatement(patch, deaths);
       deaths.updateMember();
+    }
+    if (isStewardEdit
+        && !patch.confirmed()
+        && Placeholders.hasPossibleDeath(
+            stated,
+            Objects.requireNonNullElse(existing, Member.getDefaultInstance()).getDemographics())) {
+      DeathDisputes.addItem(
+          snapshot,
+          planned.getMember(
+              snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf())),
+          "placeholder " + stated.getDeceasedAt(),
+          "the date of death of member '%s' may be a placeholder; correct it with POST /v1/members if needed, and then resolve this item"
+              .formatted(memberId),
+          disputes);
     }
   }
 

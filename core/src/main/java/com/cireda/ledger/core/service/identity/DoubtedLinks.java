@@ -21,6 +21,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -95,13 +96,12 @@ public final class DoubtedLinks {
   }
 
   /**
-   * Returns whether the automatically linked patient {@code known}, as {@code statement} describes
-   * it, would not have been linked. It then flags the members that it may be; the statement's
-   * sender flags {@code member}.
+   * Flags the automatic link of {@code known} if the patient, as {@code statement} describes it,
+   * would not have been linked, and returns the id of the item.
    */
-  boolean checkStatement(SourcePatient known, PatientStatement statement, Member member) {
+  Optional<String> checkStatement(SourcePatient known, PatientStatement statement, Member member) {
     if (known.getMatchedMemberId().isEmpty()) {
-      return false;
+      return Optional.empty();
     }
     Demographics.Builder merged =
         known.getCurrent().toBuilder().mergeFrom(statement.demographics());
@@ -120,7 +120,7 @@ public final class DoubtedLinks {
     Person before = Person.of(known);
     Person after = Person.of(described);
     if (after.equals(before)) {
-      return false;
+      return Optional.empty();
     }
     var links =
         new AutomaticLinks(
@@ -138,10 +138,10 @@ public final class DoubtedLinks {
             && after.isMultipleBirth() == before.isMultipleBirth()
             && after.strongIds().size() <= before.strongIds().size()
             && new AutomaticLinks(snapshot).findDoubt(known, member).isPresent())) {
-      return false;
+      return Optional.empty();
     }
-    flagRivals(new LinkEvidence.Loss(member, described, doubt.get()));
-    return true;
+    return Optional.of(
+        flagLink(new LinkEvidence.Loss(member, described, doubt.get()), /* isNewDoubt= */ false));
   }
 
   /** Flags each link whose evidence {@code proposal} removes, and the members that it may be. */
@@ -170,23 +170,26 @@ public final class DoubtedLinks {
    * A link has at most one open item. A resolved one counts for its cause, until the link has held
    * again.
    */
-  private void flagLink(LinkEvidence.Loss loss, boolean isNewDoubt) {
+  @CanIgnoreReturnValue
+  private String flagLink(LinkEvidence.Loss loss, boolean isNewDoubt) {
+    flagRivals(loss);
     Identifier patient = loss.patient().getIdentifier();
     String cause = describeLoss(loss, loss.doubt().cause());
     for (int number = 0; ; number++) {
-      String itemId = "link-" + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + number);
+      String itemId =
+          ItemReferences.LINK_PREFIX
+              + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + number);
       QuarantineItem stored = findItem(patient, itemId);
       if (stored == null) {
         itemsBySource.put(
             patient.getSourceId(),
             createItem(patient, itemId, cause).setDisputesDeath(true).build());
-        break;
+        return itemId;
       }
       if (stored.getResolution().isEmpty() || (!isNewDoubt && stored.getCause().equals(cause))) {
-        break;
+        return itemId;
       }
     }
-    flagRivals(loss);
   }
 
   private void flagRivals(LinkEvidence.Loss loss) {

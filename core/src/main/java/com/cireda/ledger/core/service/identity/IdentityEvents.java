@@ -58,6 +58,15 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
                 event.kind().name().toLowerCase(Locale.ROOT)
                     + " of patient ids reported by source "
                     + sourceId);
+    if (!isUnlink
+        && snapshot.catalog().getDirectory().getPatientPair(pair.getPairId(), snapshot.asOf())
+            == null
+        && mayRepeatUnrecordedEvent(event)) {
+      throw new LedgerException(
+          Code.IDENTIFIER_TAKEN,
+          "patients '%s' and '%s' were one member when an earlier release may have received this event, and have been split since; a steward must decide whether to merge them"
+              .formatted(event.patientId(), event.otherPatientId()));
+    }
     PatientPair changed =
         pair.toBuilder()
             .setLinkChangeId(event.kind() == Kind.LINK ? change.getChangeId() : "")
@@ -77,6 +86,22 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
     return member == null
         ? List.of()
         : MergedIds.listIds(snapshot, member, toIdentifier(patientId), eventSecond);
+  }
+
+  /** Releases before 0.3.0 did not record an event that changed nothing. */
+  private boolean mayRepeatUnrecordedEvent(IdentityEvent event) {
+    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    if (event.occurredAt() >= upgradedAt || upgradedAt > snapshot.asOf()) {
+      return false;
+    }
+    Snapshot earlier = snapshot.rewindTo(upgradedAt - 1);
+    List<Identifier> both =
+        List.of(toIdentifier(event.patientId()), toIdentifier(event.otherPatientId()));
+    return both.stream()
+        .map(id -> earlier.getHolder(sourceId, id.getPatientId()))
+        .filter(Keys::isMember)
+        .flatMap(holder -> new MemberHistory(earlier, holder).streamVersions())
+        .anyMatch(version -> version.member().getIdentifiersList().containsAll(both));
   }
 
   Identifier toIdentifier(String patientId) {

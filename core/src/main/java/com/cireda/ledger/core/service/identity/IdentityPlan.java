@@ -331,6 +331,7 @@ public record IdentityPlan(
     }
     Member remaining = planned.getMember(from.getMemberId());
     items.checkVisits(placements, target);
+    items.checkNamedMembers(planned, placements);
     items.checkDemographics(
         remaining, demographics.listKeptAlternatives(remaining.getDemographics()));
     items.checkDemographics(target, demographics.listTargetAlternatives(target.getDemographics()));

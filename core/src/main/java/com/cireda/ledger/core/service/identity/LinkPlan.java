@@ -22,11 +22,22 @@ public final class LinkPlan {
     this.enrolmentEffects = enrolmentEffects;
   }
 
-  /** The caller has established that each patient is that member. */
-  public Proposal createProposal(Snapshot snapshot, List<Link> links) {
-    if (links.isEmpty()) {
+  /** The caller has established that each patient is that member, or its survivor. */
+  public Proposal createProposal(Snapshot snapshot, List<Link> requested) {
+    if (requested.isEmpty()) {
       return new Proposal();
     }
+    List<Link> links =
+        requested.stream()
+            .map(link ->
+                link.toBuilder()
+                    .setMemberId(
+                        snapshot
+                            .catalog()
+                            .getDirectory()
+                            .resolveMerges(link.getMemberId(), snapshot.asOf()))
+                    .build())
+            .toList();
     var members = new LinkedHashMap<String, Member.Builder>();
     for (Link link : links) {
       members
@@ -39,15 +50,25 @@ public final class LinkPlan {
             members.values().stream()
                 .map(member -> new MemberPatch(member.build(), false, false, true))
                 .toList());
-    for (Link link : links) {
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      String namedId = requested.get(index).getMemberId();
       SourcePatient patient =
           snapshot
               .catalog()
               .getDirectory()
               .getSourcePatients()
               .getVersion(link.getIdentifier(), snapshot.asOf());
-      if (patient.hasCurrent()) {
-        proposal.editCatalog().addSourcePatients(acceptDescription(patient, link));
+      SourcePatient linked = patient.hasCurrent() ? acceptDescription(patient, link) : patient;
+      if (!namedId.equals(link.getMemberId())) {
+        linked =
+            linked.toBuilder()
+                .setIdentifier(link.getIdentifier())
+                .setNamedMemberId(namedId)
+                .build();
+      }
+      if (patient.hasCurrent() || !linked.equals(patient)) {
+        proposal.editCatalog().addSourcePatients(linked);
       }
     }
     addRules(links, proposal);

@@ -84,18 +84,14 @@ final class PatientPlan {
     }
   }
 
-  /**
-   * A refused denial or reversal, or a doubt about the reporting patient's link, puts the member's
-   * death in doubt.
-   */
+  /** A refused denial or reversal puts the member's death in doubt. */
   private PatientOutcome addDeathDispute(PatientStatement statement, PatientOutcome outcome) {
     Member member = changes.findLinkedMember(outcome.patientId());
     SourcePatient patient = changes.getPatient(outcome.patientId());
     if (member == null
         || !member.getDemographics().hasDeceasedAt()
         || !(statement.vitalStatus() == PatientStatement.VitalStatus.ALIVE
-            || (DeathReports.isStanding(patient)
-                && (statement.withdrawsDeath() || !patient.getMatchedMemberId().isEmpty())))) {
+            || (DeathReports.isStanding(patient) && statement.withdrawsDeath()))) {
       return outcome;
     }
     QuarantineItem item =
@@ -111,7 +107,7 @@ final class PatientPlan {
     return new PatientOutcome(
         outcome.patientId(),
         outcome.status(),
-        DeathDisputes.appendReference(outcome.cause(), item));
+        ItemReferences.appendReference(outcome.cause(), item.getQuarantineId()));
   }
 
   private PatientOutcome applyStatement(PatientStatement statement) {
@@ -290,17 +286,22 @@ final class PatientPlan {
       new UpdateTimes(known, statement.statedAt()).lowerLaterTimes();
     }
     boolean isOutdated = reconciliation.isOutdated();
-    if (options.confirm()) {
-      known.clearMatchedMemberId();
-    } else if (member != null
-        && !isOutdated
-        && doubtedLinks.checkStatement(previous, sent, member)) {
+    Optional<String> linkItemId =
+        options.confirm() || member == null || isOutdated
+            ? Optional.empty()
+            : doubtedLinks.checkStatement(previous, sent, member);
+    if (linkItemId.isPresent()) {
       return new PatientOutcome(
           patientId,
           Status.CONTRADICTED,
-          "patient '"
-              + patientId
-              + "' was linked automatically, but this record's numbers, name, birth date or multiple birth no longer support that; a steward must confirm the person or split the member");
+          ItemReferences.appendReference(
+              "patient '"
+                  + patientId
+                  + "' was linked automatically, but this record's numbers, name, birth date or multiple birth no longer support that; a steward must confirm the person or split the member",
+              linkItemId.get()));
+    }
+    if (options.confirm()) {
+      known.clearMatchedMemberId();
     }
     if (!isOutdated && snapshot.getEnvironment().engineVersion() >= 4) {
       known.setMiddleName(sent.mergeMiddleName(previous));

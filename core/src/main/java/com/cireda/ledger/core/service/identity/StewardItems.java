@@ -2,9 +2,11 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
@@ -54,6 +56,36 @@ final class StewardItems {
             "the visits of member '%s', which has no identifiers of its own, are now those of '%s'. If they are the other person's, save them with that memberId"
                 .formatted(memberId, placement.survivorId()),
             false);
+      }
+    }
+  }
+
+  /**
+   * Flags both sides if the split separates a patient from the merged member that its link named.
+   */
+  void checkNamedMembers(PlannedIdentities planned, List<Separations.Placement> placements) {
+    for (String sideId : List.of(split.getFromMemberId(), split.getIntoMemberId())) {
+      for (Identifier identifier : planned.getMember(sideId).getIdentifiersList()) {
+        SourcePatient patient = planned.getPatient(identifier);
+        for (Separations.Placement placement : placements) {
+          if (placement.member().getMemberId().equals(patient.getNamedMemberId())
+              && !placement.survivorId().equals(sideId)) {
+            planned.putPatient(patient.toBuilder().clearNamedMemberId().build());
+            String cause =
+                "%s is with member '%s', but its link named member '%s'. If it is that person's, split it"
+                    .formatted(
+                        IdentityPlan.describeIdentifier(identifier),
+                        sideId,
+                        patient.getNamedMemberId());
+            List.of(sideId, placement.survivorId())
+                .forEach(id ->
+                    addItem(
+                        planned.getMember(id),
+                        Keys.formatHolder(identifier) + '\0' + id,
+                        cause,
+                        true));
+          }
+        }
       }
     }
   }

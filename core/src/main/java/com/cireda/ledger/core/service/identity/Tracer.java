@@ -219,6 +219,7 @@ final class Tracer {
     private final String memberId;
     private final int endedVersion;
     private final List<Identifier> identifiers;
+    private final Set<Identifier> identifierSet;
     private final Map<VersionId, Boolean> isAffectedByVersion = new HashMap<>();
     private final Map<Long, Optional<Issued>> affectedPackagesByTime = new HashMap<>();
 
@@ -226,6 +227,7 @@ final class Tracer {
       this.memberId = memberId;
       this.endedVersion = endedVersion;
       this.identifiers = identifiers;
+      identifierSet = Set.copyOf(identifiers);
     }
 
     void traceMember() {
@@ -262,14 +264,14 @@ final class Tracer {
       if (snapshot.getEnvironment().engineVersion() < 4) {
         return 0;
       }
-      Set<Identifier> moved = Set.copyOf(identifiers);
+
       return before
           .catalog()
           .getDirectory()
           .streamVersions(memberId, before.asOf())
           .filter(version ->
               version.member().getIdentityVersion() == endedVersion
-                  || !Collections.disjoint(moved, version.member().getIdentifiersList()))
+                  || !Collections.disjoint(identifierSet, version.member().getIdentifiersList()))
           .mapToLong(version -> version.systemTime() - 1)
           .min()
           .orElseThrow();
@@ -301,11 +303,23 @@ final class Tracer {
     private Optional<Issued> findAffectedPackage(MemberEvent event) {
       return event.hasIssuedPackage()
               && (event.getState().getIdentityVersion() == endedVersion
+                  || hasSeparatedChart(event)
                   || AdviceAssembler.listStandingIds(memberId, event.getState()).stream()
                       .anyMatch(this::isAffected))
           ? Optional.of(
               new Issued(event.getIssuedPackage().getPackageId(), memberId, event.getDeviceId()))
           : Optional.empty();
+    }
+
+    /** A chart shows the facts that no recommendation cites too. */
+    private boolean hasSeparatedChart(MemberEvent event) {
+      return event.getIssuedPackage().getHasChart()
+          && change.getKind() == IdentityChange.Kind.SPLIT
+          && event.getSystemTime() <= before.asOf()
+          && snapshot.getEnvironment().engineVersion() >= 5
+          && !Collections.disjoint(
+              identifierSet,
+              before.rewindTo(event.getSystemTime()).getMember(memberId).getIdentifiersList());
     }
 
     private boolean isAffected(VersionId id) {

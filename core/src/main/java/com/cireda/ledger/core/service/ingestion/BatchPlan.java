@@ -17,7 +17,7 @@ import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SplitGuard;
 import com.cireda.ledger.core.service.Transactions;
-import com.cireda.ledger.core.service.identity.DeathDisputes;
+import com.cireda.ledger.core.service.identity.ItemReferences;
 import com.cireda.ledger.core.service.ingestion.IngestionService.Batch;
 import com.cireda.ledger.core.service.legacy.EarlierDirections;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
@@ -255,7 +255,7 @@ final class BatchPlan {
             .addAllResolvedIds(batch.resolvedIds())
             .setResolution("replayed");
     statedItemCount = progress.getQuarantinedCount();
-    DeathDisputes.resolveReplacedItems(snapshot, progress);
+    ItemReferences.resolveReplacedItems(snapshot, progress);
     batch.watermark().ifPresent(progress::setWatermark);
     if (progress.getWatermark() > snapshot.asOf() + MAX_WATERMARK_SKEW_MICROS) {
       throw new LedgerException(

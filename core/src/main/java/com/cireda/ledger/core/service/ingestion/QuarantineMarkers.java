@@ -11,7 +11,7 @@ import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.identity.DeathDisputes;
+import com.cireda.ledger.core.service.identity.ItemReferences;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -94,14 +94,15 @@ final class QuarantineMarkers {
         ClaimKeys.hashRecord(source.getSourceId(), RECORD_ID_PREFIX + quarantineId));
   }
 
-  private static List<Fact> createMarkers(Source source, QuarantineItem item, Fact.Status status) {
+  static List<Fact> createMarkers(Source source, QuarantineItem stated, Fact.Status status) {
+    QuarantineItem item = ItemReferences.inheritEffects(stated);
     var marker =
         Fact.newBuilder()
             .setSourceId(source.getSourceId())
             .setRecordId(RECORD_ID_PREFIX + item.getQuarantineId())
             .setQuarantineId(item.getQuarantineId())
             .setStatus(status)
-            .setDisputesDeath(DeathDisputes.isDeathDispute(item))
+            .setDisputesDeath(item.getDisputesDeath())
             .addAllDisputedRecordIds(item.getDisputedRecordIdsList())
             .setRevision(status == Fact.Status.ACTIVE ? 1 : 2)
             .addAllPossibleTypes(

@@ -27,12 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A steward's decisions about who is who. */
 public final class MatchService {
   private static final int MAX_PADDED_LENGTH = 16;
+  private static final Pattern ROUNDED_ID = Pattern.compile("[1-9]\\d{14}0+|\\d\\.\\d+E\\+\\d+");
 
   private final Transactions transactions;
 
@@ -129,13 +130,18 @@ public final class MatchService {
     String ownerId =
         earlier == null
             ? directory.getLinkedMemberId(identifier, snapshot.asOf())
-            : earlier.getMemberId();
+            : directory.resolveMerges(earlier.getMemberId(), snapshot.asOf());
     if (ownerId != null) {
       return ownerId.equals(memberId)
           ? new LinkOutcome(Status.ALREADY_LINKED, "")
           : createRefusal("the patient belongs to member '" + ownerId + "'");
     }
     if (!confirm) {
+      if (ROUNDED_ID.matcher(identifier.getPatientId()).matches()
+          && !isKnown(snapshot, identifier)) {
+        return createRefusal(
+            "the source has no such patient; a spreadsheet may have rounded the id to 15 digits");
+      }
       Optional<String> paddedId = findPaddedId(snapshot, identifier);
       if (paddedId.isPresent()) {
         return createRefusal(
@@ -153,24 +159,27 @@ public final class MatchService {
         return createRefusal(objection.get());
       }
     }
-    accepted.put(identifier, link.toBuilder().setMemberId(memberId).build());
+    accepted.put(identifier, link);
     return new LinkOutcome(Status.LINKED, "");
   }
 
   /** A spreadsheet turns 00417 into 417, which may later be another patient's id. */
   private static Optional<String> findPaddedId(Snapshot snapshot, Identifier identifier) {
     String patientId = identifier.getPatientId();
-    Predicate<Identifier> isKnown =
-        id ->
-            snapshot.catalog().getDirectory().getLinkedMemberId(id, snapshot.asOf()) != null
-                || snapshot.catalog().getMatchIndexes().getGrades().findGrade(id) != null;
-    if (!CharMatcher.inRange('0', '9').matchesAllOf(patientId) || isKnown.test(identifier)) {
+
+    if (!CharMatcher.inRange('0', '9').matchesAllOf(patientId) || isKnown(snapshot, identifier)) {
       return Optional.empty();
     }
     return IntStream.rangeClosed(patientId.length() + 1, MAX_PADDED_LENGTH)
         .mapToObj(length -> Strings.padStart(patientId, length, '0'))
-        .filter(paddedId -> isKnown.test(identifier.toBuilder().setPatientId(paddedId).build()))
+        .filter(
+            paddedId -> isKnown(snapshot, identifier.toBuilder().setPatientId(paddedId).build()))
         .findFirst();
+  }
+
+  private static boolean isKnown(Snapshot snapshot, Identifier identifier) {
+    return snapshot.catalog().getDirectory().getLinkedMemberId(identifier, snapshot.asOf()) != null
+        || snapshot.catalog().getMatchIndexes().getGrades().findGrade(identifier) != null;
   }
 
   private static LinkOutcome createRefusal(String cause) {

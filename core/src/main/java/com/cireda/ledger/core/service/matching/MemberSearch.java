@@ -43,7 +43,10 @@ final class MemberSearch {
     this.idPrefix = idPrefix;
     this.page = page;
     directory = snapshot.catalog().getDirectory();
-    keyPrefixes = query.listKeyPrefixes();
+    keyPrefixes =
+        snapshot.getEnvironment().engineVersion() < 5
+            ? query.listKeyPrefixes()
+            : query.listKeyPrefixes(snapshot.catalog().getMatchIndexes().getMembers()::listWords);
   }
 
   Page<Member> readPage() {

@@ -1,0 +1,92 @@
+package com.cireda.ledger.core.service.ingestion;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/**
+ * Marks, once per cluster, the open items of releases before 0.5.0 that put a death in doubt. Each
+ * step is idempotent.
+ */
+public final class EarlierDeathDisputes {
+  /** Its applied request marks the end of the work. */
+  private static final String REQUEST_ID = "earlier-death-disputes";
+
+  private static final int ITEMS_PER_ENTRY = 1000;
+
+  /** Those releases stored nothing else that tells such an item. */
+  private static final Pattern CAUSE =
+      Pattern.compile(
+          "is stated to be alive|linked automatically|an earlier statement is dated in the future|an earlier statement may be the later one|stored impossible dates");
+
+  private EarlierDeathDisputes() {}
+
+  /** Does nothing before the upgrade's first entry. */
+  public static void markItems(Cluster cluster) {
+    var transactions = new Transactions(cluster, null);
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    if (snapshot.getEnvironment().engineVersion() < 5) {
+      return;
+    }
+    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    Collection<Source> sources =
+        snapshot.catalog().getEnvironments().get(upgradedAt - 1).sources().values();
+    if (sources.isEmpty()
+        || snapshot
+            .catalog()
+            .getAppliedRequests()
+            .findSystemTime(REQUEST_ID, snapshot.asOf())
+            .isPresent()) {
+      return;
+    }
+    for (Source source : sources) {
+      for (String lastId = ""; ; ) {
+        List<QuarantineItem> items =
+            snapshot
+                .catalog()
+                .getQuarantine()
+                .listOpen(source.getSourceId(), lastId, snapshot.asOf(), ITEMS_PER_ENTRY);
+        if (items.isEmpty()) {
+          break;
+        }
+        lastId = items.getLast().getQuarantineId();
+        List<Fact> markers =
+            items.stream()
+                .filter(item ->
+                    item.getSystemTime() < upgradedAt
+                        && !item.getQuarantineId().startsWith("rival-")
+                        && CAUSE.matcher(item.getCause()).find())
+                .flatMap(item ->
+                    QuarantineMarkers.createMarkers(
+                        source, item.toBuilder().setDisputesDeath(true).build(), Fact.Status.ACTIVE)
+                        .stream())
+                .toList();
+        if (!markers.isEmpty()) {
+          // Each is a further variant of the item's marker, which its resolution retracts too.
+          var _ =
+              transactions.commitPlan(
+                  Principal.ROOT,
+                  current -> {
+                    var proposal = new Proposal();
+                    FactRouting.addRoutedFacts(
+                        current,
+                        source.getSourceId(),
+                        FactRouting.routeFacts(current, markers),
+                        proposal);
+                    return proposal;
+                  });
+        }
+      }
+    }
+    var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
+  }
+}

@@ -1,0 +1,99 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.view.Trace;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Member "merged" is a duplicate of "survivor". */
+class MergedMemberTest {
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final MatchLedger match = new MatchLedger(scenario);
+
+  @BeforeEach
+  void enrollMembers() {
+    match.putMember("survivor", "Ann Ray; 1966-06-15");
+    scenario.enrollMember("merged");
+  }
+
+  @Test
+  void aSplitFlagsAPatientThatItSeparatesFromTheMemberOfItsLink() {
+    List<Identifier> identifiers = scenario.readAdvice("merged").member().getIdentifiersList();
+    mergeMember("merged", "survivor");
+    scenario
+        .ledger
+        .getMatches(null)
+        .linkPatients(ROOT, List.of(MatchLedger.toLink("merged", "p")), false, "crosswalk");
+
+    splitMember("survivor", identifiers, "merged");
+
+    var _ = scenario.createAcceptances("tablet");
+    assertThat(match.listItemPatientIds("lab")).containsExactlyInAnyOrder("p", "merged");
+    assertThat(scenario.readAdvice("merged").cannotAssess()).isNotEmpty();
+  }
+
+  @Test
+  void aSplitsTraceHasAChartOfAnEarlierIdentityVersion() {
+    scenario.ingestFacts("merged", "f fill rx:860975 9 source=pharmacy");
+    Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    String packageId =
+        scenario
+            .ledger
+            .getSync()
+            .syncDevice(
+                device,
+                new SyncService.Request(List.of(), List.of(), true).withCharts(true),
+                new InMemoryCharts())
+            .packages()
+            .getFirst()
+            .issued()
+            .getPackageId();
+    mergeMember("survivor", "merged");
+
+    splitMember(
+        "merged",
+        List.of(Identifier.newBuilder().setSourceId("pharmacy").setPatientId("merged").build()),
+        "stranger");
+
+    Trace trace =
+        scenario.ledger.getIdentity().traceChange(ROOT, "split", ScenarioLedger.FIRST_PAGE).value();
+    assertThat(trace.packages()).map(Trace.TracedPackage::packageId).containsExactly(packageId);
+    assertThat(trace.listUncorrectedDevices()).containsExactly("tablet");
+  }
+
+  private void mergeMember(String fromId, String intoId) {
+    scenario
+        .ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("merge")
+                .setFromMemberId(fromId)
+                .setIntoMemberId(intoId)
+                .build());
+  }
+
+  private void splitMember(String fromId, List<Identifier> identifiers, String intoId) {
+    scenario
+        .ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("split")
+                .setKind(IdentityChange.Kind.SPLIT)
+                .setFromMemberId(fromId)
+                .setIntoMemberId(intoId)
+                .addAllIdentifiers(identifiers)
+                .build());
+  }
+}

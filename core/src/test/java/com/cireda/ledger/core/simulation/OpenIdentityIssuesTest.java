@@ -1,0 +1,167 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.patient.PatientOutcome;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.matching.MemberQuery;
+import com.cireda.ledger.core.view.LinkOutcome;
+import com.cireda.ledger.testing.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Asserts the right behavior for the known issues of matching and identity. */
+class OpenIdentityIssuesTest {
+  private static final String RUTH = "Ruth Okafor; 1966-06-15; female";
+  private static final String RESULT = "r lab loinc:33914-3 1 value=24 source=lab";
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final MatchLedger match = new MatchLedger(scenario);
+
+  @BeforeEach
+  void enrollMember() {
+    scenario.enrollMember("m");
+    match.putMember("m", RUTH);
+  }
+
+  @Test
+  @KnownIssue(value = "REP13", failure = "members named Sorensen")
+  void aSearchIgnoresStrokes() {
+    match.putMember("stroked", "Łucja Sørensen; 1950-02-03");
+    match.runMatcher();
+
+    assertThat(
+            scenario
+                .ledger
+                .getCandidates()
+                .searchMembers(
+                    ROOT, MemberQuery.of("Lucja Sorensen", ""), "", ScenarioLedger.FIRST_PAGE)
+                .items())
+        .as("members named Sorensen")
+        .hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(value = "RD10", failure = "flags beside a possible patient")
+  void aPossiblePatientFlagsTheMember() {
+    match.sendPatient("p", "Ruth Miller; 1966-06-15; female");
+    scenario.ingestFacts("p", RESULT);
+    assertThat(match.listCandidates()).containsExactly("POSSIBLE m p");
+
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .as("flags beside a possible patient")
+        .isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "K31", failure = "status without demographics")
+  void aNumberOfAnUnverifiedAuthorityIsNotTheMembers() {
+    var statement =
+        new PatientStatement(
+            List.of(new PatientStatement.Id("m", "WEST")),
+            PatientStatement.Purpose.REFERENCE,
+            Demographics.getDefaultInstance(),
+            PatientStatement.VitalStatus.UNCHANGED,
+            OptionalLong.empty(),
+            List.of());
+
+    assertThat(match.sendStatements("lab", false, statement).getFirst().status())
+        .as("status without demographics")
+        .isNotEqualTo(PatientOutcome.Status.LINKED);
+  }
+
+  @Test
+  @KnownIssue(value = "CON2", failure = "outcome for an id that was never sent")
+  void aCrosswalkTellsAnIdThatItsSourceNeverSent() {
+    match.sendPatient("sent", RUTH);
+
+    List<LinkOutcome> outcomes =
+        scenario
+            .ledger
+            .getMatches(null)
+            .linkPatients(
+                ROOT,
+                List.of(MatchLedger.toLink("m", "sent"), MatchLedger.toLink("m", "mistyped")),
+                false,
+                "crosswalk")
+            .value();
+
+    assertThat(outcomes.getLast())
+        .as("outcome for an id that was never sent")
+        .isNotEqualTo(outcomes.getFirst());
+  }
+
+  @Test
+  @KnownIssue(value = "CON8", failure = "duplicates without a number")
+  void membersOfOneNameAndBirthDateAreCandidates() {
+    match.putMember("duplicate", RUTH);
+
+    assertThat(match.listCandidates()).as("duplicates without a number").hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(value = "CON9", failure = "refusal after a download")
+  void aDownloadOutdatesASplitsPreview() {
+    long previewAsOf = scenario.getTime();
+    assertThat(scenario.syncDevice("tablet", List.of(), 0).packages()).hasSize(1);
+
+    assertThat(
+            catchThrowable(() ->
+                scenario
+                    .ledger
+                    .getIdentity()
+                    .commitChange(ROOT, createSplit("split"), OptionalLong.of(previewAsOf))))
+        .as("refusal after a download")
+        .isNotNull();
+  }
+
+  @Test
+  @KnownIssue(value = "RD33", failure = "reads of the last split")
+  void aSplitCostsNoMoreAfterEarlierOnes() {
+    var readCounts = new ArrayList<Long>();
+    for (int round = 0; round < 40; round++) {
+      long earlierCount = countCatalogReads();
+      scenario.ledger.getIdentity().commitChange(ROOT, createSplit("split" + round));
+      readCounts.add(countCatalogReads() - earlierCount);
+      scenario
+          .ledger
+          .getIdentity()
+          .commitChange(
+              ROOT,
+              IdentityChange.newBuilder()
+                  .setChangeId("merge" + round)
+                  .setFromMemberId("other")
+                  .setIntoMemberId("m")
+                  .build());
+    }
+
+    assertThat(readCounts.getLast())
+        .as("reads of the last split")
+        .isLessThan(2 * readCounts.get(4));
+  }
+
+  private static IdentityChange createSplit(String changeId) {
+    return IdentityChange.newBuilder()
+        .setChangeId(changeId)
+        .setKind(IdentityChange.Kind.SPLIT)
+        .setFromMemberId("m")
+        .setIntoMemberId("other")
+        .addIdentifiers(MatchLedger.toIdentifier("m"))
+        .build();
+  }
+
+  private long countCatalogReads() {
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.advanceCatalog(scenario.cluster.getLastPosition().index()));
+    return scenario.cluster.getNodes().stream().mapToLong(SimulatedNode::getCatalogReadCount).sum();
+  }
+}

@@ -1,0 +1,22 @@
+# MATCH1 to MATCH5, MATCH8, MATCH16: The order of arrival decided whether a twin was linked
+
+**Who found it:** a model tester, on 0.4.0.
+
+**How it showed:** A link that one order refused stayed unflagged in another: with the roster last (MATCH1), after a correction (MATCH2), a later member
+(MATCH3) or a later holder of the number (MATCH4), beside a concurrent enrolment (MATCH5, MATCH8), and with two middle names (MATCH16).
+
+**Cause:** Three classes each had a part of the conditions under which a link still holds, nothing ran for a new holder of a number, and the matcher skipped
+the tasks that were queued during its batch.
+
+**Fix:** `AutomaticLinks.findDoubt` has every condition, and both makes and keeps a link. The catalog queues each changed holder, member and distinction, and
+the matcher decides the dependent links again, without what each patient has itself given the member. The property test found two further orders: a doubted
+link's number supported another link, and a holder of two members' numbers prevented a link only once it was linked.
+
+**Failed attempt:** The same conditions flagged the old records of a member whose family name had changed. The member's former name now counts, and two ids of
+one source with the same exact name no longer prevent a link.
+
+**Cost:** The matcher checks every new link a second time. A relative who presents a member's number now flags that member's earlier automatic links too.
+
+**Stored data:** A link of 0.4.0 is decided again when something that it depends on changes, not at the upgrade.
+
+**Test:** `LinkOrderTest`, `AutomaticLinkTest`.
