@@ -3341,13 +3341,20 @@ components:
       properties:
         memberName: {type: string}
         disposition: {enum: [open, accepted, dismissed, deferred]}
-        delivered: {type: boolean, description: "It has a decision, or a device has listed a package with it as held."}
+        delivered: {type: boolean, description: "It is not open, or a device holds it for a visit that is due."}
+        waitingSince: {$ref: "#/components/schemas/SystemTime", description: "The time of the version, or of the first of the undecided critical versions that it has replaced."}
+        stale: {type: boolean, description: "As in the member's own recommendations. Absent, like waitingSince, as of a time before release 0.5.0."}
+        staleAt: {$ref: "#/components/schemas/Time"}
+        staleReasons: {type: array, items: {$ref: "#/components/schemas/StaleReason"}}
     WorklistPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]
       required: [recommendations]
       properties:
         recommendations: {type: array, items: {$ref: "#/components/schemas/WorklistItem"}}
+        stale: {type: boolean, description: "A source that a rule needs is behind or missing, so the list may lack items."}
+        staleAt: {$ref: "#/components/schemas/Time"}
+        staleReasons: {type: array, items: {$ref: "#/components/schemas/StaleReason"}}
     DecisionRow:
       description: The last five counts are the dismissals with that overrideReason.
       type: object
@@ -3370,6 +3377,7 @@ components:
       required: [rows]
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/DecisionRow"}}
+        countedFrom: {$ref: "#/components/schemas/SystemTime", description: "Present if the first period starts before the upgrade to the event feed. Earlier decisions are not counted."}
     ExportedFact:
       type: object
       allOf: [{$ref: "#/components/schemas/Fact"}]
@@ -3384,6 +3392,9 @@ components:
         identityVersion: {type: integer}
         causes: {type: array, items: {$ref: "#/components/schemas/Cause"}}
         standing: {type: boolean}
+        stale: {type: boolean, description: "Only for a standing version."}
+        staleAt: {$ref: "#/components/schemas/Time"}
+        staleReasons: {type: array, items: {$ref: "#/components/schemas/StaleReason"}}
     MemberExport:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Visits by id, clinician and member. A visit keeps its member id; reads follow merges. */
 public final class Schedule {
   public static final long LOOK_BACK_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofHours(12));
-  private static final long LOOK_AHEAD_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3));
+  public static final long LOOK_AHEAD_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3));
 
   /** Bounds a sync's entry and reply. A clinician has about 20. */
   private static final int MAX_CASELOAD_VISIT_COUNT = 2000;
@@ -193,6 +193,19 @@ public final class Schedule {
   }
 
   /**
+   * Lists the visits that name {@code memberId}, past ones too, from {@link #encodeKey startKey}
+   * on.
+   */
+  public List<Visit> listAllVisits(String memberId, byte[] startKey, long asOf, int limit) {
+    byte[] prefix = Keys.encode(memberId);
+    return visitsByMember.listValues(
+        Arrays.compareUnsigned(startKey, prefix) > 0 ? startKey : prefix,
+        Keys.getPrefixEnd(prefix),
+        asOf,
+        limit);
+  }
+
+  /**
    * Counts the current and future visits of {@code member} and of those merged into it, with every
    * earlier start of a moved or cancelled one. It stops counting past {@link
    * #MAX_MEMBER_ROW_COUNT}.
@@ -256,7 +269,7 @@ public final class Schedule {
     visitsByMember.put(writer, encodeKey(visit.getMemberId(), visit), systemTime, value);
   }
 
-  private static byte[] encodeKey(String ownerId, Visit visit) {
+  public static byte[] encodeKey(String ownerId, Visit visit) {
     return Keys.append(Keys.encode(ownerId, visit.getStart()), visit.getVisitId());
   }
 }

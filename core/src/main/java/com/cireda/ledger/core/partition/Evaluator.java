@@ -20,6 +20,7 @@ import com.cireda.ledger.core.timeline.Timeline;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -287,12 +288,8 @@ final class Evaluator {
     if (!state.getIsInFeed()
         && state.getRecommendationsCount() > 0
         && context.writer() instanceof FeedIndexer feed) {
-      state.setIsInFeed(true).getRecommendationsList().stream()
-          .filter(item ->
-              !item.hasWithdrawal()
-                  && result.getVersionsList().stream()
-                      .noneMatch(issued -> issued.getRuleId().equals(item.getRuleId())))
-          .forEach(item -> feed.putStanding(memberId, item));
+      announceStanding(memberId, result, feed);
+      state.setIsInFeed(true);
     }
     scanner.recordEvaluation(memberId, evaluation);
     pending.recordEvaluation(memberId, evaluation);
@@ -302,6 +299,28 @@ final class Evaluator {
     return state
         .setEvaluation(evaluation.toBuilder().clearRelevantRecordBits().clearWideRecordBits())
         .build();
+  }
+
+  /** Indexes the versions of {@code result} that are older than the feed. */
+  private void announceStanding(String memberId, EvaluationResult result, FeedIndexer feed) {
+    for (RecommendationState item : result.getState().getRecommendationsList()) {
+      if (item.hasWithdrawal()) {
+        continue;
+      }
+      Optional<RecommendationVersion> issued =
+          result.getVersionsList().stream()
+              .filter(version -> version.getRuleId().equals(item.getRuleId()))
+              .findFirst();
+      if (issued.isEmpty()) {
+        feed.putStanding(memberId, item);
+      }
+      int earlierNumber =
+          issued.map(RecommendationVersion::getFirstWaitingVersion).orElse(item.getVersion());
+      if (earlierNumber != 0 && feed.engineVersion() >= 5) {
+        feed.putEarlierVersion(
+            store.getVersion(memberId, item.toBuilder().setVersion(earlierNumber).build()));
+      }
+    }
   }
 
   private static void writeVersion(

@@ -13,9 +13,16 @@ import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 
 /** Passes on an entry's writes, and indexes those that give events, so that none can be missed. */
-public record FeedIndexer(KeyValueWriter writer, long systemTime) implements KeyValueWriter {
-  /** The first byte of a key in the worklist is this, or a {@code Severity} number. */
+public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVersion)
+    implements KeyValueWriter {
+  /**
+   * The first byte of a key in the worklist is a {@code Severity} number, this or {@link
+   * #EARLIER_VERSION_LIST}. Only engine version 4 writes this list, and nothing reads it.
+   */
   public static final int UNDELIVERED_CRITICAL_LIST = 9;
+
+  /** Has the versions from before the feed at their own times, and is never pruned. */
+  public static final int EARLIER_VERSION_LIST = 8;
 
   private static final byte[] NO_VALUE = new byte[0];
 
@@ -69,11 +76,21 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime) implements Key
         VersionId.of(memberId, state), state.getSeverityValue(), state.getDecision().toByteArray());
   }
 
+  /** Lists a version from before the feed in the worklist, at its own time. */
+  void putEarlierVersion(RecommendationVersion version) {
+    int severity = version.getSeverityValue();
+    byte[] key =
+        FeedKey.ofVersion(version.getSystemTime(), VersionId.of(version), severity).encode();
+    for (int list : new int[] {severity, EARLIER_VERSION_LIST}) {
+      writer.put(Table.WORKLIST, Bytes.concat(new byte[] {(byte) list}, key), NO_VALUE);
+    }
+  }
+
   private void putIssue(VersionId id, int severity, byte[] decision) {
     byte[] key = FeedKey.ofVersion(systemTime, id, severity).encode();
     writer.put(Table.FEED, key, decision);
     writer.put(Table.WORKLIST, Bytes.concat(new byte[] {(byte) severity}, key), NO_VALUE);
-    if (severity == Severity.CRITICAL_VALUE) {
+    if (severity == Severity.CRITICAL_VALUE && engineVersion < 5) {
       writer.put(
           Table.WORKLIST, Bytes.concat(new byte[] {UNDELIVERED_CRITICAL_LIST}, key), NO_VALUE);
     }

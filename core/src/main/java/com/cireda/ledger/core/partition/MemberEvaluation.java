@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.model.Withdrawal;
@@ -259,6 +260,18 @@ final class MemberEvaluation {
     return state == null ? null : versionReader.apply(state);
   }
 
+  /** Returns the field of that name for a new version with {@code severity}. */
+  private int findFirstWaitingVersion(String ruleId, Severity severity) {
+    RecommendationState replaced = Recommendations.findStanding(previous, ruleId);
+    return environment.engineVersion() >= 5
+            && severity == Severity.CRITICAL
+            && replaced != null
+            && replaced.getSeverity() == severity
+            && !replaced.hasDecision()
+        ? Recommendations.getFirstWaitingVersion(versionReader.apply(replaced))
+        : 0;
+  }
+
   private List<Fact> listStandingSupport(String ruleId) {
     RecommendationVersion version = findStandingVersion(ruleId);
     return version == null ? List.of() : version.getSupportingList();
@@ -460,6 +473,7 @@ final class MemberEvaluation {
             .setRuleId(rule.id())
             .setSeverity(fires.severity())
             .setVersion(1);
+    int firstWaitingVersion = findFirstWaitingVersion(rule.id(), fires.severity());
     int index = Recommendations.findIndex(next, rule.id());
     if (index < 0) {
       next.addRecommendations(state);
@@ -477,6 +491,7 @@ final class MemberEvaluation {
         .setMemberId(member.getMemberId())
         .setRuleId(rule.id())
         .setVersion(state.getVersion())
+        .setFirstWaitingVersion(firstWaitingVersion)
         .setRuleVersion(rule.version())
         .setIdentityVersion(member.getIdentityVersion())
         .setSeverity(fires.severity())

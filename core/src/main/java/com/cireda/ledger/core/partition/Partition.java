@@ -165,7 +165,9 @@ public final class Partition {
     return new ApplyContext(
         systemTime,
         environment,
-        environment.engineVersion() >= 4 ? new FeedIndexer(writer, systemTime) : writer,
+        environment.engineVersion() >= 4
+            ? new FeedIndexer(writer, systemTime, environment.engineVersion())
+            : writer,
         new ReviewCollector(reader, environment),
         catalog.getSuspensions());
   }

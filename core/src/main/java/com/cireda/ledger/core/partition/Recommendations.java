@@ -46,6 +46,13 @@ public final class Recommendations {
         : state.getRecommendations(index);
   }
 
+  /** Returns the number of the version with which {@code version} began to await a decision. */
+  public static int getFirstWaitingVersion(RecommendationVersion version) {
+    return version.getFirstWaitingVersion() == 0
+        ? version.getVersion()
+        : version.getFirstWaitingVersion();
+  }
+
   static @Nullable Continuation findContinuation(MemberState state, String ruleId, int version) {
     return state.getContinuationsList().stream()
         .filter(item -> item.getRuleId().equals(ruleId) && item.getVersion() == version)

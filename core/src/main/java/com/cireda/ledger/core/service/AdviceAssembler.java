@@ -13,24 +13,31 @@ import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.FlatState;
+import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Joins stored member states with the freshness of one system time. For one thread. */
 public final class AdviceAssembler {
@@ -39,6 +46,7 @@ public final class AdviceAssembler {
   /** All that the flags depend on within one snapshot. */
   private record FlagsKey(List<String> linkedSourceIds, boolean pending) {}
 
+  private static final int CHART_BATCH_SIZE = 8;
   private static final Comparator<RecommendationView> MOST_SEVERE_FIRST =
       Comparator.comparingInt(view -> -view.state().severity());
 
@@ -72,6 +80,64 @@ public final class AdviceAssembler {
       }
     }
     return ids;
+  }
+
+  /** The flags of one member's recommendations. */
+  public interface RuleStaleness {
+    Staleness getStaleness(String ruleId);
+  }
+
+  /** Returns, by member id, the flags that each member's own read has. */
+  public Map<String, RuleStaleness> readStaleness(
+      List<String> memberIds, Function<String, MemberState> states) {
+    var stalenessByMember = new HashMap<String, RuleStaleness>();
+    for (List<String> batch : Lists.partition(memberIds, CHART_BATCH_SIZE)) {
+      Iterator<List<Row>> charts =
+          snapshot
+              .readRows(
+                  batch.stream()
+                      .map(id -> snapshot.planChartRead(id, ChartMemory.SMALL_CHART_HEAP_BYTES))
+                      .toList())
+              .iterator();
+      for (String memberId : batch) {
+        Member member = snapshot.getMember(memberId);
+        List<Row> chart = charts.next();
+        RuleFlags flags =
+            getFlags(
+                member,
+                isPending(
+                    member,
+                    states.apply(memberId),
+                    check -> snapshot.decodeChart(memberId, chart, check)));
+        stalenessByMember.put(
+            memberId, ruleId -> flags.byRule().getOrDefault(ruleId, flags.member()));
+      }
+      if (stalenessByMember.size() < memberIds.size()) {
+        snapshot.cluster().releaseMemory();
+      }
+    }
+    return stalenessByMember;
+  }
+
+  /**
+   * Whether the last evaluation is outdated. {@code chartReader} applies a check to the member's
+   * chart.
+   */
+  public boolean isPending(
+      Member member, MemberState state, Predicate<Function<StoredChart, Boolean>> chartReader) {
+    Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
+    return !Triggers.listWithoutFacts(state.getEvaluation(), environment, freshness).isEmpty()
+        || chartReader.test(chart ->
+            Triggers.isOutOfDate(
+                state.getEvaluation(), environment, freshness, chart, snapshot.asOf()));
+  }
+
+  /** Judges every source that a rule needs, whichever members it covers. */
+  public Staleness judgeAllSources() {
+    return Staleness.of(
+        new Freshness(List.copyOf(environment.sources().values()), snapshot.asOf(), 0),
+        neededKinds,
+        false);
   }
 
   /** A package is never pending: its own entry evaluated the member. */

@@ -12,12 +12,18 @@ import com.cireda.ledger.core.storage.Table;
 import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a device's syncs. */
 public final class DeviceSyncs {
   private static final long MAX_PLAN_AGE_MICROS = TimeUnit.HOURS.toMicros(12);
 
   private DeviceSyncs() {}
+
+  /** Returns the last sync that the device made itself, with its lists resolved. */
+  public static @Nullable DeviceSync findLastDirectSync(Snapshot snapshot, String deviceId) {
+    return new SavedActions(snapshot, deviceId).findLastDirectSync();
+  }
 
   /** Adds the device id and the lists that {@code sync} shares with an earlier record. */
   public static DeviceSync resolveLists(Snapshot snapshot, String deviceId, DeviceSync sync) {

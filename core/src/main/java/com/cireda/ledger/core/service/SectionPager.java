@@ -1,8 +1,10 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
@@ -41,6 +43,7 @@ public final class SectionPager {
   private static final int MAX_SCANNED_BYTES = 32 << 20;
 
   private final ScanLimit limit;
+  private final int maxItemCount;
   private int startSection;
   private byte[] startKey = Keys.FIRST;
   private int skipCount;
@@ -52,6 +55,7 @@ public final class SectionPager {
 
   public SectionPager(PageRequest request) {
     limit = ScanLimit.ofPage(request.limit());
+    maxItemCount = request.limit();
     if (!request.cursor().isEmpty()) {
       Matcher cursor = CURSOR.matcher(request.cursor());
       if (!cursor.matches() || cursor.group(2).length() % 2 != 0) {
@@ -133,6 +137,23 @@ public final class SectionPager {
         Iterables.concat(ranges),
         version -> VersionId.of(version).encodeKey(),
         version -> filter.test(version) ? List.of(version) : List.of());
+  }
+
+  /** Returns this page's part of all visits that name {@code memberId}. */
+  public List<Visit> collectVisits(Snapshot snapshot, String memberId) {
+    if (!beginSection()) {
+      return List.of();
+    }
+    // One more than the page has room for gives the next page's key.
+    return collectRows(
+        snapshot,
+        snapshot
+            .catalog()
+            .getSchedule()
+            .listAllVisits(
+                memberId, startKey, snapshot.asOf(), maxItemCount - itemCount + skipCount + 1),
+        visit -> Schedule.encodeKey(memberId, visit),
+        List::of);
   }
 
   public <T> AsOf<T> toPage(Snapshot snapshot, T value) {

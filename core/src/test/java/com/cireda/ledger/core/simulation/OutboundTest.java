@@ -44,7 +44,9 @@ class OutboundTest {
       scenario.createAcceptances("tablet");
       scenario.advanceClock(1);
       Page<Worklist.Item> page =
-          worklist.listRecommendations(Principal.ROOT, UNDELIVERED, ScenarioLedger.FIRST_PAGE);
+          worklist
+              .listRecommendations(Principal.ROOT, UNDELIVERED, ScenarioLedger.FIRST_PAGE)
+              .items();
       assertThat(page.items()).map(item -> item.version().getVersion()).containsExactly(revision);
       answersByTime.put(page.asOf(), page.items());
     }
@@ -57,15 +59,16 @@ class OutboundTest {
             transactions
                 .beginRead(Principal.ROOT, OptionalLong.empty())
                 .scanRows(Table.WORKLIST, "a", Keys.FIRST, Keys.LAST))
-        .hasSize(2);
+        .hasSize(1);
     answersByTime.forEach((asOf, expected) ->
         assertThat(
                 worklist
                     .listRecommendations(
                         Principal.ROOT, UNDELIVERED, new PageRequest(OptionalLong.of(asOf), "", 10))
+                    .items()
                     .items())
             .isEqualTo(expected));
-    assertThat(worklist.measureUndeliveredMicros() / FactNotation.DAY).isEqualTo(1);
+    assertThat(worklist.measureUndeliveredMicros() / FactNotation.DAY).isEqualTo(3);
   }
 
   @Test
@@ -99,8 +102,10 @@ class OutboundTest {
     var memberIds = new ArrayList<String>();
     for (String cursor = ""; cursor != null; ) {
       Page<Worklist.Item> page =
-          worklist.listRecommendations(
-              Principal.ROOT, UNDELIVERED, new PageRequest(OptionalLong.of(asOf), cursor, 40));
+          worklist
+              .listRecommendations(
+                  Principal.ROOT, UNDELIVERED, new PageRequest(OptionalLong.of(asOf), cursor, 40))
+              .items();
       page.items().forEach(item -> memberIds.add(item.version().getMemberId()));
       cursor = page.nextCursor();
     }

@@ -179,6 +179,7 @@ class RepeatedSyncTest {
     return new Worklist(scenario.cluster.connectGateway(_ -> {}))
         .listRecommendations(
             ROOT, new Worklist.Filter(Severity.CRITICAL, null, false), ScenarioLedger.FIRST_PAGE)
+        .items()
         .items();
   }
 }

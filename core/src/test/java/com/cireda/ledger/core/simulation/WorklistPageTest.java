@@ -67,14 +67,16 @@ class WorklistPageTest {
     var worklist = new Worklist(scenario.cluster.connectGateway(_ -> {}));
     var filter = new Worklist.Filter(Severity.CRITICAL, null, null);
     Page<Worklist.Item> page =
-        worklist.listRecommendations(ROOT, filter, ScenarioLedger.FIRST_PAGE);
+        worklist.listRecommendations(ROOT, filter, ScenarioLedger.FIRST_PAGE).items();
     assertThat(page.items()).hasSize(1);
 
     scenario.advanceClock(1);
 
     assertThat(
-            worklist.listRecommendations(
-                ROOT, filter, new PageRequest(OptionalLong.of(page.asOf()), "", 1000)))
+            worklist
+                .listRecommendations(
+                    ROOT, filter, new PageRequest(OptionalLong.of(page.asOf()), "", 1000))
+                .items())
         .as("the same page a day later")
         .isEqualTo(page);
   }

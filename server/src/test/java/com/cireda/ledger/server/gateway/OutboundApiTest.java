@@ -21,6 +21,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestNode.Resolver.class)
 class OutboundApiTest {
@@ -78,6 +80,31 @@ class OutboundApiTest {
     assertThat(listOwnItems(uri + "&limit=1", "events")).isEqualTo(events);
     node.send("GET", "/v1/events?after=ffffffffffffffff-0", ADMIN, null)
         .assertProblem(400, "invalidRequest");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterDismissalCancelsTheTask(boolean isInSameSync) {
+    JsonNode payload = tablet.downloadPayload();
+    var actions = new ArrayList<>(List.of(patient.formatAcceptance(1, payload)));
+    if (!isInSameSync) {
+      tablet.sendSync("{'actions': %s}".formatted(actions));
+      actions.clear();
+    }
+    for (int sequence = 2; sequence <= 3; sequence++) {
+      actions.add(patient.formatAcceptance(sequence, payload).replace("accept", "dismiss"));
+    }
+    tablet.sendSync("{'actions': %s}".formatted(actions));
+
+    List<JsonNode> events =
+        listOwnItems(
+            "/v1/events?types=action.applied&sourceId=" + patient.labId + "&since=" + startTime,
+            "events");
+
+    assertThat(events)
+        .map(event -> event.at("/task/status").asText())
+        .containsExactly("requested", "cancelled", "");
+    assertThat(events.get(1).at("/task/id")).isEqualTo(events.getFirst().get("actionId"));
   }
 
   @Test

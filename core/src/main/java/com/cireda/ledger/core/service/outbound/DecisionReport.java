@@ -40,6 +40,9 @@ public final class DecisionReport {
       List.of(
           "prescriberAware", "alreadyAddressed", "patientDeclined", "notApplicable", "wrongData");
 
+  /** The system of a CDS Hooks card's reasons, as a dismissal stores it before the code. */
+  private static final String CARD_REASON_PREFIX = "urn:cireda:override-reason|";
+
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
   private static final int ROWS_PER_ROUND = 256;
 
@@ -93,6 +96,19 @@ public final class DecisionReport {
       previous = totals.counts;
     }
     return new AsOf<>(snapshot.asOf(), periods);
+  }
+
+  /**
+   * Returns the time of the cluster's upgrade to the event feed, before which nothing is counted.
+   */
+  public OptionalLong findCountingStart(long asOf) {
+    Snapshot snapshot = transactions.getLocalSnapshot().rewindTo(asOf);
+    var environments = snapshot.catalog().getEnvironments();
+    long feedStartTime = environments.findEngineStartTime(4);
+    return snapshot.getEnvironment().engineVersion() >= 5
+            && environments.get(feedStartTime - 1).rulesActivatedAt() != 0
+        ? OptionalLong.of(feedStartTime)
+        : OptionalLong.empty();
   }
 
   /**
@@ -210,11 +226,15 @@ public final class DecisionReport {
             event.type() == FeedEvent.Type.ACTION_APPLIED
                 ? action.getKind()
                 : Action.Kind.KIND_UNSPECIFIED;
-        boolean isCoded =
-            kind == Action.Kind.DISMISS && DISMISSAL_REASONS.contains(action.getOverrideReason());
+        String reason = action.getOverrideReason();
+        if (reason.startsWith(CARD_REASON_PREFIX)
+            && snapshot.rewindTo(view.systemTime()).getEnvironment().engineVersion() >= 5) {
+          String code = reason.substring(CARD_REASON_PREFIX.length());
+          reason = code.equals("dataIncorrect") ? "wrongData" : code;
+        }
+        boolean isCoded = kind == Action.Kind.DISMISS && DISMISSAL_REASONS.contains(reason);
         counts.merge(
-            new Category(
-                view.getCitedVersionId().ruleId(), kind, isCoded ? action.getOverrideReason() : ""),
+            new Category(view.getCitedVersionId().ruleId(), kind, isCoded ? reason : ""),
             1L,
             Long::sum);
       }

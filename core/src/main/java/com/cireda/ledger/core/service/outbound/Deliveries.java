@@ -11,8 +11,6 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -22,14 +20,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Derives from history whether a device has listed as held a package with a standing version. */
+/**
+ * Derives whether a device has ever listed a package with a standing version as held, for answers
+ * before engine version 5.
+ */
 record Deliveries(Snapshot snapshot) {
   private static final ScanLimit EVENT_BATCH = new ScanLimit(8, 8 << 10);
 
   /**
    * A device that has received a package lists it in its next sync, which abandoned requests can
-   * precede. Those issue packages too, so from engine version 5 the syncs after any package of a
-   * version are searched for all of them.
+   * precede.
    */
   private static final ScanLimit NEXT_SYNCS = new ScanLimit(4, 16 << 10);
 
@@ -41,7 +41,6 @@ record Deliveries(Snapshot snapshot) {
   /** Returns those of {@code standing} that were delivered. */
   Set<VersionId> selectDelivered(List<RecommendationVersion> standing) {
     var delivered = new HashSet<VersionId>();
-    SetMultimap<VersionId, String> packageIds = HashMultimap.create();
     var startTimes = new LinkedHashMap<VersionId, Long>();
     standing.forEach(version -> startTimes.put(VersionId.of(version), version.getSystemTime()));
     for (int round = 0; round < MAX_ROUND_COUNT && !startTimes.isEmpty(); round++) {
@@ -70,17 +69,13 @@ record Deliveries(Snapshot snapshot) {
           startTimes.put(id, FlatEvent.of(rows.getLast().value()).systemTime() + 1);
         }
       }
-      addHeld(packages, packageIds, delivered);
+      addHeld(packages, delivered);
       startTimes.keySet().removeAll(delivered);
     }
     return delivered;
   }
 
-  /** {@code packageIds} has those of earlier calls, and gains those of {@code packages}. */
-  private void addHeld(
-      List<Map.Entry<VersionId, FlatEvent>> packages,
-      SetMultimap<VersionId, String> packageIds,
-      Set<VersionId> delivered) {
+  private void addHeld(List<Map.Entry<VersionId, FlatEvent>> packages, Set<VersionId> delivered) {
     Iterator<List<Row>> answers =
         snapshot
             .readRows(
@@ -96,13 +91,8 @@ record Deliveries(Snapshot snapshot) {
             .iterator();
     for (Map.Entry<VersionId, FlatEvent> issued : packages) {
       String packageId = issued.getValue().parsePackage().getPackageId();
-      packageIds.put(issued.getKey(), packageId);
-      Set<String> soughtIds =
-          snapshot.getEnvironment().engineVersion() >= 5
-              ? packageIds.get(issued.getKey())
-              : Set.of(packageId);
       if (Messages.parseAll(DeviceSync.parser(), answers.next()).stream()
-          .anyMatch(sync -> sync.getHeldPackageIdsList().stream().anyMatch(soughtIds::contains))) {
+          .anyMatch(sync -> sync.getHeldPackageIdsList().contains(packageId))) {
         delivered.add(issued.getKey());
       }
     }

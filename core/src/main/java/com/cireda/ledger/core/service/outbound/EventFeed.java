@@ -5,9 +5,7 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.FeedKey;
-import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
@@ -47,13 +45,13 @@ public final class EventFeed {
   /**
    * An event, with what its consumer's source adds.
    *
-   * @param accepted the version that the event's action accepted, without its evidence
+   * @param patientIds those that the source has retired come last
    */
   public record Item(
       FeedEvent event,
       FeedCursor cursor,
       List<String> patientIds,
-      @Nullable RecommendationVersion accepted) {}
+      @Nullable Acceptance acceptance) {}
 
   /** {@code cursor} follows the items, and the other types' events that were skipped. */
   public record EventPage(long asOf, List<Item> items, FeedCursor cursor, boolean hasMore) {}
@@ -152,29 +150,25 @@ public final class EventFeed {
       return new Item(event, cursor, List.of(), null);
     }
     ActionView action = event.findAction();
-    Member member =
-        snapshot
-            .rewindTo(action == null ? event.systemTime() : action.systemTime())
-            .findMember(event.memberId());
+    Acceptance acceptance =
+        action == null ? null : Acceptance.findAcceptance(snapshot, event.type(), action);
+    ActionView dated = acceptance == null ? action : acceptance.action();
+    Snapshot then = snapshot.rewindTo(dated == null ? event.systemTime() : dated.systemTime());
+    Member member = then.findMember(event.memberId());
+    if (member != null
+        && action == null
+        && !member.getMergedInto().isEmpty()
+        && then.getEnvironment().engineVersion() >= 5) {
+      // The merge that withdraws a member's recommendations has also taken its identifiers.
+      member = then.rewindTo(then.asOf() - 1).findMember(event.memberId());
+    }
     List<String> patientIds =
         Optional.ofNullable(member).stream()
             .flatMap(found -> found.getIdentifiersList().stream())
             .filter(identifier -> identifier.getSourceId().equals(sourceId))
             .map(Identifier::getPatientId)
             .toList();
-    boolean isAccepted =
-        action != null
-            && action.action().getKind() == Action.Kind.ACCEPT
-            && (event.type() == FeedEvent.Type.ACTION_APPLIED
-                || event.type() == FeedEvent.Type.ACTION_UNDERMINED);
-    return new Item(
-        event,
-        cursor,
-        patientIds,
-        action != null && isAccepted
-            ? Recommendations.removeEvidence(
-                snapshot.streamVersions(List.of(action.getCitedVersionId())).next())
-            : null);
+    return new Item(event, cursor, patientIds, acceptance);
   }
 
   private static int countBytes(Action action) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.outbound;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.VersionId;
@@ -23,11 +24,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a member's whole record. The versions and actions include those of merged members.
  *
  * @param facts every revision
+ * @param staleness null before engine version 5
  */
 public record MemberExport(
     Member member,
@@ -36,7 +39,8 @@ public record MemberExport(
     Set<Fact> effectiveFacts,
     List<RecommendationVersion> versions,
     Set<VersionId> standingIds,
-    List<ActionView> actions) {
+    List<ActionView> actions,
+    AdviceAssembler.@Nullable RuleStaleness staleness) {
   public static AsOf<MemberExport> readPage(
       Cluster cluster, Principal user, String memberId, PageRequest page) {
     Snapshot snapshot =
@@ -62,24 +66,36 @@ public record MemberExport(
                             })));
     var versions = new ArrayList<RecommendationVersion>();
     var actions = new ArrayList<ActionView>();
+    var visits = new ArrayList<Visit>();
+    boolean listsPastVisits = snapshot.getEnvironment().engineVersion() >= 5;
+    if (!listsPastVisits && page.cursor().isEmpty()) {
+      visits.addAll(snapshot.catalog().getSchedule().listMemberVisits(member, snapshot.asOf()));
+    }
     for (Member merged :
         snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf())) {
       String id = merged.getMemberId();
+      if (listsPastVisits) {
+        visits.addAll(pager.collectVisits(snapshot, id));
+      }
       versions.addAll(pager.collectVersions(snapshot, id, Keys.encode(id), _ -> true));
       actions.addAll(
           pager.collectEvents(snapshot, id, 0, event -> snapshot.listActions(id, event)));
     }
+    MemberState state = snapshot.readState(memberId);
     return pager.toPage(
         snapshot,
         new MemberExport(
             member,
-            page.cursor().isEmpty()
-                ? snapshot.catalog().getSchedule().listMemberVisits(member, snapshot.asOf())
-                : List.of(),
+            visits,
             facts,
             effectiveFacts,
             versions,
-            Set.copyOf(AdviceAssembler.listStandingIds(memberId, snapshot.readState(memberId))),
-            actions));
+            Set.copyOf(AdviceAssembler.listStandingIds(memberId, state)),
+            actions,
+            listsPastVisits
+                ? new AdviceAssembler(snapshot)
+                    .readStaleness(List.of(memberId), _ -> state)
+                    .get(memberId)
+                : null));
   }
 }

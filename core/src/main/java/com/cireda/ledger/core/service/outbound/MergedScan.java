@@ -23,24 +23,35 @@ final class MergedScan {
   private static final int FIRST_ROW_COUNT = 4;
   private static final int MAX_ROW_COUNT = 256;
 
+  /** The rows of {@code table} whose keys start with {@code prefix}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Range(Table table, byte[] prefix) {
+    static final Range FEED = new Range(Table.FEED, Keys.FIRST);
+
+    static Range ofWorklist(int list) {
+      return new Range(Table.WORKLIST, new byte[] {(byte) list});
+    }
+  }
+
   /** The rows of one prefix in one partition. */
   private static final class Run {
     final int partition;
+    final Table table;
     final byte[] prefix;
     final Queue<Row> rows = new ArrayDeque<>();
     byte[] nextKey;
     int rowLimit = FIRST_ROW_COUNT / 2;
     boolean hasEnded;
 
-    Run(int partition, byte[] prefix, byte[] start) {
+    Run(int partition, Range range, byte[] start) {
       this.partition = partition;
-      this.prefix = prefix;
+      table = range.table();
+      prefix = range.prefix();
       nextKey = Bytes.concat(prefix, start);
     }
   }
 
   private final Snapshot snapshot;
-  private final Table table;
   private final List<Run> runs = new ArrayList<>();
 
   /** Has every run with rows. The others have ended, unless {@link #needsRead}. */
@@ -54,19 +65,18 @@ final class MergedScan {
    * Scans from {@code start} to the time of {@code snapshot}. Neither that nor a returned key has a
    * prefix.
    */
-  MergedScan(Snapshot snapshot, Table table, List<byte[]> prefixes, byte[] start) {
+  MergedScan(Snapshot snapshot, List<Range> ranges, byte[] start) {
     this.snapshot = snapshot;
-    this.table = table;
     needsRead = Arrays.compareUnsigned(start, Keys.encode(snapshot.asOf() + 1)) < 0;
     for (int partition = 0; partition < snapshot.catalog().getPartitionCount(); partition++) {
-      for (byte[] prefix : prefixes) {
-        runs.add(new Run(partition, prefix, start));
+      for (Range range : ranges) {
+        runs.add(new Run(partition, range, start));
       }
     }
   }
 
   static MergedScan ofFeed(Snapshot snapshot, byte[] start) {
-    return new MergedScan(snapshot, Table.FEED, List.of(Keys.FIRST), start);
+    return new MergedScan(snapshot, List.of(Range.FEED), start);
   }
 
   boolean hasNext() {
@@ -102,7 +112,7 @@ final class MergedScan {
       reads.add(
           new Read.Scan(
               run.partition,
-              table,
+              run.table,
               run.nextKey,
               Keys.append(run.prefix, snapshot.asOf() + 1),
               run.rowLimit,

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.RowWrite;
@@ -9,6 +10,7 @@ import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.partition.FlatDecision;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Pager;
@@ -23,6 +25,8 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.core.view.Staleness;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
@@ -39,12 +43,16 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The standing recommendations of all members, oldest first. Apply only adds keys to the index, so
- * a sync costs nothing more; a read checks each key, and {@link #pruneNextKeys} removes outdated
- * ones.
+ * The standing recommendations of all members, by the time since which they wait. Apply only adds
+ * keys to the index, so a sync costs nothing more; a read checks each key, and {@link
+ * #pruneNextKeys} removes outdated ones. A standing version is listed at the key of its first
+ * waiting version.
  */
 public final class Worklist {
   /**
@@ -58,12 +66,8 @@ public final class Worklist {
   /** Bounds one request's work when a filter passes few items; the page is then short. */
   private static final int MAX_SCANNED_KEY_COUNT = 20_000;
 
-  private static final List<Integer> ALL_LISTS =
-      List.of(
-          Severity.INFO_VALUE,
-          Severity.WARNING_VALUE,
-          Severity.CRITICAL_VALUE,
-          FeedIndexer.UNDELIVERED_CRITICAL_LIST);
+  private static final List<Integer> SEVERITY_LISTS =
+      List.of(Severity.INFO_VALUE, Severity.WARNING_VALUE, Severity.CRITICAL_VALUE);
 
   /** A null component selects any value. */
   public record Filter(
@@ -71,22 +75,37 @@ public final class Worklist {
       RecommendationView.@Nullable Disposition disposition,
       @Nullable Boolean isDelivered) {}
 
-  /** {@code version} has no evidence. */
+  /**
+   * A standing recommendation.
+   *
+   * @param version without its evidence
+   * @param waitingSince the system time of its first waiting version
+   * @param staleness null before engine version 5
+   */
   public record Item(
-      FeedKey key,
       RecommendationVersion version,
       String memberName,
       RecommendationView.Disposition disposition,
-      boolean isDelivered) {}
+      boolean isDelivered,
+      long waitingSince,
+      @Nullable Staleness staleness) {}
 
-  /** From {@code asOf} on, no undelivered critical version has a key before {@code key}. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Frontier(long asOf, byte[] key) {}
+  /**
+   * {@code sources}, which is null before engine version 5, tells whether an item may be missing.
+   */
+  public record WorklistPage(Page<Item> items, @Nullable Staleness sources) {}
+
+  /** The standing version that {@code key} lists. */
+  private record Entry(
+      FeedKey key,
+      MemberState memberState,
+      RecommendationState state,
+      RecommendationVersion version,
+      long waitingSince) {}
+
+  private record Selected(Entry entry, boolean isDelivered) {}
 
   private final Transactions transactions;
-
-  /** A delivered or replaced version stays so, and need not be checked again until it is pruned. */
-  private volatile Frontier frontier = new Frontier(0, Keys.FIRST);
 
   /** By list and partition, where pruning continues. */
   private final Map<List<Integer>, byte[]> pruningKeys = new HashMap<>();
@@ -97,36 +116,45 @@ public final class Worklist {
     transactions = new Transactions(cluster, null);
   }
 
-  public Page<Item> listRecommendations(Principal user, Filter filter, PageRequest request) {
+  public WorklistPage listRecommendations(Principal user, Filter filter, PageRequest request) {
     Snapshot snapshot = transactions.beginRead(user, request.asOf());
-    Page<Item> page =
+    Page<Selected> page =
         isIndexed(snapshot, transactions.getLocalSnapshot().asOf())
             ? readIndexedPage(snapshot, filter, request)
             : null;
     // A replica may be further than this node's catalog.
     if (page == null || !isIndexed(snapshot, snapshot.cluster().commitBarrier().systemTime())) {
+      var ranges = new ArrayList<>(List.of(MergedScan.Range.FEED));
+      if (describesPresent(snapshot)) {
+        ranges.add(MergedScan.Range.ofWorklist(FeedIndexer.EARLIER_VERSION_LIST));
+      }
       page =
           readPage(
-              snapshot, MergedScan.ofFeed(snapshot, parseCursor(request)), filter, request.limit());
+              snapshot,
+              new MergedScan(snapshot, ranges, parseCursor(request)),
+              filter,
+              request.limit());
     }
+    List<Item> items = describeItems(snapshot, page.items());
     transactions.auditMembers(
-        user,
-        "listRecommendations",
-        page.items().stream().map(item -> item.version().getMemberId()));
-    return page;
+        user, "listRecommendations", items.stream().map(item -> item.version().getMemberId()));
+    return new WorklistPage(
+        new Page<>(page.asOf(), items, page.nextCursor()),
+        describesPresent(snapshot) ? new AdviceAssembler(snapshot).judgeAllSources() : null);
   }
 
   /**
-   * Returns the age of the oldest critical recommendation that is open and undelivered, or zero.
+   * Returns how long the first critical recommendation that is open and undelivered has waited, or
+   * zero.
    */
   public long measureUndeliveredMicros() {
     Snapshot snapshot = transactions.getLocalSnapshot();
     var filter = new Filter(Severity.CRITICAL, RecommendationView.Disposition.OPEN, false);
     for (String cursor = ""; cursor != null; ) {
-      Page<Item> page =
+      Page<Selected> page =
           readIndexedPage(snapshot, filter, new PageRequest(OptionalLong.empty(), cursor, 1));
       if (!page.items().isEmpty()) {
-        return snapshot.asOf() - page.items().getFirst().version().getSystemTime();
+        return snapshot.asOf() - page.items().getFirst().entry().waitingSince();
       }
       cursor = page.nextCursor();
     }
@@ -144,7 +172,8 @@ public final class Worklist {
     pruningPartition = (partition + 1) % snapshot.catalog().getPartitionCount();
     var proposal = new Proposal();
     boolean hasWrites = false;
-    for (int list : ALL_LISTS) {
+    for (int list :
+        Iterables.concat(SEVERITY_LISTS, List.of(FeedIndexer.UNDELIVERED_CRITICAL_LIST))) {
       Pager pager = createPager(snapshot, list);
       List<Integer> position = List.of(list, partition);
       List<Row> rows =
@@ -163,10 +192,9 @@ public final class Worklist {
           rows.stream().map(row -> FeedKey.decode(removePrefix(pager, row.key()))).toList();
       Set<FeedKey> kept =
           list == FeedIndexer.UNDELIVERED_CRITICAL_LIST
-              ? Set.copyOf(
-                  Lists.transform(
-                      selectItems(snapshot, keys, new Filter(null, null, false)), Item::key))
-              : selectStanding(snapshot, keys).keySet();
+              ? Set.of()
+              : Set.copyOf(
+                  Lists.transform(readEntries(snapshot, keys, _ -> true, true), Entry::key));
       for (FeedKey key : Sets.difference(new LinkedHashSet<>(keys), kept)) {
         var _ =
             RowWrites.addWrite(
@@ -187,52 +215,19 @@ public final class Worklist {
     return snapshot.asOf() >= latestTime - PRUNING_DELAY_MICROS;
   }
 
-  private Page<Item> readIndexedPage(Snapshot snapshot, Filter filter, PageRequest request) {
-    byte[] start = parseCursor(request);
-    if (filter.severity() != Severity.CRITICAL || !Boolean.FALSE.equals(filter.isDelivered())) {
-      List<Integer> lists =
-          filter.severity() == null
-              ? ALL_LISTS.subList(0, ALL_LISTS.size() - 1)
-              : List.of(filter.severity().getNumber());
-      return readPage(snapshot, scanLists(snapshot, lists, start), filter, request.limit());
-    }
-    Frontier known = frontier;
-    boolean startsAtFrontier =
-        snapshot.asOf() >= known.asOf() && Arrays.compareUnsigned(start, known.key()) <= 0;
-    Page<Item> page =
-        readPage(
-            snapshot,
-            scanLists(
-                snapshot,
-                List.of(FeedIndexer.UNDELIVERED_CRITICAL_LIST),
-                startsAtFrontier ? known.key() : start),
-            filter,
-            request.limit());
-    // An undelivered version has no decision, so the filter for open ones passes all of them.
-    if (startsAtFrontier
-        && (filter.disposition() == null
-            || filter.disposition() == RecommendationView.Disposition.OPEN)) {
-      frontier = new Frontier(snapshot.asOf(), findFirstKey(page));
-    }
-    return page;
+  /** Before engine version 5, a delivery was permanent, and an item had no flags. */
+  private static boolean describesPresent(Snapshot snapshot) {
+    return snapshot.getEnvironment().engineVersion() >= 5;
   }
 
-  /** Returns a key up to that of the first item on this page or a later one. */
-  private static byte[] findFirstKey(Page<Item> page) {
-    if (!page.items().isEmpty()) {
-      return page.items().getFirst().key().encode();
-    }
-    return page.nextCursor() == null
-        ? Keys.encode(page.asOf() + 1)
-        : HexFormat.of().parseHex(page.nextCursor());
-  }
-
-  private static MergedScan scanLists(Snapshot snapshot, List<Integer> lists, byte[] start) {
-    return new MergedScan(
-        snapshot,
-        Table.WORKLIST,
-        lists.stream().map(list -> new byte[] {list.byteValue()}).toList(),
-        start);
+  private static Page<Selected> readIndexedPage(
+      Snapshot snapshot, Filter filter, PageRequest request) {
+    List<Integer> lists =
+        filter.severity() == null ? SEVERITY_LISTS : List.of(filter.severity().getNumber());
+    var scan =
+        new MergedScan(
+            snapshot, Lists.transform(lists, MergedScan.Range::ofWorklist), parseCursor(request));
+    return readPage(snapshot, scan, filter, request.limit());
   }
 
   private static byte[] parseCursor(PageRequest request) {
@@ -247,8 +242,9 @@ public final class Worklist {
   }
 
   /** Each key of {@code scan} is a {@link FeedKey}. */
-  private static Page<Item> readPage(Snapshot snapshot, MergedScan scan, Filter filter, int limit) {
-    var items = new ArrayList<Item>();
+  private static Page<Selected> readPage(
+      Snapshot snapshot, MergedScan scan, Filter filter, int limit) {
+    var items = new ArrayList<Selected>();
     for (int scannedCount = 0; scan.hasNext(); scannedCount += BATCH_SIZE) {
       List<Row> rows = scan.takeRows(BATCH_SIZE);
       if (scannedCount >= MAX_SCANNED_KEY_COUNT) {
@@ -262,9 +258,10 @@ public final class Worklist {
                       && (filter.severity() == null
                           || filter.severity().getNumber() == key.status()))
               .toList();
-      for (Item item : selectItems(snapshot, keys, filter)) {
+      for (Selected item : selectItems(snapshot, keys, filter)) {
         if (items.size() == limit) {
-          return new Page<>(snapshot.asOf(), items, HexFormat.of().formatHex(item.key().encode()));
+          return new Page<>(
+              snapshot.asOf(), items, HexFormat.of().formatHex(item.entry().key().encode()));
         }
         items.add(item);
       }
@@ -278,56 +275,131 @@ public final class Worklist {
   }
 
   /** A decision shows that its version was delivered, so only the others need a search. */
-  private static List<Item> selectItems(Snapshot snapshot, List<FeedKey> keys, Filter filter) {
-    Map<FeedKey, RecommendationState> standing = selectStanding(snapshot, keys);
-    standing
-        .values()
-        .removeIf(state ->
-            (filter.disposition() != null
-                    && getDisposition(snapshot, state) != filter.disposition())
-                || (Boolean.FALSE.equals(filter.isDelivered()) && state.hasDecision()));
-    Iterator<RecommendationVersion> stored =
-        snapshot.streamVersions(standing.keySet().stream().map(FeedKey::toVersionId).toList());
-    var versions = new LinkedHashMap<FeedKey, RecommendationVersion>();
-    var undecided = new ArrayList<RecommendationVersion>();
-    standing.forEach((key, state) -> {
-      RecommendationVersion version =
-          Recommendations.removeEvidence(stored.next()).toBuilder().clearWatermarks().build();
-      versions.put(key, version);
-      if (!state.hasDecision()) {
-        undecided.add(version);
-      }
-    });
-    Set<VersionId> held = new Deliveries(snapshot).selectDelivered(undecided);
-    var items = new ArrayList<Item>();
-    standing.forEach((key, state) -> {
-      boolean isDelivered = state.hasDecision() || held.contains(key.toVersionId());
-      if (filter.isDelivered() == null || filter.isDelivered() == isDelivered) {
-        items.add(
-            new Item(
-                key,
-                Objects.requireNonNull(versions.get(key)),
-                snapshot.getMember(key.id()).getDemographics().getName(),
-                getDisposition(snapshot, state),
-                isDelivered));
-      }
-    });
-    return items;
+  private static List<Selected> selectItems(Snapshot snapshot, List<FeedKey> keys, Filter filter) {
+    List<Entry> entries =
+        readEntries(
+            snapshot,
+            keys,
+            state ->
+                (filter.disposition() == null
+                        || getDisposition(snapshot, state) == filter.disposition())
+                    && !(Boolean.FALSE.equals(filter.isDelivered()) && isDecided(snapshot, state)),
+            false);
+    List<RecommendationVersion> undecided =
+        entries.stream()
+            .filter(entry -> !isDecided(snapshot, entry.state()))
+            .map(Entry::version)
+            .toList();
+    Set<VersionId> held =
+        describesPresent(snapshot)
+            ? new HeldVersions(snapshot).selectHeld(undecided)
+            : new Deliveries(snapshot).selectDelivered(undecided);
+    return entries.stream()
+        .map(entry ->
+            new Selected(
+                entry,
+                isDecided(snapshot, entry.state()) || held.contains(VersionId.of(entry.version()))))
+        .filter(item -> filter.isDelivered() == null || filter.isDelivered() == item.isDelivered())
+        .toList();
   }
 
-  private static Map<FeedKey, RecommendationState> selectStanding(
-      Snapshot snapshot, List<FeedKey> keys) {
+  private static boolean isDecided(Snapshot snapshot, RecommendationState state) {
+    return describesPresent(snapshot)
+        ? getDisposition(snapshot, state) != RecommendationView.Disposition.OPEN
+        : state.hasDecision();
+  }
+
+  /**
+   * Returns the entries of those {@code keys} that list a standing version whose state passes
+   * {@code filter}.
+   *
+   * @param includesUnannounced whether to include keys that a later evaluation of their member
+   *     wrote
+   */
+  private static List<Entry> readEntries(
+      Snapshot snapshot,
+      List<FeedKey> keys,
+      Predicate<RecommendationState> filter,
+      boolean includesUnannounced) {
+    record Candidate(FeedKey key, MemberState memberState, RecommendationState state) {}
     Iterator<List<Row>> states =
         snapshot.streamRows(keys.stream().map(key -> snapshot.planStateRead(key.id())).toList());
-    var standing = new LinkedHashMap<FeedKey, RecommendationState>();
+    var candidates = new ArrayList<Candidate>();
     for (FeedKey key : keys) {
-      RecommendationState state =
-          Recommendations.findStanding(Snapshot.parseState(states.next()), key.ruleId());
-      if (state != null && state.getVersion() == key.version()) {
-        standing.put(key, state);
+      MemberState memberState = Snapshot.parseState(states.next());
+      RecommendationState state = Recommendations.findStanding(memberState, key.ruleId());
+      if (state != null
+          && (includesUnannounced || memberState.getIsInFeed())
+          && (state.getVersion() == key.version()
+              || (key.status() == Severity.CRITICAL_VALUE
+                  && state.getSeverity() == Severity.CRITICAL))
+          && filter.test(state)) {
+        candidates.add(new Candidate(key, memberState, state));
       }
     }
-    return standing;
+    Map<VersionId, RecommendationVersion> versions =
+        readConclusions(
+            snapshot, candidates.stream().map(item -> VersionId.of(item.key().id(), item.state())));
+    Function<Candidate, RecommendationVersion> getStanding =
+        item -> Objects.requireNonNull(versions.get(VersionId.of(item.key().id(), item.state())));
+    candidates.removeIf(item ->
+        Recommendations.getFirstWaitingVersion(getStanding.apply(item)) != item.key().version());
+    versions.putAll(
+        readConclusions(
+            snapshot,
+            candidates.stream()
+                .map(item -> item.key().toVersionId())
+                .filter(id -> !versions.containsKey(id))));
+    long engineStartTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    return candidates.stream()
+        .map(item ->
+            new Entry(
+                item.key(),
+                item.memberState(),
+                item.state(),
+                getStanding.apply(item),
+                Objects.requireNonNull(versions.get(item.key().toVersionId())).getSystemTime()))
+        // Only engine version 4 listed an earlier release's version at the time of its
+        // announcement.
+        .filter(entry ->
+            entry.key().systemTime() == entry.waitingSince()
+                || entry.key().systemTime() < engineStartTime)
+        .toList();
+  }
+
+  private static Map<VersionId, RecommendationVersion> readConclusions(
+      Snapshot snapshot, Stream<VersionId> ids) {
+    var versions = new HashMap<VersionId, RecommendationVersion>();
+    snapshot
+        .streamVersions(ids.distinct().toList())
+        .forEachRemaining(version ->
+            versions.put(VersionId.of(version), Recommendations.removeEvidence(version)));
+    return versions;
+  }
+
+  private static List<Item> describeItems(Snapshot snapshot, List<Selected> selected) {
+    var states = new LinkedHashMap<String, MemberState>();
+    selected.forEach(item -> states.put(item.entry().key().id(), item.entry().memberState()));
+    Map<String, AdviceAssembler.RuleStaleness> stalenessByMember =
+        describesPresent(snapshot)
+            ? new AdviceAssembler(snapshot)
+                .readStaleness(
+                    List.copyOf(states.keySet()), id -> Objects.requireNonNull(states.get(id)))
+            : Map.of();
+    var items = new ArrayList<Item>();
+    for (Selected item : selected) {
+      Entry entry = item.entry();
+      AdviceAssembler.RuleStaleness staleness = stalenessByMember.get(entry.key().id());
+      items.add(
+          new Item(
+              entry.version(),
+              snapshot.getMember(entry.key().id()).getDemographics().getName(),
+              getDisposition(snapshot, entry.state()),
+              item.isDelivered(),
+              entry.waitingSince(),
+              staleness == null ? null : staleness.getStaleness(entry.key().ruleId())));
+    }
+    return items;
   }
 
   private static RecommendationView.Disposition getDisposition(

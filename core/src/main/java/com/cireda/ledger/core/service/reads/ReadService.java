@@ -1,7 +1,5 @@
 package com.cireda.ledger.core.service.reads;
 
-import com.cireda.ledger.core.freshness.Environment;
-import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -10,7 +8,6 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatState;
-import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.ChartRepair;
 import com.cireda.ledger.core.service.MemberLists;
@@ -181,20 +178,12 @@ public final class ReadService {
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readRecommendations", memberId);
     Member member = snapshot.getMember(memberId);
     MemberState state = snapshot.readState(memberId);
-    Environment environment = snapshot.getEnvironment();
-    Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
+    var assembler = new AdviceAssembler(snapshot);
     boolean pending =
-        !Triggers.listWithoutFacts(state.getEvaluation(), environment, freshness).isEmpty()
-            || snapshot.readChart(
-                memberId,
-                chart ->
-                    Triggers.isOutOfDate(
-                        state.getEvaluation(), environment, freshness, chart, snapshot.asOf()));
+        assembler.isPending(member, state, check -> snapshot.readChart(memberId, check));
     var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
     return new AsOf<>(
-        snapshot.asOf(),
-        new AdviceAssembler(snapshot)
-            .assembleAdvice(member, FlatState.of(state), pending, versions));
+        snapshot.asOf(), assembler.assembleAdvice(member, FlatState.of(state), pending, versions));
   }
 
   public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {

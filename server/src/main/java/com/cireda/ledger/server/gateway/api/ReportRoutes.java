@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.format.RecommendationJson;
@@ -18,10 +19,13 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.google.common.collect.Streams;
 import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -35,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -82,16 +87,28 @@ public final class ReportRoutes {
                 request,
                 "delivered",
                 text -> Texts.checkChoice(text, "true", "false").equals("true")));
+    Worklist.WorklistPage page =
+        worklist.listRecommendations(request.getCaller(), filter, Queries.getSmallPage(request));
     return Replies.ofPage(
         request,
-        "recommendations",
-        worklist.listRecommendations(request.getCaller(), filter, Queries.getSmallPage(request)),
-        (json, item) -> {
-          RecommendationJson.writeReference(json, item.version());
-          json.put("memberName", item.memberName());
-          json.put("disposition", item.disposition());
-          json.put("delivered", item.isDelivered());
+        new AsOf<>(page.items().asOf(), page.items().items(), page.items().nextCursor()),
+        (json, items) -> {
+          json.putObjects("recommendations", items, ReportRoutes::writeItem);
+          if (page.sources() != null) {
+            AdviceWriter.writeStaleness(json, page.sources());
+          }
         });
+  }
+
+  private static void writeItem(JsonWriter json, Worklist.Item item) throws IOException {
+    RecommendationJson.writeReference(json, item.version());
+    json.put("memberName", item.memberName());
+    json.put("disposition", item.disposition());
+    json.put("delivered", item.isDelivered());
+    if (item.staleness() != null) {
+      json.putSystemTime("waitingSince", item.waitingSince());
+      AdviceWriter.writeStaleness(json, item.staleness());
+    }
   }
 
   /** An empty parameter counts as absent. */
@@ -123,7 +140,12 @@ public final class ReportRoutes {
               export.versions(),
               (_, version) -> {
                 RecommendationJson.writeExplained(json, version);
-                json.put("standing", export.standingIds().contains(VersionId.of(version)));
+                boolean isStanding = export.standingIds().contains(VersionId.of(version));
+                json.put("standing", isStanding);
+                if (isStanding && export.staleness() != null) {
+                  AdviceWriter.writeStaleness(
+                      json, export.staleness().getStaleness(version.getRuleId()));
+                }
               });
           json.putObjects("actions", export.actions(), VerdictJson::writeAction);
         });
@@ -144,19 +166,30 @@ public final class ReportRoutes {
                 asOf -> listBoundaries(request, zone, asOf));
     List<ReportRow> rows =
         periods.value().stream().flatMap(period -> listRows(period, zone).stream()).toList();
+    OptionalLong countedFrom =
+        new DecisionReport(cluster)
+            .findCountingStart(periods.asOf()).stream()
+                .filter(time -> time > periods.value().getFirst().start())
+                .findFirst();
     if (isCsv) {
+      List<String> notes = countedFrom.stream().mapToObj(Times::formatSystemTime).toList();
       return Reply.ofBody(
           "text/csv; charset=utf-8",
           output -> {
             try (CsvWriter csv = CsvWriter.builder().build(output)) {
               csv.writeRecord(
-                  Stream.concat(Stream.of("period", "ruleId"), COUNT_COLUMNS.stream()).toList());
+                  Streams.concat(
+                          Stream.of("period", "ruleId"),
+                          COUNT_COLUMNS.stream(),
+                          notes.stream().map(_ -> "countedFrom"))
+                      .toList());
               rows.forEach(row ->
                   csv.writeRecord(
-                      Stream.concat(
+                      Streams.concat(
                               Stream.of(row.period(), row.ruleId()),
                               COUNT_COLUMNS.stream()
-                                  .map(name -> row.countsByColumn().getOrDefault(name, 0L)))
+                                  .map(name -> row.countsByColumn().getOrDefault(name, 0L)),
+                              notes.stream())
                           .map(String::valueOf)
                           .toList()));
             }
@@ -164,17 +197,21 @@ public final class ReportRoutes {
     }
     return Replies.ofRead(
         periods,
-        (json, _) ->
-            json.putObjects(
-                "rows",
-                rows,
-                (_, row) -> {
-                  json.put("period", row.period().toString());
-                  json.put("ruleId", row.ruleId());
-                  for (String name : COUNT_COLUMNS) {
-                    json.put(name, row.countsByColumn().getOrDefault(name, 0L).longValue());
-                  }
-                }));
+        (json, _) -> {
+          if (countedFrom.isPresent()) {
+            json.putSystemTime("countedFrom", countedFrom.getAsLong());
+          }
+          json.putObjects(
+              "rows",
+              rows,
+              (_, row) -> {
+                json.put("period", row.period().toString());
+                json.put("ruleId", row.ruleId());
+                for (String name : COUNT_COLUMNS) {
+                  json.put(name, row.countsByColumn().getOrDefault(name, 0L).longValue());
+                }
+              });
+        });
   }
 
   private static Collection<ReportRow> listRows(DecisionReport.Period period, ZoneId zone) {

@@ -120,7 +120,7 @@ public final class AdviceWriter implements RenderedVersions {
         });
   }
 
-  private static void writeStaleness(JsonWriter json, Staleness staleness) throws IOException {
+  public static void writeStaleness(JsonWriter json, Staleness staleness) throws IOException {
     json.put("stale", staleness.isStale());
     json.putTime("staleAt", staleness.staleAt());
     List<JsonWriter.Fields> reasons = new ArrayList<>();

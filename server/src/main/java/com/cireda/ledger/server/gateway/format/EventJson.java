@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.IdentityChange;
-import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.outbound.Acceptance;
 import com.cireda.ledger.core.service.outbound.EventFeed;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.FeedEvent;
@@ -61,9 +61,9 @@ public final class EventJson {
           writeAction(json, action, version);
       case FeedEvent.Reviewed(ReviewView review) -> writeReview(json, review);
     }
-    RecommendationVersion accepted = item.accepted();
-    if (accepted != null) {
-      json.putObject("task", _ -> TaskJson.writeTask(json, item, accepted, sourceId));
+    Acceptance acceptance = item.acceptance();
+    if (acceptance != null) {
+      json.putObject("task", _ -> TaskJson.writeTask(json, item, acceptance, sourceId));
     }
   }
 

@@ -1,9 +1,11 @@
 package com.cireda.ledger.server.gateway.format;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.Severity;
+import com.cireda.ledger.core.service.outbound.Acceptance;
 import com.cireda.ledger.core.service.outbound.EventFeed;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.FeedEvent;
@@ -28,9 +30,11 @@ final class TaskJson {
   private TaskJson() {}
 
   static void writeTask(
-      JsonWriter json, EventFeed.Item item, RecommendationVersion accepted, String sourceId)
+      JsonWriter json, EventFeed.Item item, Acceptance acceptance, String sourceId)
       throws IOException {
-    ActionView action = Objects.requireNonNull(item.event().findAction());
+    ActionView action = acceptance.action();
+    RecommendationVersion accepted = acceptance.version();
+    Action.Kind kind = Objects.requireNonNull(item.event().findAction()).action().getKind();
     json.put("resourceType", "Task");
     json.put("id", EventJson.formatActionId(action));
     json.putObjects(
@@ -38,15 +42,16 @@ final class TaskJson {
         List.of(EventJson.formatActionId(action)),
         (_, id) -> writeIdentifier(json, "action", id));
     if (item.event().content() instanceof FeedEvent.Reviewed(ReviewView review)) {
-      json.put("status", "on-hold");
-      json.putObject(
-          "statusReason",
-          _ ->
-              json.put(
-                  "text",
-                  review.cause() == ReviewItem.Cause.SPLIT
-                      ? "The patient's identity was corrected, so the evidence may be another person's."
-                      : "The evidence was corrected or retracted."));
+      writeStatus(
+          json,
+          "on-hold",
+          review.cause() == ReviewItem.Cause.SPLIT
+              ? "The patient's identity was corrected, so the evidence may be another person's."
+              : "The evidence was corrected or retracted.");
+    } else if (kind == Action.Kind.DISMISS) {
+      writeStatus(json, "cancelled", "The recommendation was dismissed after its acceptance.");
+    } else if (kind == Action.Kind.DEFER) {
+      writeStatus(json, "cancelled", "The recommendation was deferred after its acceptance.");
     } else {
       json.put("status", "requested");
     }
@@ -82,6 +87,12 @@ final class TaskJson {
       json.putObjects(
           "note", List.of(note), (_, text) -> json.put("text", Texts.escapeMarkdown(text)));
     }
+  }
+
+  private static void writeStatus(JsonWriter json, String status, String reason)
+      throws IOException {
+    json.put("status", status);
+    json.putObject("statusReason", _ -> json.put("text", reason));
   }
 
   private static void writeReference(

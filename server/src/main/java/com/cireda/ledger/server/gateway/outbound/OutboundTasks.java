@@ -42,7 +42,12 @@ public final class OutboundTasks implements AutoCloseable {
   /** A new leader has the backlog of an election or a restart, and its first steps cost most. */
   private static final Duration BUSY_LEADER_DELAY = Duration.ofSeconds(30);
 
-  private record RunningSender(Future<?> task, Gauge lag) {}
+  private record RunningSender(WebhookSender sender, Future<?> task, Gauge lag) {
+    void stopSender() {
+      sender.stopDelivery();
+      task.cancel(true);
+    }
+  }
 
   private final NodeRuntime runtime;
   private final Cluster cluster;
@@ -52,12 +57,9 @@ public final class OutboundTasks implements AutoCloseable {
       Executors.newScheduledThreadPool(4, PreemptibleThreads.createLongSliceFactory("outbound-"));
   private final ExecutorService senderThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, RunningSender> sendersById = new HashMap<>();
-  private final ProcessLoad measurementLoad = new ProcessLoad();
   private volatile boolean isLeader;
   private volatile long leadershipStartNanos;
   private volatile double undeliveredSeconds = Double.NaN;
-  private long stepCount;
-  private boolean wasLeader;
 
   public OutboundTasks(NodeRuntime runtime, Worklist worklist, MeterRegistry meters) {
     this.runtime = runtime;
@@ -69,7 +71,7 @@ public final class OutboundTasks implements AutoCloseable {
             () -> isLeader ? undeliveredSeconds : Double.NaN)
         .register(meters);
     repeatEverySecond(this::reconcileSenders);
-    repeatEverySecond(this::measureUndelivered);
+    repeatEverySecond(new Maintenance(SLOW_INTERVAL, this::measureUndelivered));
     repeatEverySecond(new Maintenance(INTERVAL, worklist::pruneNextKeys));
     repeatEverySecond(new Maintenance(SLOW_INTERVAL, new DecisionReport(cluster)::storeNextTotals));
   }
@@ -83,7 +85,7 @@ public final class OutboundTasks implements AutoCloseable {
   public void close() {
     scheduler.shutdownNow();
     scheduler.close();
-    senderThreads.shutdownNow();
+    sendersById.values().forEach(RunningSender::stopSender);
     senderThreads.close();
   }
 
@@ -106,20 +108,10 @@ public final class OutboundTasks implements AutoCloseable {
             TimeUnit.SECONDS);
   }
 
-  /** A quiet follower measures too, so that its first page of the worklist skips the same keys. */
-  private void measureUndelivered() {
-    if (isLeader != wasLeader) {
-      wasLeader = isLeader;
-      stepCount = 0;
-      undeliveredSeconds = Double.NaN;
-    }
-    if (wasLeader && stepCount == 0 && isNewLeader() && !measurementLoad.wasQuiet()) {
-      return;
-    }
-    if (stepCount++ % SLOW_INTERVAL.toSeconds() == 0
-        && (wasLeader || (measurementLoad.wasQuiet() && runtime.isReady()))) {
-      undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
-    }
+  /** Returns false, because no measurement leaves work to do. */
+  private boolean measureUndelivered() {
+    undeliveredSeconds = worklist.measureUndeliveredMicros() / 1e6;
+    return false;
   }
 
   private boolean isNewLeader() {
@@ -129,6 +121,7 @@ public final class OutboundTasks implements AutoCloseable {
   private void reconcileSenders() {
     if (!isLeader) {
       leadershipStartNanos = System.nanoTime();
+      undeliveredSeconds = Double.NaN;
     }
     isLeader = isReadyLeader(runtime);
     List<String> ids =
@@ -140,7 +133,7 @@ public final class OutboundTasks implements AutoCloseable {
             : List.of();
     Map<String, RunningSender> ended = Maps.filterKeys(sendersById, id -> !ids.contains(id));
     for (RunningSender sender : ended.values()) {
-      sender.task().cancel(true);
+      sender.stopSender();
       meters.remove(sender.lag());
     }
     ended.clear();
@@ -149,16 +142,19 @@ public final class OutboundTasks implements AutoCloseable {
 
   private RunningSender startSender(String subscriptionId) {
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    var sender = new WebhookSender(client, cluster, subscriptionId);
+    var sender = new WebhookSender(client, cluster, subscriptionId, () -> isReadyLeader(runtime));
     Future<?> task =
         senderThreads.submit(() -> {
           try {
-            sender.deliverUntilInterrupted();
+            sender.deliverUntilStopped();
           } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          } finally {
             client.shutdownNow();
           }
         });
     return new RunningSender(
+        sender,
         task,
         Gauge.builder(
                 "cireda.subscription.lag.seconds",

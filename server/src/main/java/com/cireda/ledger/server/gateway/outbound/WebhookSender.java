@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,14 +49,20 @@ final class WebhookSender {
   private final EventFeed feed;
   private final Subscriptions subscriptions;
   private final String subscriptionId;
+  private final BooleanSupplier isLeader;
 
   /** The system time of the oldest event that the receiver has not accepted, or zero. */
   private volatile long pendingSince;
 
   private String lastAuditedEventId = "";
 
-  WebhookSender(HttpClient client, Cluster cluster, String subscriptionId) {
+  /** An interrupt alone does not suffice, because another exception can replace its own. */
+  private volatile boolean isStopped;
+
+  WebhookSender(
+      HttpClient client, Cluster cluster, String subscriptionId, BooleanSupplier isLeader) {
     this.client = client;
+    this.isLeader = isLeader;
     feed = new EventFeed(cluster);
     subscriptions = new Subscriptions(cluster, null);
     this.subscriptionId = subscriptionId;
@@ -66,8 +73,12 @@ final class WebhookSender {
     return since == 0 ? 0 : (systemTime - since) / 1e6;
   }
 
-  void deliverUntilInterrupted() throws InterruptedException {
-    for (Duration delay = Duration.ZERO; ; Thread.sleep(delay)) {
+  void stopDelivery() {
+    isStopped = true;
+  }
+
+  void deliverUntilStopped() throws InterruptedException {
+    for (Duration delay = Duration.ZERO; !isStopped; Thread.sleep(delay)) {
       try {
         delay =
             deliverBatch(delay.compareTo(POLL_INTERVAL) > 0 ? 1 : PAGE_SIZE)
@@ -116,10 +127,13 @@ final class WebhookSender {
       lastAuditedEventId = page.items().getLast().event().eventId();
     }
     long deadlineNanos = System.nanoTime() + BATCH_DURATION.toNanos();
+    if (!page.items().isEmpty() && !isLeader.getAsBoolean()) {
+      return false;
+    }
     try {
       for (EventFeed.Item item : page.items()) {
         pendingSince = item.event().systemTime();
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (isStopped || System.nanoTime() - deadlineNanos > 0) {
           return true;
         }
         sendEvent(subscription, item);
