@@ -4,6 +4,7 @@ import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.timeline.EffectiveFindings;
 import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.FindingRetraction;
 import com.cireda.ledger.core.timeline.Findings;
@@ -18,7 +19,7 @@ final class FindingRecorder {
   private final String memberId;
 
   /** The chart's findings and markers after the actions so far. */
-  private final List<Fact> effective;
+  private final EffectiveFindings effective;
 
   /** Not yet returned by {@link #drainFacts}. */
   private final List<Fact> addedFacts = new ArrayList<>();
@@ -33,7 +34,7 @@ final class FindingRecorder {
     this.context = context;
     this.deviceId = deviceId;
     this.memberId = memberId;
-    this.effective = new ArrayList<>(effective);
+    this.effective = new EffectiveFindings(effective);
   }
 
   /** Returns the facts that were added since the last call. */
@@ -59,16 +60,16 @@ final class FindingRecorder {
       return Verdict.getDefaultInstance();
     }
     var retraction = new FindingRetraction(action, deviceId, findAuthor(action));
+    List<Fact> candidates = effective.listCandidates(action.getObservation());
     List<Fact> carriers =
         context.environment().engineVersion() >= 5
-            ? retraction.listCarriers(effective)
-            : retraction.findLegacyMatch(effective).stream().toList();
+            ? retraction.listCarriers(candidates)
+            : retraction.findLegacyMatch(candidates).stream().toList();
     if (carriers.isEmpty()) {
       return Verdict.newBuilder().setReason(Verdict.Reason.UNKNOWN_OBSERVATION).build();
     }
     Fact retracted = carriers.getFirst();
-    String disputeId = FindingMarkers.formatDisputeId(retracted.getRecordId());
-    if (effective.stream().map(Fact::getQuarantineId).anyMatch(disputeId::equals)) {
+    if (effective.isDisputed(retracted.getRecordId())) {
       // A reviewer may be moving it to another chart at this moment.
       return Verdict.newBuilder()
           .setReason(Verdict.Reason.IDENTITY_CHANGED)
@@ -78,15 +79,12 @@ final class FindingRecorder {
     if (carriers.size() > 1 || retracted.hasPossibleFinding()) {
       return Verdict.newBuilder().setReason(Verdict.Reason.OBSERVATION_IN_DOUBT).build();
     }
-    for (Fact fact : List.copyOf(effective)) {
-      if (FindingMarkers.concernsFinding(fact, retracted.getRecordId())) {
-        effective.remove(fact);
-        addedFacts.add(
-            Findings.createRetraction(fact)
-                .setAuthor(retraction.author())
-                .setSystemTime(context.systemTime())
-                .build());
-      }
+    for (Fact fact : effective.removeFinding(retracted.getRecordId())) {
+      addedFacts.add(
+          Findings.createRetraction(fact)
+              .setAuthor(retraction.author())
+              .setSystemTime(context.systemTime())
+              .build());
     }
     return Verdict.getDefaultInstance();
   }
@@ -98,7 +96,7 @@ final class FindingRecorder {
       return;
     }
     var retraction = new FindingRetraction(action, deviceId, findAuthor(action));
-    retraction.listCarriers(effective).stream()
+    retraction.listCarriers(effective.listCandidates(action.getObservation())).stream()
         .map(carrier ->
             FindingMarkers.markRetractable(
                 carrier, retraction.formatDisputeId(), context.systemTime()))
@@ -107,7 +105,7 @@ final class FindingRecorder {
   }
 
   private void addFact(Fact fact) {
-    effective.add(fact);
+    effective.addFact(fact);
     addedFacts.add(fact);
   }
 

@@ -6,7 +6,10 @@ import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.google.common.primitives.Longs;
@@ -50,12 +53,16 @@ public record CaseloadService(Transactions transactions) {
     var heldIds = new TreeSet<String>();
     var decidedIds = new TreeSet<String>();
     if (last != null) {
-      Stream.concat(
-              Stream.of(last.getSystemTime()),
-              last.getHeldPackageIdsList().stream().map(PackageIds::parseSystemTime))
-          .filter(time -> time > 0 && time <= last.getSystemTime())
-          .distinct()
-          .forEach(time -> heldIds.addAll(listIssued(snapshot.rewindTo(time), deviceId)));
+      List<Long> times =
+          Stream.concat(
+                  Stream.of(last.getSystemTime()),
+                  last.getHeldPackageIdsList().stream().map(PackageIds::parseSystemTime))
+              .filter(time -> time > 0 && time <= last.getSystemTime())
+              .distinct()
+              .toList();
+      for (long time : selectSyncTimes(snapshot, deviceId, times)) {
+        heldIds.addAll(listIssued(snapshot.rewindTo(time), deviceId, heldIds));
+      }
     }
     saved
         .streamSyncsSince(last == null ? 0 : last.getSystemTime() - ACTION_RETENTION_MICROS)
@@ -69,14 +76,36 @@ public record CaseloadService(Transactions transactions) {
         snapshot.asOf(), new DeviceContents(assignments, lastSyncAt, heldIds, decidedIds));
   }
 
-  /** Lists the members whose packages the device received at the time of {@code synced}. */
-  private static List<String> listIssued(Snapshot synced, String deviceId) {
+  /** A device can list any package id, but received packages only at the times of its syncs. */
+  private static List<Long> selectSyncTimes(Snapshot snapshot, String deviceId, List<Long> times) {
+    int partition = snapshot.catalog().getPartition(deviceId);
+    Iterator<List<Row>> answers =
+        snapshot.streamRows(
+            times.stream()
+                .map(time ->
+                    new Read.Get(partition, Table.DEVICE_SYNCS, Keys.encode(deviceId, time)))
+                .toList());
+    var selected = new ArrayList<Long>();
+    for (long time : times) {
+      if (!answers.next().isEmpty()) {
+        selected.add(time);
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * Lists the members, other than {@code knownIds}, whose packages the device received at the time
+   * of {@code synced}.
+   */
+  private static List<String> listIssued(Snapshot synced, String deviceId, Set<String> knownIds) {
     long time = synced.asOf();
     String clinicianId = synced.getAssignments(deviceId).getClinicianId(time);
     List<String> candidateIds =
         Stream.of(time - MAX_PLAN_AGE_MICROS, time)
             .flatMap(asOf ->
                 synced.catalog().getSchedule().listCaseload(clinicianId, asOf).keySet().stream())
+            .filter(id -> !knownIds.contains(id))
             .distinct()
             .toList();
     Iterator<List<Row>> answers =

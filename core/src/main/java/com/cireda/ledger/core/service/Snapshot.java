@@ -34,7 +34,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,16 +216,33 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
 
   /** As {@link #readChart}, given the {@code answer} to a planned read. */
   public <T> T decodeChart(String holder, List<Row> answer, Function<StoredChart, T> decoder) {
-    long heapBytes = ChartRead.getOmittedHeapBytes(answer);
+    return runWithCharts(
+        ChartRead.getOmittedHeapBytes(answer), () -> decoder.apply(loadChart(holder, answer)));
+  }
+
+  /**
+   * As {@link #readChart}, under one permit for both charts. A result of the first would otherwise
+   * wait for the second permit outside the budget.
+   */
+  public <T> T readCharts(
+      String firstHolder, String secondHolder, BiFunction<StoredChart, StoredChart, T> decoder) {
+    List<Row> first = readRows(planChartRead(firstHolder, ChartMemory.SMALL_CHART_HEAP_BYTES));
+    List<Row> second = readRows(planChartRead(secondHolder, ChartMemory.SMALL_CHART_HEAP_BYTES));
+    return runWithCharts(
+        ChartRead.getOmittedHeapBytes(first) + ChartRead.getOmittedHeapBytes(second),
+        () -> decoder.apply(loadChart(firstHolder, first), loadChart(secondHolder, second)));
+  }
+
+  private StoredChart loadChart(String holder, List<Row> answer) {
     ChartRead read = planChartRead(holder, Long.MAX_VALUE);
+    return read.decodeChart(
+        ChartRead.getOmittedHeapBytes(answer) == 0 ? answer : cluster.readLargeRows(index, read),
+        this::readRows);
+  }
+
+  private static <T> T runWithCharts(long heapBytes, Supplier<T> task) {
     try {
-      return ChartMemory.READS.runTask(
-          heapBytes,
-          () ->
-              decoder.apply(
-                  read.decodeChart(
-                      heapBytes == 0 ? answer : cluster.readLargeRows(index, read),
-                      this::readRows)));
+      return ChartMemory.READS.runTask(heapBytes, task);
     } catch (RecordTooLargeException e) {
       throw new LedgerException(Code.REQUEST_TOO_LARGE, String.valueOf(e.getMessage()));
     }

@@ -266,18 +266,48 @@ public final class Transactions {
    * Adds a read to the trails of the members among {@code holders}, which only its answer names.
    */
   public void auditMembers(Principal principal, String operation, Stream<String> holders) {
-    List<String> memberIds =
-        holders.filter(id -> !id.isEmpty() && Keys.isMember(id)).distinct().toList();
-    if (memberIds.isEmpty()) {
-      return;
+    List<String> memberIds = selectMemberIds(holders);
+    if (!memberIds.isEmpty()) {
+      commitMembersAudit(principal, operation, memberIds, "");
     }
+  }
+
+  /**
+   * As {@link #auditMembers}, for a read that has no other record. It is therefore recorded, with
+   * {@code detail}, even if none of {@code holders} is a member.
+   */
+  public void auditHolders(
+      Principal principal, String operation, Stream<String> holders, String detail) {
+    List<String> memberIds = selectMemberIds(holders);
+    commitMembersAudit(principal, operation, memberIds, memberIds.isEmpty() ? detail : "");
+  }
+
+  /** Opens a read of one source patient's data, which is audited whether or not they are linked. */
+  public Snapshot beginPatientRead(
+      Principal principal, String operation, String sourceId, String patientId) {
+    Snapshot snapshot = beginRead(principal, OptionalLong.empty());
+    snapshot.getSource(sourceId);
+    auditHolders(
+        principal,
+        operation,
+        Stream.of(snapshot.getHolder(sourceId, patientId)),
+        "patientId '%s' of source '%s'".formatted(patientId, sourceId));
+    return snapshot;
+  }
+
+  private static List<String> selectMemberIds(Stream<String> holders) {
+    return holders.filter(id -> !id.isEmpty() && Keys.isMember(id)).distinct().toList();
+  }
+
+  private void commitMembersAudit(
+      Principal principal, String operation, List<String> memberIds, String detail) {
     String onlyId = memberIds.size() == 1 ? memberIds.getFirst() : "";
     var _ =
         commitAudit(
             principal,
             snapshot -> {
               Proposal proposal =
-                  addAudit(new Proposal(), snapshot, principal, operation, onlyId, "");
+                  addAudit(new Proposal(), snapshot, principal, operation, onlyId, detail);
               if (onlyId.isEmpty()) {
                 proposal
                     .editSlice(snapshot.catalog().getPartition(""))

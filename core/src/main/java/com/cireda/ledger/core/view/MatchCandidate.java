@@ -16,6 +16,12 @@ public sealed interface MatchCandidate {
     return MatchPolicy.gradeComparison(comparison());
   }
 
+  /** Returns the serialized size of the members that it shows. */
+  default long countBytes() {
+    return member().getSerializedSize()
+        + (this instanceof Duplicate duplicate ? duplicate.otherMember().getSerializedSize() : 0L);
+  }
+
   default int getScore() {
     return MatchPolicy.computeScore(comparison());
   }

@@ -36,7 +36,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A source's statements about its own patients, and the patients that need a steward. */
@@ -208,9 +207,8 @@ public final class PatientService {
    */
   public AsOf<List<String>> listMergedIds(
       Principal principal, String sourceId, String patientId, @Nullable Deletion deletion) {
-    Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
-    transactions.auditMembers(
-        principal, "readMergedIds", Stream.of(snapshot.getHolder(sourceId, patientId)));
+    Snapshot snapshot =
+        transactions.beginPatientRead(principal, "readMergedIds", sourceId, patientId);
     long savedAt = snapshot.asOf();
     long eventSecond = Long.MAX_VALUE;
     if (deletion != null) {

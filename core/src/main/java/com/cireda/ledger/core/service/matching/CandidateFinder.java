@@ -32,11 +32,17 @@ final class CandidateFinder {
   private final Snapshot snapshot;
   private final Directory directory;
   private final ProbableMatches matches;
+  private long comparisonCount;
 
   CandidateFinder(Snapshot snapshot) {
     this.snapshot = snapshot;
     directory = snapshot.catalog().getDirectory();
     matches = snapshot.catalog().getProbableMatches();
+  }
+
+  /** Returns the work so far. A member with many identifiers counts as several. */
+  long getComparisonCount() {
+    return comparisonCount;
   }
 
   SourcePatient getPatient(Identifier identifier) {
@@ -80,6 +86,7 @@ final class CandidateFinder {
             .getMatchIndexes()
             .getMembers()
             .listMembers(blockingKeys, snapshot.asOf())) {
+      comparisonCount++;
       // Reading a member's strong identifiers takes a lookup per source, and can now only lower it.
       Person own = Person.of(member.getDemographics(), List.of());
       if (descriptions.stream().anyMatch(person -> isCandidate(Comparison.of(own, person)))) {
@@ -147,6 +154,7 @@ final class CandidateFinder {
     for (int index = 0; index < identities.size(); index++) {
       MemberIdentity first = identities.get(index);
       for (MemberIdentity second : identities.subList(index + 1, identities.size())) {
+        comparisonCount++;
         boolean isLowestNumber =
             streamHolders(
                     first.getStrongIds().stream()
@@ -185,10 +193,9 @@ final class CandidateFinder {
   }
 
   MemberIdentity readIdentity(String memberId) {
-    return MemberIdentity.of(
-        directory,
-        Objects.requireNonNull(directory.readMember(memberId, snapshot.asOf())),
-        snapshot.asOf());
+    Member member = Objects.requireNonNull(directory.readMember(memberId, snapshot.asOf()));
+    comparisonCount += 1 + member.getIdentifiersCount();
+    return MemberIdentity.of(directory, member, snapshot.asOf());
   }
 
   /** Omits the numbers that have so many holders that they are placeholders. */

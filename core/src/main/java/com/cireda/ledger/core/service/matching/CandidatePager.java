@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.view.MatchCandidate;
 import com.cireda.ledger.core.view.Page;
 import com.google.common.base.Enums;
@@ -13,6 +14,7 @@ import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,12 @@ final class CandidatePager {
 
   /** Bounds one request's work when the filter rejects most groups; the page is then short. */
   private static final int MAX_GROUP_COUNT = 4096;
+
+  /** Bounds it when groups have many namesakes. */
+  private static final int MAX_COMPARISON_COUNT = 1 << 16;
+
+  /** Earlier releases' pages had neither limit, so theirs end only far beyond these. */
+  private static final int EARLIER_LIMIT_FACTOR = 8;
 
   private enum Section {
     PROBABLE_PATIENTS,
@@ -84,13 +92,16 @@ final class CandidatePager {
   private final PageRequest page;
   private final CandidateFinder finder;
   private final List<MatchCandidate> candidates = new ArrayList<>();
+  private final int limitFactor;
   private int groupCount;
+  private long byteCount;
 
   CandidatePager(Snapshot snapshot, CandidateFilter filter, PageRequest page) {
     this.snapshot = snapshot;
     this.filter = filter;
     this.page = page;
     finder = new CandidateFinder(snapshot);
+    limitFactor = snapshot.getEnvironment().engineVersion() >= 5 ? 1 : EARLIER_LIMIT_FACTOR;
   }
 
   Page<MatchCandidate> readPage() {
@@ -99,6 +110,7 @@ final class CandidatePager {
             ? Cursor.ofStart(Section.PROBABLE_PATIENTS, filter.sourceId())
             : Cursor.parseCursor(page.cursor());
     Cursor next = filter.memberId().isEmpty() ? addSections(first) : addMemberCandidates(first);
+    snapshot.cluster().reserveMemory(byteCount);
     return new Page<>(snapshot.asOf(), candidates, next == null ? null : next.formatCursor());
   }
 
@@ -119,7 +131,7 @@ final class CandidatePager {
           .forEach(group::add);
     }
     group.sort(Comparator.comparingInt(MatchCandidate::getScore).reversed());
-    return addGroup(first, first.group, group);
+    return addGroup(first, first.group, () -> group);
   }
 
   private @Nullable Cursor addSections(Cursor first) {
@@ -154,7 +166,7 @@ final class CandidatePager {
               .getGrades()
               .listPatients(grade, filter.sourceId(), from, snapshot.asOf(), SCAN_GROUP_COUNT + 1);
       for (Identifier id : patients.subList(0, Math.min(patients.size(), SCAN_GROUP_COUNT))) {
-        Cursor next = addGroup(start, id, finder.listCandidates(finder.getPatient(id)));
+        Cursor next = addGroup(start, id, () -> finder.listCandidates(finder.getPatient(id)));
         if (next != null) {
           return next;
         }
@@ -174,7 +186,7 @@ final class CandidatePager {
             .getStrongIds()
             .scanShared(start.group.getPatientId(), snapshot.asOf())) {
       Identifier group = Identifier.newBuilder().setPatientId(holders.getStrongId()).build();
-      Cursor next = addGroup(start, group, finder.listDuplicates(holders));
+      Cursor next = addGroup(start, group, () -> finder.listDuplicates(holders));
       if (next != null) {
         return next;
       }
@@ -184,17 +196,21 @@ final class CandidatePager {
 
   /** Returns the cursor of the next page if this one ends in the group. */
   private @Nullable Cursor addGroup(
-      Cursor start, Identifier group, List<? extends MatchCandidate> groupCandidates) {
+      Cursor start, Identifier group, Supplier<List<? extends MatchCandidate>> comparer) {
     int firstOffset = group.equals(start.group) ? start.offset : 0;
-    if (++groupCount > MAX_GROUP_COUNT) {
+    if (++groupCount > MAX_GROUP_COUNT
+        || (groupCount > 1 && finder.getComparisonCount() / limitFactor >= MAX_COMPARISON_COUNT)) {
       return new Cursor(start.section, group, firstOffset);
     }
+    List<? extends MatchCandidate> groupCandidates = comparer.get();
     for (int offset = firstOffset; offset < groupCandidates.size(); offset++) {
       if (filter.acceptsCandidate(groupCandidates.get(offset))) {
-        if (candidates.size() == page.limit()) {
+        if (ScanLimit.ofPage(page.limit())
+            .isReachedBy(candidates.size(), byteCount / limitFactor)) {
           return new Cursor(start.section, group, offset);
         }
         candidates.add(groupCandidates.get(offset));
+        byteCount += candidates.getLast().countBytes();
       }
     }
     return null;

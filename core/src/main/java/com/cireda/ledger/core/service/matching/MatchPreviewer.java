@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.service.matching;
 
 import com.cireda.ledger.core.model.ChartBlock;
-import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
@@ -16,7 +15,6 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.MatchCandidate;
 import com.cireda.ledger.core.view.MatchPreview;
-import java.util.List;
 
 /** Evaluates a member with the facts that a link or a merge would give it. */
 final class MatchPreviewer {
@@ -58,40 +56,32 @@ final class MatchPreviewer {
   }
 
   private MatchPreview evaluateMember(MatchCandidate candidate, Member next, String givingHolder) {
-    record Moved(List<Fact> revisions, int factCount) {}
     var dryRun = new DryRunChanges(snapshot, snapshot.getEnvironment());
-    Moved moved =
-        snapshot.readChart(
-            givingHolder,
-            chart -> {
-              Timeline timeline =
-                  Timeline.of(
-                      chart.loadWithinLimits(),
-                      snapshot.asOf(),
-                      snapshot.getEnvironment().engineVersion());
-              return new Moved(
-                  timeline.getRecords().values().stream()
-                      .flatMap(record -> record.getRevisions().stream())
-                      .toList(),
-                  timeline.listEffective(Timeline::isObservation).size());
-            });
     Member member = candidate.member();
-    return new MatchPreview(
-        candidate,
-        moved.factCount,
-        next.getDemographics().hasDeceasedAt() && !member.getDemographics().hasDeceasedAt(),
-        snapshot.readChart(
-            member.getMemberId(),
-            chart -> {
-              Timeline timeline = dryRun.createTimeline(chart);
-              timeline.addBlock(
-                  ChartBlock.newBuilder()
-                      .setSystemTime(snapshot.asOf())
-                      .addAllFacts(moved.revisions)
-                      .build(),
-                  _ -> true);
-              return dryRun.listChanges(
-                  member, next, snapshot.readState(member.getMemberId()), timeline);
-            }));
+    return snapshot.readCharts(
+        givingHolder,
+        member.getMemberId(),
+        (givingChart, chart) -> {
+          Timeline moved =
+              Timeline.of(
+                  givingChart.loadWithinLimits(),
+                  snapshot.asOf(),
+                  snapshot.getEnvironment().engineVersion());
+          Timeline timeline = dryRun.createTimeline(chart);
+          timeline.addBlock(
+              ChartBlock.newBuilder()
+                  .setSystemTime(snapshot.asOf())
+                  .addAllFacts(
+                      moved.getRecords().values().stream()
+                          .flatMap(record -> record.getRevisions().stream())
+                          .toList())
+                  .build(),
+              _ -> true);
+          return new MatchPreview(
+              candidate,
+              moved.listEffective(Timeline::isObservation).size(),
+              next.getDemographics().hasDeceasedAt() && !member.getDemographics().hasDeceasedAt(),
+              dryRun.listChanges(member, next, snapshot.readState(member.getMemberId()), timeline));
+        });
   }
 }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Tells what orders the stored versions of a record or a patient. */
@@ -41,7 +40,8 @@ public final class LatestVersionService {
 
   public AsOf<Optional<LatestRevision>> findLatestRevision(Principal principal, RecordKey record) {
     Snapshot snapshot =
-        beginRead(principal, "readLatestVersion", record.sourceId(), record.patientId());
+        transactions.beginPatientRead(
+            principal, "readLatestVersion", record.sourceId(), record.patientId());
     var entries = new RecordEntries(snapshot, record.sourceId(), new Proposal());
     entries.loadEntries(List.of(record.recordId()));
     List<String> prefixes = PART_SEPARATORS.stream().map(record.recordId()::concat).toList();
@@ -71,7 +71,9 @@ public final class LatestVersionService {
    * Lists the patient's rows in the log of {@code record}, each with one sending, by recorded time.
    */
   public AsOf<List<SentRow>> listSentRows(Principal principal, RecordKey record) {
-    Snapshot snapshot = beginRead(principal, "readSentRows", record.sourceId(), record.patientId());
+    Snapshot snapshot =
+        transactions.beginPatientRead(
+            principal, "readSentRows", record.sourceId(), record.patientId());
     var entries = new RecordEntries(snapshot, record.sourceId(), new Proposal());
     entries.loadEntries(List.of(record.recordId()));
     String entryId = entries.getEntry(record.recordId()).getRowLogId();
@@ -95,7 +97,8 @@ public final class LatestVersionService {
 
   public AsOf<Optional<LatestUpdate>> findLatestUpdate(
       Principal principal, String sourceId, String patientId) {
-    Snapshot snapshot = beginRead(principal, "readLatestVersion", sourceId, patientId);
+    Snapshot snapshot =
+        transactions.beginPatientRead(principal, "readLatestVersion", sourceId, patientId);
     SourcePatient known =
         snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId);
     // The times 0 and 1 stand for no update and an undated one.
@@ -105,14 +108,5 @@ public final class LatestVersionService {
         known.getUpdatedAt() == 0
             ? Optional.empty()
             : Optional.of(new LatestUpdate(hasTime, known.getOrder().getVersion() != 0)));
-  }
-
-  private Snapshot beginRead(
-      Principal principal, String operation, String sourceId, String patientId) {
-    Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
-    snapshot.getSource(sourceId);
-    transactions.auditMembers(
-        principal, operation, Stream.of(snapshot.getHolder(sourceId, patientId)));
-    return snapshot;
   }
 }

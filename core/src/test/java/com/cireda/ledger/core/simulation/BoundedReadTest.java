@@ -1,0 +1,187 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.TimeRange;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.matching.CandidateFilter;
+import com.cireda.ledger.core.service.reads.AuditTrail;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.MatchCandidate;
+import com.cireda.ledger.core.view.Page;
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A read ends by its bytes and its work, and is audited. The tests count the work. */
+class BoundedReadTest {
+  private static final String PERSON = "Maria Garcia Lopez; 1950-01-01; female";
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final MatchLedger matches = new MatchLedger(scenario);
+  private final Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+  private final List<Read> reads = new ArrayList<>();
+
+  /** The free bytes of {@link ChartMemory#READS} at each read of a large chart. */
+  private final List<Integer> freeChartBytes = new ArrayList<>();
+
+  private final Ledger measured =
+      new Ledger(
+          Reflection.newProxy(
+              Cluster.class,
+              (_, method, arguments) -> {
+                if (method.getName().equals("readRows")) {
+                  ((List<?>) arguments[1]).forEach(read -> reads.add((Read) read));
+                } else if (method.getName().equals("readLargeRows")
+                    && arguments[1] instanceof ChartRead) {
+                  var field = ChartMemory.class.getDeclaredField("freeBytes");
+                  field.setAccessible(true);
+                  freeChartBytes.add(((Semaphore) field.get(ChartMemory.READS)).availablePermits());
+                }
+                return method.invoke(gateway, arguments);
+              }));
+
+  @Test
+  void aPageOfCandidatesEndsByItsComparisons() {
+    scenario
+        .ledger
+        .getSetup()
+        .enrollMembers(
+            ROOT,
+            IntStream.range(0, 200)
+                .mapToObj(index -> MatchLedger.parseMember("m" + index, PERSON))
+                .toList());
+    matches.sendStatements(
+        "lab",
+        false,
+        IntStream.range(0, 200)
+            .mapToObj(index -> MatchLedger.parseStatement("p" + index, PERSON))
+            .toArray(PatientStatement[]::new));
+    long asOf = matches.runMatcher();
+
+    assertThat(readFirstPage(asOf).items()).hasSizeBetween(1, 1700);
+    assertThat(matches.listCandidates(CandidateFilter.ALL, asOf, 10_000))
+        .hasSize(2000)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPageOfCandidatesEndsByItsBytes() {
+    for (int index = 0; index < 8; index++) {
+      Member.Builder member =
+          MatchLedger.parseMember("m" + index, PERSON + "; 4HX2KM7WP19").toBuilder();
+      for (int number = 0; number < 500; number++) {
+        member.addIdentifiers(MatchLedger.toIdentifier("%0100d-%d".formatted(number, index)));
+      }
+      scenario.ledger.getSetup().enrollMembers(ROOT, List.of(member.build()));
+    }
+    long asOf = matches.runMatcher();
+
+    assertThat(readFirstPage(asOf).items()).hasSizeBetween(1, 20);
+    assertThat(matches.listCandidates(CandidateFilter.ALL, asOf, 10_000))
+        .hasSize(28)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPreviewReservesBothChartsBeforeItLoadsEither() {
+    for (String memberId : List.of("small", "large")) {
+      scenario.enrollMember(memberId);
+      scenario.ingestBatch(
+          "clinic",
+          IntStream.range(0, memberId.equals("small") ? 3 : 5)
+              .mapToObj(index ->
+                  Fact.newBuilder()
+                      .setSourceId("clinic")
+                      .setPatientId(memberId)
+                      .setRecordId(memberId + index)
+                      .setRevision(1)
+                      .setType(Fact.Type.CONDITION)
+                      .setValidFrom(scenario.getTime())
+                      .setDisplay("x".repeat(500_000))
+                      .build())
+              .toList(),
+          OptionalLong.empty());
+    }
+
+    measured.getCandidates().previewMerge(ROOT, "small", "large", OptionalLong.empty());
+
+    assertThat(freeChartBytes).hasSize(2).containsOnly(freeChartBytes.getFirst());
+  }
+
+  @Test
+  void aDevicesPageReadsEachListedPackageAndEachMemberOnce() {
+    int memberCount = 20;
+    IntStream.range(0, memberCount).forEach(index -> scenario.enrollMember("m" + index));
+    Principal device = scenario.ledger.getAccess().putDevice(ROOT, "lost", "nurse").principal();
+    SyncService sync = scenario.ledger.getSync();
+    var held = new ArrayList<HeldPackage>();
+    for (int index = 0; index < 50; index++) {
+      long time =
+          sync.syncDevice(device, new SyncService.Request(List.of(), List.of(), true)).systemTime();
+      held.add(new HeldPackage("m0", "%014x-0".formatted(time)));
+      held.add(new HeldPackage("m0", "%014x-0".formatted(time - 1)));
+    }
+    sync.syncDevice(device, new SyncService.Request(List.of(), held, false));
+
+    assertThat(
+            measured
+                .getCaseloads()
+                .readDevice(ROOT, "lost", OptionalLong.empty())
+                .value()
+                .heldMemberIds())
+        .hasSize(memberCount);
+    assertThat(reads).hasSizeLessThan(2 * held.size());
+  }
+
+  @Test
+  void eachReadOfAnUnlinkedPatientIsAudited() {
+    Principal reader =
+        scenario.ledger.getAccess().putUser(ROOT, "reader", Credential.Role.STEWARD).principal();
+    var record = new RecordKey("lab", "unlinked", "order");
+
+    scenario.ledger.getLatestVersions().listSentRows(reader, record);
+    scenario.ledger.getLatestVersions().findLatestRevision(reader, record);
+    scenario.ledger.getLatestVersions().findLatestUpdate(reader, "lab", "unlinked");
+    scenario.ledger.getPatients().listMergedIds(reader, "lab", "unlinked", null);
+
+    assertThat(
+            scenario
+                .ledger
+                .getAuditTrail()
+                .listRecords(
+                    ROOT,
+                    new AuditTrail.Filter("", "user:reader", TimeRange.ALL),
+                    new PageRequest(OptionalLong.empty(), "", 100))
+                .items())
+        .map(AuditRecord::getDetail)
+        .hasSize(4)
+        .containsOnly("patientId 'unlinked' of source 'lab'");
+  }
+
+  private Page<MatchCandidate> readFirstPage(long asOf) {
+    return scenario
+        .ledger
+        .getCandidates()
+        .listCandidates(
+            ROOT, CandidateFilter.ALL, new PageRequest(OptionalLong.of(asOf), "", 10_000));
+  }
+}
