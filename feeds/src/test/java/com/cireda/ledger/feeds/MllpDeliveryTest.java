@@ -287,6 +287,41 @@ class MllpDeliveryTest {
   }
 
   @Test
+  void aRejectedMessageKeepsItsPositionBeforeTheNextOne() throws Exception {
+    var isAvailable = new AtomicBoolean(false);
+    Socket socket = openConnection(startServer(isAvailable));
+    String rejected = createMessage("rejected", "|");
+    assertThat(exchangeText(socket, toFrame(rejected))).contains("MSA|AR");
+    isAvailable.set(true);
+    assertThat(exchangeText(socket, toFrame(ANSWERED))).contains("MSA|AA");
+
+    registry.stateWatermark(WATERMARK);
+    awaitWatermark();
+
+    assertThat(deliveries).containsKeys(rejected, ANSWERED);
+    Observation.Delivery first = deliveries.get(rejected);
+    assertThat(deliveries.get(ANSWERED))
+        .isEqualTo(new Observation.Delivery(first.id(), first.offset() + 1));
+  }
+
+  @Test
+  void onlyAConnectionThatHasClosedOrdersTheAcknowledgedMessagesOfAnother() throws Exception {
+    MllpServer server = startServer(new AtomicBoolean(true));
+    List<String> messages = Stream.of("1", "2", "3").map(id -> createMessage(id, "|")).toList();
+    Socket first = openConnection(server);
+    exchangeText(first, toFrame(messages.get(0)));
+    exchangeText(openConnection(server), toFrame(messages.get(1)));
+    first.shutdownOutput();
+    assertThat(first.getInputStream().readAllBytes()).hasSizeLessThan(2);
+    exchangeText(openConnection(server), toFrame(messages.get(2)));
+
+    assertThat(deliveries).containsOnlyKeys(messages);
+    String firstId = deliveries.get(messages.get(0)).id();
+    assertThat(deliveries.get(messages.get(1)).id()).isNotEqualTo(firstId);
+    assertThat(deliveries.get(messages.get(2))).isEqualTo(new Observation.Delivery(firstId, 1));
+  }
+
+  @Test
   void aWatermarkFollowsTheMessagesOfAListenerWithAnotherSpool() throws Exception {
     String result = createMessage("1", "ER|NE");
     var isAvailable = new AtomicBoolean(false);

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -185,9 +186,13 @@ abstract class Reducer {
   }
 
   private static void rejectVersion(RecordState record, RowEvent rejection) {
-    if (record.latest.key().arrivedAt() > rejection.key().arrivedAt()) {
+    RowEvent lastArrival =
+        Stream.concat(Stream.of(record.latest), record.statements.stream())
+            .max(Comparator.comparingLong(event -> event.key().arrivedAt()))
+            .orElseThrow();
+    if (lastArrival.key().arrivedAt() > rejection.key().arrivedAt()) {
       // The rejection was made without this event.
-      record.doubt = new RecordState.Doubt(Dispute.Cause.UNKNOWN_ORDER, record.latest);
+      record.doubt = new RecordState.Doubt(Dispute.Cause.UNKNOWN_ORDER, lastArrival);
     } else if (record.streamEffective().count() == 1) {
       record.applyChange(rejection, _ -> RecordState.WITHDRAWN);
       record.senders.clear();

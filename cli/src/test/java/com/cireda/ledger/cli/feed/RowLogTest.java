@@ -139,6 +139,20 @@ class RowLogTest {
   }
 
   @Test
+  void theLateAdmissionOfAWithdrawnDischargeIsDisputed() throws IOException {
+    importRecords(feed, "05 ADT^A03 a PV1 2=I 19=% 45=20260305");
+    resolveItem("withdraw", "IMP");
+
+    importRecords(feed, "01 ADT^A01 a PV1 2=I 19=% 44=20260301");
+
+    assertThat(feed.readFactField("@a", "validFrom")).containsExactly("2026-03-01");
+    assertThat(feed.readQuarantine()).hasSize(1);
+    resolveItem("withdraw", "IMP");
+    importRecords(feed, "01 ADT^A01 a PV1 2=I 19=% 44=20260301");
+    assertThat(feed.readFacts("@a")).isEmpty();
+  }
+
+  @Test
   void aKeptAllergyIsNotDisputedAgainByTheSameFacility() throws IOException {
     for (int day = 1; day <= 4; day++) {
       String message =

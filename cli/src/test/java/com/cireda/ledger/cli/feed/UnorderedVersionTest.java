@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.QuarantineClient;
 import com.cireda.ledger.client.QuarantineClient.Choice;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -256,18 +258,27 @@ class UnorderedVersionTest {
   }
 
   /**
-   * The first correction is dated six hours ahead. A fix needs further evidence in the input, which
-   * has the same form as in {@link #aLateCorrectionFromTheSameClockOpensNoItem}.
+   * The first correction is dated six hours ahead. Without the evidence, the input is that of
+   * {@link #aLateCorrectionFromTheSameClockOpensNoItem}.
    */
   @ParameterizedTest
-  @CsvSource({"fhir", "csv"})
-  @KnownIssue(value = "TW4", failure = "effective values")
-  void aFutureTimeThatPassedBeforeItsImportHidesNoCorrection(String format) throws IOException {
+  @CsvSource({"fhir, file time", "csv, file time", "fhir, watermark", "csv, watermark"})
+  void aFutureTimeThatPassedBeforeItsImportHidesNoCorrection(String format, String evidence)
+      throws IOException {
     feed.createSource("lab");
-    importResult(format, -100, true, "4.2");
-    importResult(format, -106, true, "6.8");
+    Path first = writeResult(format, -100, true, "4.2");
+    if (evidence.equals("file time")) {
+      Files.setLastModifiedTime(first, FileTime.from(now.minusHours(106).toInstant()));
+    }
+    importFile(first);
+    if (evidence.equals("watermark")) {
+      feed.runCommand("import", "--watermark", now.minusHours(99).toInstant()).requireSuccess();
+    }
 
-    assertThat(feed.readFactField("@a", "value")).as("effective values").contains("6.8");
+    importResult(format, -105, true, "6.8");
+
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("4.2", "6.8");
+    assertThat(feed.readQuarantine()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -405,32 +416,48 @@ class UnorderedVersionTest {
 
   private void importResult(String format, int leadHours, boolean isCorrection, String value)
       throws IOException {
+    importFile(writeResult(format, leadHours, isCorrection, value));
+  }
+
+  private void importFile(Path file) throws IOException {
+    assertThat(
+            feed.runCommand(
+                    "import",
+                    "--enroll",
+                    "--mapping",
+                    feed.writeFile("mapping.yaml", MAPPING),
+                    file)
+                .output())
+        .contains("Imported");
+  }
+
+  private Path writeResult(String format, int leadHours, boolean isCorrection, String value)
+      throws IOException {
     OffsetDateTime time = now.plusHours(leadHours);
-    switch (format) {
+    return switch (format) {
       case "hl7" ->
-          importRecords(
-              feed,
-              "%s ORU^R01 a OBR 3=%% 7=202603011100 22=%s / OBX 2=NM 3=K 5=%s 11=%s"
-                  .formatted(
-                      now.minusHours(isCorrection ? 0 : 2).format(HL7_TIME),
-                      time.format(HL7_TIME),
-                      value,
-                      isCorrection ? "C" : "F"));
+          feed.writeFile(
+              "record.hl7",
+              RecordHistoryCase.formatRecord(
+                  "%s ORU^R01 a OBR 3=%% 7=202603011100 22=%s / OBX 2=NM 3=K 5=%s 11=%s"
+                      .formatted(
+                          now.minusHours(isCorrection ? 0 : 2).format(HL7_TIME),
+                          time.format(HL7_TIME),
+                          value,
+                          isCorrection ? "C" : "F"),
+                  "@"));
       case "fhir" ->
-          importRecords(
-              feed,
-              "Observation a 'status':'%s','meta':{'lastUpdated':'%s'},'valueQuantity':{'value':%s}"
-                  .formatted(isCorrection ? "corrected" : "final", time.toInstant(), value));
+          feed.writeFile(
+              "record.ndjson",
+              RecordHistoryCase.formatRecord(
+                  "Observation a 'status':'%s','meta':{'lastUpdated':'%s'},'valueQuantity':{'value':%s}"
+                      .formatted(isCorrection ? "corrected" : "final", time.toInstant(), value),
+                  "@"));
       default ->
-          feed.runCommand(
-              "import",
-              "--enroll",
-              "--mapping",
-              feed.writeFile("mapping.yaml", MAPPING),
-              feed.writeFile(
-                  "results.csv",
-                  "Patient,Id,Revised,Action,Value\n@a,1,%s,%s,%s\n"
-                      .formatted(time.toInstant(), isCorrection ? "A" : "O", value)));
-    }
+          feed.writeFile(
+              "results.csv",
+              "Patient,Id,Revised,Action,Value\n@a,1,%s,%s,%s\n"
+                  .formatted(time.toInstant(), isCorrection ? "A" : "O", value));
+    };
   }
 }

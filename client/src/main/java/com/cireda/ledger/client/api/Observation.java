@@ -536,8 +536,9 @@ public record Observation(
   /** Release 0.1.0 kept only the first coding of {@code former}. */
   public Observation withFormerReading(Observation former) {
     return createCopy(
+        order,
         otherCodings,
-        former.createCopy(null, null, null, former.tie, null, null),
+        former.createCopy(former.order, null, null, null, former.tie, null, null),
         earlierReading,
         tie,
         delivery,
@@ -545,15 +546,22 @@ public record Observation(
   }
 
   public Observation withEarlierReading(EarlierReading reading) {
-    return createCopy(otherCodings, formerReading, reading, tie, delivery, sentPatientId);
+    return createCopy(order, otherCodings, formerReading, reading, tie, delivery, sentPatientId);
+  }
+
+  public Observation withOrder(Order order) {
+    return createCopy(
+        order, otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
   }
 
   public Observation withDelivery(Delivery delivery) {
-    return createCopy(otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
+    return createCopy(
+        order, otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
   }
 
   public Observation withSentPatientId(@Nullable String sentPatientId) {
-    return createCopy(otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
+    return createCopy(
+        order, otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
   }
 
   /** Marks a tied row as one that arrives out of its order. */
@@ -561,6 +569,7 @@ public record Observation(
     return tie == null
         ? this
         : createCopy(
+            order,
             otherCodings,
             formerReading,
             earlierReading,
@@ -570,6 +579,7 @@ public record Observation(
   }
 
   private Observation createCopy(
+      @Nullable Order order,
       @Nullable List<Coding> otherCodings,
       @Nullable Observation formerReading,
       @Nullable EarlierReading earlierReading,

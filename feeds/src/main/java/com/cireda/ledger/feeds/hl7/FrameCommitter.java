@@ -67,16 +67,12 @@ final class FrameCommitter implements AutoCloseable {
     worker = Thread.startVirtualThread(this::runWorker);
   }
 
-  /**
-   * Passes the acknowledgements to {@code replier}, after this returns if the frame is queued. Only
-   * a queued frame keeps its {@code delivery}: acknowledgements order the others across
-   * connections.
-   */
+  /** Passes the acknowledgements to {@code replier}, after this returns if the frame is queued. */
   void acceptFrame(String frame, Delivery delivery, Consumer<List<String>> replier)
       throws InterruptedException {
     var acknowledgements = new Acknowledgements(frame);
     if (acknowledgements.isSuccessAnswered()) {
-      replier.accept(answerFrame(frame));
+      replier.accept(answerFrame(frame, delivery));
       return;
     }
     while (isOpen) {
@@ -201,14 +197,14 @@ final class FrameCommitter implements AutoCloseable {
     queued.removeFile(file);
   }
 
-  private List<String> answerFrame(String frame) {
+  private List<String> answerFrame(String frame, Delivery delivery) {
     try {
       drainQueueWithRetry();
-      return formatReplies(frame, commitFrame(frame, null));
+      return formatReplies(frame, commitFrame(frame, delivery));
     } catch (IOException | RuntimeException e) {
       logFailure(e);
       if (!isRevocation(e)) {
-        keepRejected(frame);
+        keepRejected(frame, delivery);
       }
       return formatFailure(frame, e);
     }
@@ -224,11 +220,11 @@ final class FrameCommitter implements AutoCloseable {
         .formatReplies(Outcome.NOT_SAVED, "Not saved, resend: " + failure.getMessage());
   }
 
-  private void keepRejected(String frame) {
+  private void keepRejected(String frame, Delivery delivery) {
     try {
       synchronized (rejected) {
         rejected.removeCopies(frame);
-        rejected.appendFrame(frame, null);
+        rejected.appendFrame(frame, delivery);
       }
     } catch (IOException e) {
       LOGGER.warn("A message that was not saved depends on its resend: {}", e.getMessage());
@@ -248,7 +244,7 @@ final class FrameCommitter implements AutoCloseable {
     for (Path file : rejected.listFiles()) {
       Optional<String> frame = readFrame(file);
       if (frame.isPresent()) {
-        handler.commitFrame(frame.get().getBytes(ISO_8859_1), null);
+        handler.commitFrame(frame.get().getBytes(ISO_8859_1), FrameSpool.findDelivery(file));
       }
       rejected.removeFile(file);
     }

@@ -7,6 +7,7 @@ import com.cireda.ledger.feeds.Translation;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -151,10 +152,13 @@ final class MessageContext {
   boolean isLocal(Hl7Segment segment, int field) {
     return segment
         .findTime(field)
-        .filter(time ->
-            Times.isPartialDate(time)
-                || !(segment.hasOffset(field) || getSegment("MSH").hasNonZeroOffset(7)))
+        .filter(time -> Times.isPartialDate(time) || !(segment.hasOffset(field) || hasOwnZone()))
         .isPresent();
+  }
+
+  private boolean hasOwnZone() {
+    Hl7Segment header = getSegment("MSH");
+    return header.hasNonZeroOffset(7) || (header.hasOffset(7) && ZoneOffset.UTC.equals(zone));
   }
 
   Optional<String> findSentTime() {

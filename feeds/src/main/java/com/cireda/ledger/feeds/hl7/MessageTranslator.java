@@ -4,7 +4,10 @@ import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
+import com.google.common.collect.Comparators;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -70,7 +73,7 @@ final class MessageTranslator {
       translateContent(segments, context, !types.isEmpty());
       segments.stream()
           .filter(segment -> segment.name().equals("ZWM"))
-          .forEach(segment -> translateWatermark(segment, translation));
+          .forEach(segment -> translateWatermark(segment, segments.getFirst(), translation));
     } catch (RuntimeException e) {
       translation.discardEffects();
       translation.getInstructions().clear();
@@ -246,11 +249,22 @@ final class MessageTranslator {
     }
   }
 
-  private static void translateWatermark(Hl7Segment segment, Translation translation) {
+  /** Takes the earlier reading if an MSH-7 in UTC leaves the zone of the other times open. */
+  private static void translateWatermark(
+      Hl7Segment segment, Hl7Segment header, Translation translation) {
     segment.requireText(1, "complete through");
-    translation.addInstruction(
-        new Instruction.Watermark(
-            Times.toInstant(segment.findTime(1).orElseThrow(), segment.zone())));
+    Instant time = readWatermark(segment);
+    if (header.hasOffset(7) && !header.hasNonZeroOffset(7)) {
+      time =
+          Comparators.min(
+              time,
+              readWatermark(new Hl7Segment(segment.name(), segment.segment(), ZoneOffset.UTC)));
+    }
+    translation.addInstruction(new Instruction.Watermark(time));
+  }
+
+  private static Instant readWatermark(Hl7Segment segment) {
+    return Times.toInstant(segment.findTime(1).orElseThrow(), segment.zone());
   }
 
   private static List<String> listTypes(Hl7Segment segment) {

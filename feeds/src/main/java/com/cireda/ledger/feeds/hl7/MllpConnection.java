@@ -17,10 +17,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One sender's connection. It is a delivery, whose offsets are the indexes of its frames. */
+/** One sender's connection. Its frames without acknowledgements are a delivery of their own. */
 final class MllpConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpConnection.class);
   private static final int KEEPALIVE_SECONDS = 30;
@@ -42,6 +43,8 @@ final class MllpConnection {
   private final MllpFrames frames;
   private final FrameCommitter committer;
   private final ListenerSession session;
+  private final AcknowledgedDeliveries deliveries;
+  private @Nullable Delivery nextAcknowledged;
   private final String deliveryId = UUID.randomUUID().toString();
   private final Semaphore replyPermits = new Semaphore(UNWRITTEN_REPLY_COUNT_MAX);
 
@@ -53,8 +56,13 @@ final class MllpConnection {
   private volatile long readStartNanos = System.nanoTime();
   private volatile boolean hasUnacknowledgedFrames;
 
-  MllpConnection(Socket socket, FrameCommitter committer, ListenerSession session)
+  MllpConnection(
+      Socket socket,
+      FrameCommitter committer,
+      ListenerSession session,
+      AcknowledgedDeliveries deliveries)
       throws IOException {
+    this.deliveries = deliveries;
     this.socket = socket;
     this.committer = committer;
     this.session = session;
@@ -99,6 +107,9 @@ final class MllpConnection {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
+      if (nextAcknowledged != null) {
+        deliveries.releaseDelivery(nextAcknowledged);
+      }
       // A health check sends nothing, and may end with a reset.
       boolean isProbe = frameCount.get() == 0 && frames.isAborted() && !socket.isClosed();
       if (!isComplete && !isProbe && !isKnownToResend()) {
@@ -153,10 +164,16 @@ final class MllpConnection {
       replyPermits.acquire();
       committer.acceptFrame(
           frame,
-          delivery,
+          assignAcknowledgedDelivery(),
           Hl7Reader.hasWatermark(frame) ? this::sendRepliesAfterConfirmation : this::sendReplies);
       appendWrite(replyPermits::release);
     }
+  }
+
+  private Delivery assignAcknowledgedDelivery() throws InterruptedException {
+    Delivery delivery = nextAcknowledged != null ? nextAcknowledged : deliveries.acquireDelivery();
+    nextAcknowledged = new Delivery(delivery.id(), delivery.offset() + 1);
+    return delivery;
   }
 
   private synchronized CompletableFuture<Void> getLastWrite() {

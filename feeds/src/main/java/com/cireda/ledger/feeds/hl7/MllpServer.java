@@ -50,7 +50,7 @@ public final class MllpServer implements AutoCloseable {
      * Returns the causes of quarantine, if any. An exception means that it may not be saved. See
      * also {@link MllpFrames#isIncomplete}.
      *
-     * @param delivery null if frames arrive here in the order in which they were sent
+     * @param delivery null for a frame that an earlier release spooled without one
      */
     List<String> commitFrame(byte[] frame, @Nullable Delivery delivery) throws IOException;
   }
@@ -58,6 +58,7 @@ public final class MllpServer implements AutoCloseable {
   private final ServerSocket serverSocket = new ServerSocket();
   private final FrameCommitter committer;
   private final ListenerSession session;
+  private final AcknowledgedDeliveries deliveries = new AcknowledgedDeliveries();
   private final Set<MllpConnection> connections = ConcurrentHashMap.newKeySet();
 
   /** Held while connections are accepted. */
@@ -161,7 +162,7 @@ public final class MllpServer implements AutoCloseable {
     lastAcceptNanos = System.nanoTime();
     awaitCapacity();
     // Its idle time starts here, so that the next connection does not close it unread.
-    var connection = new MllpConnection(socket, committer, session);
+    var connection = new MllpConnection(socket, committer, session, deliveries);
     connections.add(connection);
     Thread.startVirtualThread(() -> {
       try {

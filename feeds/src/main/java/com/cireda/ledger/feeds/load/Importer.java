@@ -18,6 +18,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -259,7 +260,7 @@ public final class Importer {
                 })) {
       options
           .createReader(file, session, references, end)
-          .readRecords(text, addDeliveries(file, queue::addRecord));
+          .readRecords(text, addDeliveries(file, limitVersionTimes(file, queue::addRecord)));
     }
     // Only a manifest can say that an export has no resources of a type.
     if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
@@ -284,6 +285,20 @@ public final class Importer {
     if (fileRecordCount == 0) {
       messages.println(name + ": the file has no records");
     }
+  }
+
+  /** An export and an HL7 message state by themselves when their versions were current. */
+  private Consumer<FeedRecord> limitVersionTimes(InputFile file, Consumer<FeedRecord> consumer)
+      throws IOException {
+    if (file.format() == Format.HL7V2 || file.manifest() != null) {
+      return consumer;
+    }
+    var time =
+        new ModificationTime(
+            Files.getLastModifiedTime(file.path()).toInstant().truncatedTo(ChronoUnit.SECONDS),
+            Instant.now(),
+            session.getZone());
+    return record -> consumer.accept(time.limitVersionTimes(record));
   }
 
   /**

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.Inheritance;
 import com.cireda.ledger.core.model.LatestVersion;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,6 +47,10 @@ public final class RecordVersions {
     NEWER,
     UNKNOWN
   }
+
+  private static final long MAX_ZONE_ERROR_MICROS = TimeUnit.HOURS.toMicros(26);
+
+  private static final int CORRECTION_RANK = 2;
 
   private final Snapshot snapshot;
   private final RecordEntries entries;
@@ -514,6 +520,7 @@ public final class RecordVersions {
     return (hasOppositeExportOrder
             || (timeRelation == Relation.OLDER
                 && (hasHigherCounter
+                    || isPastItsWatermark(row, current)
                     || FutureVersions.precedesOriginal(
                         row, current.getSentRevision(), this::listRevisions))))
         && !isRedelivery(row)
@@ -523,6 +530,22 @@ public final class RecordVersions {
                 !stored.hasDerivation()
                     && (stored.getRevision() == highestRevision
                         || stored.getRevision() == row.getRevision()));
+  }
+
+  /**
+   * Whether {@code row}, a correction, cannot be a late delivery, because its source has already
+   * been complete through its time. The time of {@code current} may then be in a wrong zone.
+   */
+  private boolean isPastItsWatermark(Fact row, LatestVersion current) {
+    long time = row.getFiling().getOrder().getCurrentAt();
+    long lead = current.getOrder().getCurrentAt() - time;
+    Source source = snapshot.getSource(row.getSourceId());
+    return time != 0
+        && lead > 0
+        && lead <= MAX_ZONE_ERROR_MICROS
+        && source.hasWatermark()
+        && time <= source.getWatermark()
+        && row.getRevision() % SourceZones.REVISIONS_PER_SECOND >= CORRECTION_RANK;
   }
 
   /** Release 0.1.0 stored a deletion without a time far above every dated version. */

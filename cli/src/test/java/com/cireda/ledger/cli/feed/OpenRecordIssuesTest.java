@@ -1,0 +1,156 @@
+package com.cireda.ledger.cli.feed;
+
+import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.testing.KnownIssue;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The right behavior for the known issues of feeds. */
+class OpenRecordIssuesTest {
+  private static final String RESULT =
+      "%s ORU %s OBR 3=%% 7=202603010800 / OBX 2=NM 3=K 5=%s 11=%s";
+
+  @RegisterExtension final FeedFixture feed = new FeedFixture();
+
+  @Test
+  @KnownIssue(value = "RD23", failure = "results or items")
+  void aResolutionWithoutAChoiceLeavesNoResultWithTwoPatients() throws IOException {
+    importRecords(feed, RESULT.formatted("01", "a", 7, "F"), RESULT.formatted("02", "b", 7, "F"));
+    String itemId = Iterables.getOnlyElement(feed.readQuarantine()).get("quarantineId").asText();
+
+    feed.runCommand("quarantine resolve", "--reason", "checked", itemId);
+
+    assertThat(
+            feed.readFacts("@a").isEmpty()
+                || feed.readFacts("@b").isEmpty()
+                || !feed.readQuarantine().isEmpty())
+        .as("results or items")
+        .isTrue();
+  }
+
+  @Test
+  @KnownIssue(value = "RD38", failure = "system time of the resend")
+  void aResentBatchRepeatsItsSystemTime() {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
+    Observation result =
+        Observation.builder(feed.sourceId, "1", 1)
+            .type("lab")
+            .code("L", "K")
+            .validFrom("2026")
+            .build();
+    ObservationBatch batch = ObservationBatch.of(List.of(result), null);
+
+    Instant savedAt = client.commitBatch(batch, feed.sourceId).systemTime();
+
+    assertThat(client.commitBatch(batch, feed.sourceId).systemTime())
+        .as("system time of the resend")
+        .isEqualTo(savedAt);
+  }
+
+  @Test
+  @KnownIssue(value = "RD43", failure = "items after the merge")
+  void aResultThatIsResentBeforeItsMergeNeedsNoSteward() throws IOException {
+    importRecords(
+        feed,
+        RESULT.formatted("01", "b", 7, "F"),
+        RESULT.formatted("02", "a", 7, "F"),
+        "03 ADT^A40 a MRG 1=%b");
+
+    assertThat(feed.readQuarantine()).as("items after the merge").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "E17", failure = "values of the order")
+  void aNewFinalFollowsACancelledPreliminaryResultAndACorrection() throws IOException {
+    List<String> messages =
+        List.of(
+            RESULT.formatted("01", "a", 4, "P"),
+            "02 ORU a OBR 3=% 7=202603010800 25=X",
+            RESULT.formatted("03", "a", 5, "C"),
+            RESULT.formatted("04", "a", 7, "F"));
+    var text = new StringBuilder();
+    var orders = List.copyOf(Collections2.permutations(messages));
+    for (int index = 0; index < orders.size(); index++) {
+      for (String message : orders.get(index)) {
+        text.append(RecordHistoryCase.formatRecord(message, "@" + index));
+      }
+    }
+
+    feed.importText("results.hl7", text.toString());
+
+    for (int index = 0; index < orders.size(); index++) {
+      assertThat(feed.readFactField("@" + index + "a", "value"))
+          .as("values of the order %s", orders.get(index))
+          .containsExactly("7");
+    }
+  }
+
+  @Test
+  @KnownIssue(value = "RD22", failure = "start of the restored allergy")
+  void aVeryLateDeletionGivesARestoredAllergyTheStartOfItsNextList() throws IOException {
+    var text = new StringBuilder();
+    for (int index = 0; index < 100; index++) {
+      String time = "%02d%02d00".formatted(1 + index / 20, index % 20);
+      text.append(RecordHistoryCase.formatRecord(time + " ADT^A08 a AL1 3=pen", "@"));
+    }
+    feed.importText("lists.hl7", text.toString());
+
+    importRecords(feed, "010130 ADT^A60 a IAM 3=pen 6=D");
+
+    assertThat(feed.readFactField("@a", "validFrom"))
+        .as("start of the restored allergy")
+        .allMatch(start -> start.startsWith("2026-03-01T02"))
+        .hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(value = "RD44", failure = "start of the gap")
+  void aGapBetweenDosagesStartsWithItsDayInTheSourcesZone() throws IOException {
+    String dosage =
+        "{'timing':{'repeat':{'boundsPeriod':{'start':'2026-03-%s','end':'2026-03-%s'}}}}";
+
+    importRecords(
+        feed,
+        "MedicationRequest a 'status':'active','dosageInstruction':[%s,%s]"
+            .formatted(dosage.formatted("01", "05"), dosage.formatted("20", "25")));
+
+    assertThat(feed.readFacts("@a")).singleElement().asString().contains("gap");
+    assertThat(feed.readFacts("@a").toString()).as("start of the gap").contains("2026-03-06T00:00");
+  }
+
+  @Test
+  @KnownIssue(value = "RD46", failure = "patient ids")
+  void thePatientIdsOfTwoAuthoritiesDoNotDependOnArrival() throws IOException {
+    var patientIds = new ArrayList<String>();
+    for (List<String> authorities : List.of(List.of("A", "B"), List.of("B", "A"))) {
+      String number = "@" + authorities.getFirst();
+      for (String authority : authorities) {
+        String birthDate = authority.equals("A") ? "19500101" : "19600202";
+        feed.importText(
+            "a.hl7",
+            FeedFixture.createMessage(
+                "ADT^A08",
+                1,
+                "PID|1||%s^^^%s||Lee^%2$s||%s\rAL1|1||%2$s"
+                    .formatted(number, authority, birthDate)));
+      }
+      patientIds.addAll(feed.readFactField(number, "code"));
+    }
+
+    assertThat(patientIds).hasSize(2);
+    assertThat(patientIds.getLast())
+        .as("authority of the plain patient ids")
+        .isEqualTo(patientIds.getFirst());
+  }
+}
