@@ -216,12 +216,18 @@ final class FindingFiling {
       if (markedIds.isEmpty() && hasLostPackage()) {
         var _ = loadTarget();
       }
-      Set<String> candidateIds =
-          markedIds.isEmpty()
-              ? retraction.listCarriers(charts.listEffective()).stream()
-                  .map(carrier -> FindingMarkers.getFinding(carrier).getRecordId())
-                  .collect(Collectors.toCollection(TreeSet::new))
-              : markedIds;
+      // Without markers every finding is a candidate, and otherwise also the one that is named.
+      List<Fact> unmarked =
+          charts.listEffective().stream()
+              .filter(fact ->
+                  resolution.getRecordId().isEmpty()
+                      ? markedIds.isEmpty()
+                      : FindingMarkers.getFinding(fact).getRecordId().equals(resolution.getRecordId()))
+              .toList();
+      var candidateIds = new TreeSet<>(markedIds);
+      retraction
+          .listCarriers(unmarked)
+          .forEach(carrier -> candidateIds.add(FindingMarkers.getFinding(carrier).getRecordId()));
       loadHolders(candidateIds);
       var _ = loadTarget();
       withdrawFinding(selectRetracted(candidateIds));
@@ -243,7 +249,7 @@ final class FindingFiling {
     if (candidateIds.size() > 1 || !resolution.getRecordId().isEmpty()) {
       throw new LedgerException(
           Code.INVALID_REQUEST,
-          "recordId must name the retracted finding, one of " + Iterables.limit(candidateIds, 100));
+          "recordId must name the retracted finding, one of " + candidateIds);
     }
     return Iterables.getOnlyElement(candidateIds);
   }

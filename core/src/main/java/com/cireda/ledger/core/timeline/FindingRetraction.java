@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.timeline;
 
+import java.util.LinkedHashMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import java.util.HashMap;
@@ -14,6 +17,9 @@ import java.util.stream.Collectors;
  * @param author empty if a restore lost the device's clinician
  */
 public record FindingRetraction(Action action, String deviceId, String author) {
+  /** Bounds the markers of one retraction. */
+  private static final int MAX_SELECTED_COUNT = 16;
+
   /** Returns the {@code quarantine_id} of this action's markers. */
   public String formatDisputeId() {
     return FindingMarkers.formatDisputeId(Findings.formatRecordId(deviceId, action.getSequence()));
@@ -21,7 +27,8 @@ public record FindingRetraction(Action action, String deviceId, String author) {
 
   /**
    * Selects, among {@code effective}, the findings that fit and the markers that have them as
-   * possible. Of findings that differ in their actions alone, only the last counts.
+   * possible. Of findings that differ in their actions alone, only the last counts, and of the
+   * others only the last 16.
    */
   public List<Fact> listCarriers(List<Fact> effective) {
     List<Fact> carriers =
@@ -34,7 +41,7 @@ public record FindingRetraction(Action action, String deviceId, String author) {
                     .filter(
                         id -> !marker.getQuarantineId().equals(FindingMarkers.formatDisputeId(id))))
             .collect(Collectors.toSet());
-    var idsByContent = new HashMap<Fact, String>();
+    var idsByContent = new LinkedHashMap<Fact, String>();
     for (Fact carrier : carriers) {
       Fact finding = FindingMarkers.getFinding(carrier);
       idsByContent.merge(
@@ -42,7 +49,8 @@ public record FindingRetraction(Action action, String deviceId, String author) {
           finding.getRecordId(),
           (earlier, later) -> reservedIds.contains(later) ? earlier : later);
     }
-    Set<String> selectedIds = Set.copyOf(idsByContent.values());
+    Set<String> selectedIds =
+        ImmutableSet.copyOf(Iterables.limit(idsByContent.sequencedValues().reversed(), MAX_SELECTED_COUNT));
     return carriers.stream()
         .filter(fact -> selectedIds.contains(FindingMarkers.getFinding(fact).getRecordId()))
         .toList();

@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.service.Principal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +90,28 @@ class FindingReviewTest {
         review, ReviewResolution.newBuilder().setFileUnder("a").setRecordId("tablet/1"));
     assertThat(listFindings()).containsExactly("a tablet/2");
     assertNoFlags();
+  }
+
+  @Test
+  void aRetractionThatFitsManyFindingsMarksOnlySomeButCanWithdrawAny() {
+    for (int age = 1; age <= 40; age++) {
+      tablet.recordFinding("a", "vital loinc:8867-4 " + age + " value=70");
+    }
+    tablet.retractFinding("a", tablet.actions.getFirst().getObservation().toBuilder().clearValidFrom().build());
+    assertThat(tablet.syncActions()).endsWith("OBSERVATION_IN_DOUBT");
+    ReviewView review = visits.listFindingReviews().getFirst();
+    assertThatThrownBy(() -> visits.fileReview(review, "a")).hasMessageContaining("one of [tablet/25, ");
+
+    visits.resolveReview(review, ReviewResolution.newBuilder().setFileUnder("a").setRecordId("tablet/1"));
+    assertThat(listFindings()).hasSize(39).doesNotContain("a tablet/1");
+    assertNoFlags();
+  }
+
+  @Test
+  void noMemberCanHaveAnIdentifierOfTheFindingsSource() {
+    Member member = Member.newBuilder().setMemberId("c").addIdentifiers(Findings.createIdentifier("a")).build();
+    assertThatThrownBy(() -> visits.scenario.ledger.getSetup().enrollMembers(Principal.ROOT, List.of(member)))
+        .hasMessageContaining("is reserved");
   }
 
   @ParameterizedTest
@@ -303,9 +328,15 @@ class FindingReviewTest {
     visits.takeBackup();
     visits.scenario.enrollMember("c");
     var _ = tablet.syncActions();
+    tablet.recordFinding("c", WEIGHT + "kg");
     tablet.recordFinding("c", ALLERGY);
     visits.restoreBackup();
-    assertThat(tablet.syncActions()).containsExactly("UNKNOWN_PACKAGE");
+    assertThat(tablet.syncActions()).containsOnly("UNKNOWN_PACKAGE");
+    visits.resolveReview(
+        visits.listFindingReviews().getFirst(), ReviewResolution.newBuilder().setDiscard(true));
+    SimulatedNode node = visits.scenario.cluster.pickNode();
+    node.advanceCatalog(visits.scenario.cluster.getLastPosition().index());
+    assertThat(node.dumpRows()).as("pending members").noneMatch(row -> row.startsWith("PENDING"));
 
     visits.scenario.enrollMember("c");
     visits.scenario.ingestFacts("c", "pc order rx:308182 1");

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -115,6 +116,11 @@ final class EnrolmentPlan {
 
   /** A source may be registered after its members, but so many unknown ones are a mistake. */
   private static void checkSources(Snapshot snapshot, List<String> sourceIds) {
+    if (sourceIds.contains(Findings.SOURCE_ID)) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "sourceId '" + Findings.SOURCE_ID + "' is reserved for clinicians' findings");
+    }
     Set<String> registeredIds = snapshot.getEnvironment().sources().keySet();
     List<String> unknownIds = sourceIds.stream().filter(id -> !registeredIds.contains(id)).toList();
     if (unknownIds.size() > MAX_UNREGISTERED_SOURCE_COUNT) {
