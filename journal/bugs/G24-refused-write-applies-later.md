@@ -24,6 +24,7 @@ or no refusal could ever be corrected. The server receives the same input at the
 | Option | Why not |
 |---|---|
 | Derive the id from the content | The second run stays refused for ever, or the first applies once the record expires. |
+| The same only for merges and splits, whose corrected repeat could take a new `changeId` | Tried: the delayed attempt stayed refused. So did a merge that a program sent again, unchanged, after enrolling its target, which 0.4.0 applies. |
 | Answer 504 in place of such a refusal | The client resends for ever, and never learns the cause. |
 | Refuse a connection that was opened before the refusal | A proxy can open its connection later. |
 | Require the key | Every program and `curl` command of 0.2.0 that omits it would fail, also those that never resend. |

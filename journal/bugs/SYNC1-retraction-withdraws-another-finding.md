@@ -6,10 +6,10 @@
 
 **Cause:** A retraction took its author's newest finding with the same type, code, negation and value.
 
-**Fix:** `FindingRetraction` is the only matcher, for syncs and filings. It selects by `recordId`, or else by every stated field. If findings that differ still fit, the verdict is the new conflict `observationInDoubt`, each is disputed, and the resolution names one. The tablet app sends the id of a saved finding, and the Java tablet has `Finding.ofRecorded`. A pending finding is not named by id, because its sequence can be renumbered.
+**Fix:** `FindingRetraction` is the only matcher, for syncs and filings. It selects by `recordId`, or else by every stated field. If findings that differ still fit, the verdict is the new conflict `observationInDoubt`, the last 16 are disputed, and the resolution names any of them. The tablet app sends the id of a saved finding, and the Java tablet has `Finding.ofRecorded`. A pending finding is not named by id, because its sequence can be renumbered.
 
 **Cost:** One reason and two optional fields in the API. The tablets of 0.4.0 accept an unknown reason.
 
 **Stored by 0.4.0:** A member's actions reveal a wrong withdrawal, as a retraction whose fields differ from the withdrawn finding's. The upgrade does not repair it.
 
-**Test:** `FindingReviewTest.aRetraction…` (three methods), `FindingPropertiesTest` and `findings.test.ts`.
+**Test:** `FindingReviewTest.aRetraction…`, `FindingPropertiesTest` and `findings.test.ts`.

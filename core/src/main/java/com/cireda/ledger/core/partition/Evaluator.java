@@ -77,6 +77,9 @@ final class Evaluator {
       if (!state.equals(head.state())) {
         store.putState(memberId, state, context);
       }
+    } else if (context.environment().engineVersion() >= 5) {
+      // The chart of a member that a restore lost can have the markers of its findings.
+      pending.remove(memberId, context.writer());
     }
   }
 

@@ -222,7 +222,9 @@ final class FindingFiling {
               .filter(fact ->
                   resolution.getRecordId().isEmpty()
                       ? markedIds.isEmpty()
-                      : FindingMarkers.getFinding(fact).getRecordId().equals(resolution.getRecordId()))
+                      : FindingMarkers.getFinding(fact)
+                          .getRecordId()
+                          .equals(resolution.getRecordId()))
               .toList();
       var candidateIds = new TreeSet<>(markedIds);
       retraction
@@ -248,8 +250,7 @@ final class FindingFiling {
     }
     if (candidateIds.size() > 1 || !resolution.getRecordId().isEmpty()) {
       throw new LedgerException(
-          Code.INVALID_REQUEST,
-          "recordId must name the retracted finding, one of " + candidateIds);
+          Code.INVALID_REQUEST, "recordId must name the retracted finding, one of " + candidateIds);
     }
     return Iterables.getOnlyElement(candidateIds);
   }

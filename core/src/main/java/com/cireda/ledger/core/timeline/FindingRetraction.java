@@ -1,11 +1,10 @@
 package com.cireda.ledger.core.timeline;
 
-import java.util.LinkedHashMap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
-import java.util.HashMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,7 +49,8 @@ public record FindingRetraction(Action action, String deviceId, String author) {
           (earlier, later) -> reservedIds.contains(later) ? earlier : later);
     }
     Set<String> selectedIds =
-        ImmutableSet.copyOf(Iterables.limit(idsByContent.sequencedValues().reversed(), MAX_SELECTED_COUNT));
+        ImmutableSet.copyOf(
+            Iterables.limit(idsByContent.sequencedValues().reversed(), MAX_SELECTED_COUNT));
     return carriers.stream()
         .filter(fact -> selectedIds.contains(FindingMarkers.getFinding(fact).getRecordId()))
         .toList();

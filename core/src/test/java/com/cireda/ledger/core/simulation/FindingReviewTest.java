@@ -1,22 +1,23 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.core.timeline.Findings;
-import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.service.Principal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.EarlierFindings;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
+import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.HeldPackage;
@@ -97,20 +98,25 @@ class FindingReviewTest {
     for (int age = 1; age <= 40; age++) {
       tablet.recordFinding("a", "vital loinc:8867-4 " + age + " value=70");
     }
-    tablet.retractFinding("a", tablet.actions.getFirst().getObservation().toBuilder().clearValidFrom().build());
+    tablet.retractFinding(
+        "a", tablet.actions.getFirst().getObservation().toBuilder().clearValidFrom().build());
     assertThat(tablet.syncActions()).endsWith("OBSERVATION_IN_DOUBT");
     ReviewView review = visits.listFindingReviews().getFirst();
-    assertThatThrownBy(() -> visits.fileReview(review, "a")).hasMessageContaining("one of [tablet/25, ");
+    assertThatThrownBy(() -> visits.fileReview(review, "a"))
+        .hasMessageContaining("one of [tablet/25, ");
 
-    visits.resolveReview(review, ReviewResolution.newBuilder().setFileUnder("a").setRecordId("tablet/1"));
+    visits.resolveReview(
+        review, ReviewResolution.newBuilder().setFileUnder("a").setRecordId("tablet/1"));
     assertThat(listFindings()).hasSize(39).doesNotContain("a tablet/1");
     assertNoFlags();
   }
 
   @Test
   void noMemberCanHaveAnIdentifierOfTheFindingsSource() {
-    Member member = Member.newBuilder().setMemberId("c").addIdentifiers(Findings.createIdentifier("a")).build();
-    assertThatThrownBy(() -> visits.scenario.ledger.getSetup().enrollMembers(Principal.ROOT, List.of(member)))
+    Member member =
+        Member.newBuilder().setMemberId("c").addIdentifiers(Findings.createIdentifier("a")).build();
+    assertThatThrownBy(
+            () -> visits.scenario.ledger.getSetup().enrollMembers(Principal.ROOT, List.of(member)))
         .hasMessageContaining("is reserved");
   }
 
@@ -335,6 +341,12 @@ class FindingReviewTest {
     visits.resolveReview(
         visits.listFindingReviews().getFirst(), ReviewResolution.newBuilder().setDiscard(true));
     SimulatedNode node = visits.scenario.cluster.pickNode();
+    var recomputation = new Proposal();
+    recomputation
+        .editSlice(node.getCatalog().getPartition("c"))
+        .addRecomputationsBuilder()
+        .setMemberId("c");
+    visits.scenario.cluster.getLog().appendProposal(recomputation, 1);
     node.advanceCatalog(visits.scenario.cluster.getLastPosition().index());
     assertThat(node.dumpRows()).as("pending members").noneMatch(row -> row.startsWith("PENDING"));
 

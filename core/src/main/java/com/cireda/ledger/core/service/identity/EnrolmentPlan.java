@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service.identity;
 
-import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -17,6 +16,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.Findings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
