@@ -10,6 +10,6 @@
 
 **Cost:** One write of the member whenever its probable patients change. The evaluation follows the matcher by its lag; the flag on reading does not.
 
-**Stored data:** A pair that was probable under 0.4.0 keeps only the flag on reading until the member, the patient or a namesake changes.
+**Stored data:** The probable patients of 0.4.0 are queued for the matcher after the upgrade.
 
 **Test:** `UnlinkedFactsTest.nothingIsConcludedFromTheirAbsenceUntilAStewardDecides`.

@@ -17,6 +17,6 @@ one source with the same exact name no longer prevent a link.
 
 **Cost:** The matcher checks every new link a second time. A relative who presents a member's number now flags that member's earlier automatic links too.
 
-**Stored data:** A link of 0.4.0 is decided again when something that it depends on changes, not at the upgrade.
+**Stored data:** After the upgrade, the matcher decides every automatic link of 0.4.0 again, whenever it has no other task.
 
 **Test:** `LinkOrderTest`, `AutomaticLinkTest`.

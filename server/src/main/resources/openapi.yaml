@@ -1920,8 +1920,8 @@ components:
       properties:
         otherIds: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/SourcePatientId"}}
         purpose:
-          enum: [lookup, reference, update]
-          description: A lookup saves nothing. A reference, the default, identifies the subject of a record. An update may correct the member.
+          enum: [lookup, hint, reference, update]
+          description: A lookup saves nothing. A hint, for a quarantined record, can only make an unlinked patient a candidate. A reference, the default, identifies the subject of a record. An update may correct the member.
         name: {type: string}
         birthDate: {type: string}
         sex: {type: string}
@@ -1934,6 +1934,17 @@ components:
         multipleBirth: {type: boolean, description: "Whether the patient is a twin or a triplet. Once true, only the member's exact name links automatically."}
         medicareNumber: {type: string}
         socialSecurityNumber: {type: string}
+        removeNumbers: {type: array, items: {$ref: "#/components/schemas/NumberType"}, description: "Removes the patient's earlier numbers of these types. One that this statement has stays."}
+        aliases:
+          type: array
+          maxItems: 8
+          description: Further or former names and numbers. They can make the patient a candidate, and link nobody.
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              medicareNumber: {type: string}
+              socialSecurityNumber: {type: string}
     PatientBatch:
       type: object
       required: [patients]
@@ -2434,7 +2445,7 @@ components:
         deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
         medicareNumber: {type: string, description: "Links the patients that have it. Only its digest is stored."}
         socialSecurityNumber: {type: string, description: "Likewise."}
-        removeNumbers: {type: array, items: {$ref: "#/components/schemas/NumberType"}, description: "Removes numbers that earlier enrolments stated."}
+        removeNumbers: {type: array, items: {$ref: "#/components/schemas/NumberType"}, description: "Removes the member's own number of each type, or without one, those of its patients. It then links nobody until an enrolment states it again."}
         alive: {type: boolean, description: "True removes a recorded death."}
         confirm: {type: boolean, description: "Links an identifier although its waiting facts state demographics that contradict the member, which otherwise gets 409."}
         memberId: {$ref: "#/components/schemas/Id"}
@@ -3059,6 +3070,7 @@ components:
         memberId: {$ref: "#/components/schemas/Id"}
         identityVersion: {type: integer}
         currentWatermarks: {$ref: "#/components/schemas/Watermarks"}
+        mergedInto: {$ref: "#/components/schemas/Id", description: "If present, the lists are empty, and that member has the recommendations."}
         reassessAt: {$ref: "#/components/schemas/Time", description: "When an outcome can next change by time alone."}
         cannotAssess: {type: array, items: {$ref: "#/components/schemas/CannotAssess"}}
         recommendations: {type: array, items: {$ref: "#/components/schemas/Recommendation"}}

@@ -44,6 +44,16 @@ class DelimitedReaderTest {
   }
 
   @Test
+  void aRowWithAnUnreadableDeathHintsAtItsPatient() throws IOException {
+    assertThat(
+            translateText(
+                    "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD,DEATH_DT\np,Jo,Doe,1950-01-02,2,N\n")
+                .getSinglePatient())
+        .extracting(PatientStatement::purpose, PatientStatement::name, PatientStatement::birthDate)
+        .containsExactly("hint", "Jo Doe", "1950-01-02");
+  }
+
+  @Test
   void aPlaceholderDateWithATimeIsNoDate() throws IOException {
     String text =
         "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD,DEATH_DT\np,Jo,Doe,1950-01-02,2,1000-01-01 00:00:00\n";

@@ -101,6 +101,7 @@ public final class Catalog {
     mergedIdFilter.addIds(change, engineVersion);
     directory.applyChange(change, systemTime, engineVersion, historyWriter);
     schedule.applyVisits(change.getVisitsList(), systemTime, historyWriter);
+    schedule.applyIdentityChange(change);
     reviewIndex.applyChange(change, systemTime, engineVersion, writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);

@@ -89,7 +89,6 @@ public final class MatchIndexes {
     private final Set<Identifier> queuedPatients = new LinkedHashSet<>();
     private final Set<String> queuedMemberIds = new LinkedHashSet<>();
     private final Set<String> queuedStrongIds = new TreeSet<>();
-    private final Set<String> checkedStrongIds = new HashSet<>();
 
     Update(CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
       checksLinks = engineVersion >= 5;
@@ -120,12 +119,13 @@ public final class MatchIndexes {
           queuedMemberIds.add(change.getDistinctPatient().getMemberId());
         }
       }
+      queuedPatients.addAll(change.getMatchProgress().getQueued().getPatientsList());
+      queuedMemberIds.addAll(change.getMatchProgress().getQueued().getMemberIdsList());
       gradeEditor.writeCounts();
       strongIdEditor.writeHolders(this::getHolder, writer);
       queue.removeTasks(change.getMatchProgress().getTaskKeysList(), systemTime, writer);
       // A number that has lost holders may no longer count as a placeholder.
       queuedStrongIds.forEach(strongId -> probableMatches.invalidateKey(strongId, systemTime));
-      queuedStrongIds.addAll(checkedStrongIds);
       if (!patients.isEmpty()) {
         queue.addTasks(queuedPatients, queuedMemberIds, queuedStrongIds, systemTime, writer);
       }
@@ -199,7 +199,7 @@ public final class MatchIndexes {
         if (checksLinks
             && !patient.equals(previous)
             && !Person.of(patient).equals(Person.of(previous))) {
-          checkedStrongIds.addAll(nextIds);
+          queuedStrongIds.addAll(nextIds);
           if (isLinked && !nextIds.containsAll(previousIds)) {
             queuedMemberIds.add(holder);
           }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Caseload;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -10,6 +11,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +68,7 @@ public final class Schedule {
     visitsById = VersionedTable.of(reader, Table.VISITS, Visit.parser());
     visitsByClinician = VersionedTable.of(reader, Table.CLINICIAN_VISITS, Visit.parser());
     visitsByMember = VersionedTable.of(reader, Table.MEMBER_VISITS, Visit.parser());
-    visitedMembers = new VisitedMemberFilter(visitsByClinician);
+    visitedMembers = new VisitedMemberFilter(visitsByClinician, directory);
   }
 
   public @Nullable Visit getVisit(String visitId, long asOf) {
@@ -230,13 +232,32 @@ public final class Schedule {
     return visitedMembers.mayHaveVisit(memberId, asOf);
   }
 
-  /** Returns the member's recomputation priority: its next visit, or {@code Long.MAX_VALUE}. */
+  /**
+   * Returns the member's recomputation priority: its or a merged member's next visit, or {@code
+   * Long.MAX_VALUE}.
+   */
   public long findNextVisitStart(String memberId, long asOf) {
-    if (!mayHaveVisit(memberId, asOf)) {
-      return Long.MAX_VALUE;
-    }
-    List<Visit> visits = listOwnVisits(memberId, asOf, 1);
+    Member member = mayHaveVisit(memberId, asOf) ? directory.readMember(memberId, asOf) : null;
+    return member == null
+        ? findOwnVisitStart(memberId, asOf)
+        : Streams.stream(directory.iterateMergeTree(member, asOf))
+            .mapToLong(owner -> findOwnVisitStart(owner.getMemberId(), asOf))
+            .min()
+            .orElseThrow();
+  }
+
+  /** Returns the start of the next visit that names {@code memberId}, or {@code Long.MAX_VALUE}. */
+  public long findOwnVisitStart(String memberId, long asOf) {
+    List<Visit> visits =
+        mayHaveVisit(memberId, asOf) ? listOwnVisits(memberId, asOf, 1) : List.of();
     return visits.isEmpty() ? Long.MAX_VALUE : visits.getFirst().getStart();
+  }
+
+  /** The receiving member may gain the visits of merged members. */
+  void applyIdentityChange(CatalogChange change) {
+    if (change.hasIdentityChange()) {
+      visitedMembers.addMember(change.getIdentityChange().getIntoMemberId());
+    }
   }
 
   private List<Visit> listOwnVisits(String memberId, long asOf, int limit) {
@@ -254,6 +275,7 @@ public final class Schedule {
       visitsById.put(writer, Keys.encode(visit.getVisitId()), systemTime, visit.toByteString());
       if (!visit.getCancelled()) {
         visitedMembers.addMember(visit.getMemberId());
+        visitedMembers.addMember(directory.resolveMerges(visit.getMemberId(), systemTime - 1));
         writeIndexes(visit, systemTime, visit.toByteString(), writer);
       }
     }

@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Bloom filter of the members that have a current or future visit, which saves most lookups a
- * seek. After a start and once a day, lookups build it again, each for a few clinicians, whose past
- * visits they skip. Thread-safe.
+ * A Bloom filter of the members that have a current or future visit, and of their survivors, which
+ * saves most lookups a seek. After a start and once a day, lookups build it again, each for a few
+ * clinicians, whose past visits they skip. Thread-safe.
  */
 final class VisitedMemberFilter {
   private static final int BIT_COUNT = 1 << 24;
@@ -29,6 +29,7 @@ final class VisitedMemberFilter {
 
   private final VersionedTable<Visit> visitsByClinician;
 
+  private final Directory directory;
   private final AtomicBoolean isLoading = new AtomicBoolean();
 
   /** Guarded by {@code isLoading}. */
@@ -41,7 +42,8 @@ final class VisitedMemberFilter {
 
   private volatile long loadedAsOf = Long.MAX_VALUE;
 
-  VisitedMemberFilter(VersionedTable<Visit> visitsByClinician) {
+  VisitedMemberFilter(VersionedTable<Visit> visitsByClinician, Directory directory) {
+    this.directory = directory;
     this.visitsByClinician = visitsByClinician;
   }
 
@@ -99,7 +101,12 @@ final class VisitedMemberFilter {
             .streamVersions(row.key(), row.value(), Long.MAX_VALUE)
             .map(version -> version.value())
             .filter(Objects::nonNull)
-            .forEach(visit -> loaded.set(findBit(visit.getMemberId())));
+            .map(Visit::getMemberId)
+            .distinct()
+            .forEach(memberId -> {
+              loaded.set(findBit(memberId));
+              loaded.set(findBit(directory.resolveMerges(memberId, asOf)));
+            });
       }
     }
     load = new Load(current.asOf(), loaded, from);

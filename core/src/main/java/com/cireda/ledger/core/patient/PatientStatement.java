@@ -4,7 +4,6 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.PatientDescription;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.SourcePatientOrBuilder;
-import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -44,7 +43,6 @@ public record PatientStatement(
     boolean isMultipleBirth,
     List<String> removedIdTypes,
     List<PatientDescription> aliases) {
-  private static final int MAX_HINT_COUNT = 12;
 
   /** These are never issued, and usually mask or replace a number. */
   private static final Pattern UNISSUED_SSN = Pattern.compile("(000|99999)\\d+|\\d{5}0000");
@@ -86,29 +84,6 @@ public record PatientStatement(
     return isOutdated
         ? mergeStrongIds(known.getStrongIdsList(), strongIds.stream().filter(isKept).toList())
         : mergeStrongIds(strongIds, known.getStrongIdsList().stream().filter(isKept).toList());
-  }
-
-  /**
-   * Returns {@code known} with a hint for each alias, and with {@code includesSelf}, for this
-   * description. It omits those that it has.
-   */
-  public SourcePatient addHints(SourcePatient known, boolean includesSelf) {
-    SourcePatient.Builder hinted = known.toBuilder();
-    for (PatientDescription alias :
-        Iterables.concat(
-            includesSelf ? List.of(PatientDescription.getDefaultInstance()) : List.of(), aliases)) {
-      Demographics described =
-          demographics.toBuilder().clearDeceasedAt().mergeFrom(alias.getDemographics()).build();
-      List<String> numbers = mergeStrongIds(alias.getStrongIdsList(), strongIds);
-      Person person = Person.of(described, numbers);
-      if (!person.isAnonymous() && !Person.listDescriptions(hinted.build()).contains(person)) {
-        hinted.addHintsBuilder().setDemographics(described).addAllStrongIds(numbers);
-      }
-      if (hinted.getHintsCount() > MAX_HINT_COUNT) {
-        hinted.removeHints(0);
-      }
-    }
-    return hinted.build();
   }
 
   /** Returns the patient's middle name after this statement. */

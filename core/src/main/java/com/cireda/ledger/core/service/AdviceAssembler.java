@@ -208,8 +208,14 @@ public final class AdviceAssembler {
     recommendations.sort(MOST_SEVERE_FIRST);
     OptionalLong reassessAt =
         evaluation.hasDueAt() ? OptionalLong.of(evaluation.getDueAt()) : OptionalLong.empty();
+    // An answer as of an earlier engine version did not name the survivor.
     return new Advice(
-        member, flags.freshness(), flags.member(), reassessAt, cannotAssess, recommendations);
+        environment.engineVersion() < 5 ? member.toBuilder().clearMergedInto().build() : member,
+        flags.freshness(),
+        flags.member(),
+        reassessAt,
+        cannotAssess,
+        recommendations);
   }
 
   private RuleFlags getFlags(Member member, boolean pending) {

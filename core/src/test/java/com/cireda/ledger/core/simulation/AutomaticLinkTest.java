@@ -19,6 +19,7 @@ import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.view.MemberEdit;
 import com.google.common.collect.Collections2;
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -473,6 +474,27 @@ class AutomaticLinkTest {
 
     assertThat(match.findMemberId("p")).isEqualTo("m");
     assertThat(match.listCandidates()).containsExactly("PROBABLE m q", "PROBABLE m r");
+  }
+
+  @Test
+  void theLinksAndProbablePatientsOfTheLastReleaseAreCheckedAfterTheUpgrade() throws IOException {
+    match = new MatchLedger(new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")));
+    match.putMember("m", MARGARET);
+    match.sendPatient("p", MARGARET);
+    match.putMember("rosa", "Rosa Diaz; 1950-02-03");
+    match.sendPatient("r", "Rosa Diaz; 1950-02-03");
+    match.scenario.ingestFacts("r", "r lab loinc:33914-3 1 value=24 source=lab");
+    match.runMatcher();
+    match.sendPatient("q", HUSBAND);
+    match.runMatcher();
+    assertThat(match.listItemPatientIds("lab")).isEmpty();
+
+    BundleUpgradeTest.upgradeCluster(match.scenario);
+    match.runMatcher();
+
+    assertThat(match.listItemPatientIds("lab")).containsExactly("p");
+    assertThat(match.scenario.readAdvice("rosa").member().getProbablePatientsList())
+        .containsExactly(toIdentifier("r"));
   }
 
   private MemberEdit readLastEdit(String memberId) {

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.Trace;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,27 @@ class MergedMemberTest {
         scenario.ledger.getIdentity().traceChange(ROOT, "split", ScenarioLedger.FIRST_PAGE).value();
     assertThat(trace.packages()).map(Trace.TracedPackage::packageId).containsExactly(packageId);
     assertThat(trace.listUncorrectedDevices()).containsExactly("tablet");
+  }
+
+  @Test
+  void theSurvivorHasThePriorityOfTheMergedMembersVisit() {
+    SimulatedNode node = scenario.cluster.pickNode();
+    assertThat(findNextVisitStart(node, "survivor")).isEqualTo(Long.MAX_VALUE);
+    long visitStart = findNextVisitStart(node, "merged");
+
+    mergeMember("merged", "survivor");
+    assertThat(findNextVisitStart(node, "survivor")).isEqualTo(visitStart);
+
+    node.restart();
+    assertThat(findNextVisitStart(node, "survivor")).isEqualTo(visitStart);
+  }
+
+  private long findNextVisitStart(SimulatedNode node, String memberId) {
+    node.advanceCatalog(scenario.cluster.getLastPosition().index());
+    // The first lookups build the filter.
+    IntStream.range(0, 3)
+        .forEach(_ -> node.getCatalog().getSchedule().mayHaveVisit(memberId, scenario.getTime()));
+    return node.getCatalog().getSchedule().findNextVisitStart(memberId, scenario.getTime());
   }
 
   private void mergeMember(String fromId, String intoId) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.client.api.PatientStatement;
+import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import java.text.Normalizer;
 import java.util.List;
@@ -42,10 +43,7 @@ final class PatientBinding {
         null,
         null,
         updates ? "update" : "reference",
-        name.stream()
-            .map(cell -> cell.readValue(row))
-            .filter(part -> !part.isEmpty())
-            .collect(Collectors.joining(" ")),
+        readName(row),
         dates.findBirthDate(birthDate, row),
         readSex(row),
         updates && deathTime == null && deceasedAt.index() >= 0 ? "unknown" : null,
@@ -71,6 +69,36 @@ final class PatientBinding {
             .map(Map.Entry::getKey)
             .toList();
     return types.isEmpty() ? null : types;
+  }
+
+  /** Returns what matching can use of a row whose statement is unreadable. */
+  PatientStatement readHint(List<String> row, String patientId) {
+    String validBirthDate;
+    try {
+      validBirthDate = dates.findBirthDate(birthDate, row);
+    } catch (InvalidRecordException _) {
+      validBirthDate = null;
+    }
+    return new PatientStatement(
+        patientId,
+        null,
+        null,
+        "hint",
+        readName(row),
+        validBirthDate,
+        null,
+        null,
+        null,
+        null,
+        medicareNumber.readValue(row),
+        socialSecurityNumber.readValue(row));
+  }
+
+  private String readName(List<String> row) {
+    return name.stream()
+        .map(cell -> cell.readValue(row))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining(" "));
   }
 
   private boolean isMultipleBirth(List<String> row) {

@@ -48,7 +48,8 @@ record RowDetector(
         || translation.getInstructions().stream()
             .anyMatch(instruction ->
                 instruction instanceof Instruction.Patient(var patient)
-                    && patient.birthDate() != null);
+                    && patient.birthDate() != null
+                    && !"hint".equals(patient.purpose()));
   }
 
   /** In a nearly complete row, a missing or an extra separator may have shifted the column. */

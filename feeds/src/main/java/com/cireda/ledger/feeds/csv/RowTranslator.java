@@ -115,6 +115,9 @@ final class RowTranslator {
         translateFacts(row, patientKey, context, translation);
       }
     } catch (InvalidRecordException e) {
+      if (patient != null && translation.getInstructions().isEmpty()) {
+        translation.addInstruction(new Instruction.Patient(patient.readHint(row, patientKey)));
+      }
       List<String> types =
           hasOnlyPatients()
               ? List.of("encounter")

@@ -14,6 +14,7 @@ import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.Reconciliation;
 import com.cireda.ledger.core.patient.UpdateTimes;
+import com.cireda.ledger.core.patient.matching.Hints;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
@@ -78,7 +79,7 @@ final class PatientPlan {
    * facts.
    */
   private void addHints(PatientStatement statement, String patientId, boolean isUnsaved) {
-    SourcePatient hinted = statement.addHints(changes.getPatient(patientId), isUnsaved);
+    SourcePatient hinted = Hints.addHints(statement, changes.getPatient(patientId), isUnsaved);
     if (changes.findLinkedMember(patientId) == null && hinted.getHintsCount() > 0) {
       changes.putPatient(hinted.toBuilder().setIdentifier(changes.toIdentifier(patientId)).build());
     }

@@ -44,7 +44,7 @@ final class StewardItems {
       String memberId = placement.member().getMemberId();
       var history = new MemberHistory(snapshot, memberId);
       if (!memberId.equals(target.getMemberId())
-          && snapshot.catalog().getSchedule().findNextVisitStart(memberId, snapshot.asOf())
+          && snapshot.catalog().getSchedule().findOwnVisitStart(memberId, snapshot.asOf())
               != Long.MAX_VALUE
           && history.findOwnIdentifiers().isEmpty()
           && !Collections.disjoint(

@@ -1,13 +1,14 @@
 package com.cireda.ledger.core.service.legacy;
 
-import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.AuditRecord;
-import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.IndexBuild.Index;
+import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.MatchProgress;
+import com.cireda.ledger.core.model.MatchTask;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PatientGrade;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.partition.ActionSummaries;
 import com.cireda.ledger.core.partition.FlatEvent;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -71,9 +73,18 @@ public final class IndexBuilder {
     Optional<Index> next =
         Stream.of(Index.MEMBERS, Index.UNLINKED_PATIENTS)
             .filter(index -> !isComplete(index))
-            .findFirst();
+            .findFirst()
+            .or(() -> Optional.of(Index.EARLIER_MATCHES).filter(_ -> mayQueueEarlierMatches()));
     next.ifPresent(this::commitStep);
     return next.isPresent();
+  }
+
+  /** The matcher's other tasks come first. */
+  private boolean mayQueueEarlierMatches() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    return snapshot.getEnvironment().engineVersion() >= 5
+        && !isComplete(Index.EARLIER_MATCHES)
+        && snapshot.catalog().getMatchIndexes().getQueue().findOldestTime().isEmpty();
   }
 
   private boolean isComplete(Index index) {
@@ -94,6 +105,7 @@ public final class IndexBuilder {
         case UNLINKED_CHARTS -> addUnlinkedHolders(snapshot, build, proposal);
         case MEMBERS -> addMembers(snapshot, build, proposal);
         case UNLINKED_PATIENTS -> addUnlinkedPatients(snapshot, build, proposal);
+        case EARLIER_MATCHES -> addEarlierMatches(snapshot, build, proposal);
         case REVIEWS ->
             addKeys(snapshot, Table.REVIEWS, IndexBuilder::encodeReviewKeys, build, proposal);
         case AUDIT ->
@@ -150,16 +162,58 @@ public final class IndexBuilder {
 
   private static void addUnlinkedPatients(
       Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
-    Directory directory = snapshot.catalog().getDirectory();
     MatchProgress.Builder progress = proposal.editCatalog().getMatchProgressBuilder();
+    visitPatients(
+        snapshot,
+        build,
+        patient -> {
+          if (snapshot
+                  .catalog()
+                  .getDirectory()
+                  .getLinkedMemberId(patient.getIdentifier(), snapshot.asOf())
+              == null) {
+            progress.addEarlierPatients(patient.getIdentifier());
+          }
+          return progress.getEarlierPatientsCount();
+        });
+  }
+
+  private static void addEarlierMatches(
+      Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    MatchTask.Builder task = proposal.editCatalog().getMatchProgressBuilder().getQueuedBuilder();
+    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    if (snapshot.catalog().getEnvironments().get(upgradedAt - 1).sources().isEmpty()) {
+      build.setComplete(true);
+      return;
+    }
+    visitPatients(
+        snapshot,
+        build,
+        patient -> {
+          PatientGrade grade =
+              snapshot.catalog().getMatchIndexes().getGrades().findGrade(patient.getIdentifier());
+          if (!patient.getMatchedMemberId().isEmpty()) {
+            task.addMemberIds(patient.getMatchedMemberId());
+          } else if (grade != null && grade.getGrade() == MatchGrade.PROBABLE) {
+            task.addPatients(patient.getIdentifier());
+          }
+          return task.getMemberIdsCount() + task.getPatientsCount();
+        });
+  }
+
+  /** Continues the scan of {@code build}. {@code visitor} returns how many people the entry has. */
+  private static void visitPatients(
+      Snapshot snapshot, IndexBuild.Builder build, ToIntFunction<SourcePatient> visitor) {
     int scannedCount = 0;
-    for (Row row : directory.getSourcePatients().scanPatients(build.getNextKey().toByteArray())) {
-      Identifier identifier = Messages.parse(SourcePatient.parser(), row.value()).getIdentifier();
-      if (directory.getLinkedMemberId(identifier, snapshot.asOf()) == null) {
-        progress.addEarlierPatients(identifier);
-      }
-      if (++scannedCount == MAX_KEYS_PER_ENTRY
-          || progress.getEarlierPatientsCount() == MAX_PEOPLE_PER_ENTRY) {
+    for (Row row :
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .scanPatients(build.getNextKey().toByteArray())) {
+      if (visitor.applyAsInt(Messages.parse(SourcePatient.parser(), row.value()))
+              == MAX_PEOPLE_PER_ENTRY
+          || ++scannedCount == MAX_KEYS_PER_ENTRY) {
         build.setNextKey(ByteString.copyFrom(row.key()));
         return;
       }

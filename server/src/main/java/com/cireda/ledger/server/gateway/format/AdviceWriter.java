@@ -77,6 +77,7 @@ public final class AdviceWriter implements RenderedVersions {
   public void writeAdvice(JsonWriter json, Advice advice) throws IOException {
     json.put("memberId", advice.member().getMemberId());
     json.put("identityVersion", advice.member().getIdentityVersion());
+    json.putIfNotEmpty("mergedInto", advice.member().getMergedInto());
     putShared(json, advice.freshness(), AdviceWriter::writeWatermarks);
     putShared(json, advice.staleness(), AdviceWriter::writeStaleness);
     if (advice.reassessAt().isPresent()) {

@@ -1,0 +1,44 @@
+package com.cireda.ledger.core.patient.matching;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.PatientDescription;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.google.common.collect.Iterables;
+import java.util.List;
+
+/** The descriptions that can make a patient a candidate, and link nobody. */
+public final class Hints {
+  private static final int MAX_HINT_COUNT = 12;
+
+  private Hints() {}
+
+  /**
+   * Returns {@code known} with a hint for each alias, and with {@code includesSelf}, for this
+   * description. It omits those that it has.
+   */
+  public static SourcePatient addHints(
+      PatientStatement statement, SourcePatient known, boolean includesSelf) {
+    SourcePatient.Builder hinted = known.toBuilder();
+    for (PatientDescription alias :
+        Iterables.concat(
+            includesSelf ? List.of(PatientDescription.getDefaultInstance()) : List.of(),
+            statement.aliases())) {
+      Demographics described =
+          statement.demographics().toBuilder()
+              .clearDeceasedAt()
+              .mergeFrom(alias.getDemographics())
+              .build();
+      List<String> numbers =
+          PatientStatement.mergeStrongIds(alias.getStrongIdsList(), statement.strongIds());
+      Person person = Person.of(described, numbers);
+      if (!person.isAnonymous() && !Person.listDescriptions(hinted.build()).contains(person)) {
+        hinted.addHintsBuilder().setDemographics(described).addAllStrongIds(numbers);
+      }
+      if (hinted.getHintsCount() > MAX_HINT_COUNT) {
+        hinted.removeHints(0);
+      }
+    }
+    return hinted.build();
+  }
+}
