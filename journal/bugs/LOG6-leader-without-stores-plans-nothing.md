@@ -6,6 +6,6 @@
 
 **Cause.** Only the leader plans, only with a current catalog, and nothing moved the leadership.
 
-**Fix.** A voter without a current catalog says so in its replies. It ranks last in elections and handovers, and as leader hands over after 30 s. Beyond its budget it truncates its log as far as the leader has.
+**Fix.** A voter that is not ready, or has no current catalog, states a penalty in its replies; such a leader also sent no webhooks. It ranks last in elections and handovers, and as leader hands over after 30 s. Beyond its budget it truncates its log as far as the leader has.
 
-**Test.** `LeaderPlacementTest.voterThatAvoidsLeadershipHandsOverWithoutBackoffAndDoesNotGetItBack`; `NodeFaultReadinessTest.nodeWithoutACatalogAvoidsLeadership`.
+**Test.** `LeaderPlacementTest.voterWithAPenaltyHandsOverWithoutBackoffAndDoesNotGetItBack`; `NodeFaultReadinessTest.nodeWithoutACatalogHasALeadershipPenalty`.

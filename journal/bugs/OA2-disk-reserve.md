@@ -1,8 +1,8 @@
-# OA2: Copies and the log ignored the disks' reserve
+# OA2, OA7: Copies and the log ignored the disks' reserve
 
-**Who found it.** Two model testers: one ran it for `logDir`, and one read it for copies.
+**Who found it.** Two model testers.
 
-**How it showed.** A backfill filled the voters' `logDir` without a warning, and the cluster stayed down. A repair's copies could do the same to a shared disk, and the planners never gave up a node with a full or failed disk.
+**How it showed.** A backfill filled the voters' `logDir` without a warning, and the cluster stayed down. A repair's copies did the same to a shared disk, and the planners never gave up a node with a full or failed disk.
 
 **Cause.** Only the stores' file system was measured, and only to refuse bulk requests.
 

@@ -23,8 +23,8 @@ public interface NodeMonitor {
    */
   void setLiveNodes(Set<String> nodeIds);
 
-  /** Makes every voter that does not avoid leadership a better leader than this node. */
-  void setAvoidsLeadership(boolean avoidsLeadership);
+  /** Makes every voter with a lower {@code penalty} a better leader than this node. */
+void setLeadershipPenalty(int penalty);
 
   /** Returns the lowest index in the leader's copy of the log, or 0 without a leader. */
   long getLeaderFirstRetainedIndex();

@@ -233,8 +233,24 @@ final class Evaluator {
         head, timeline, facts, EnumSet.of(cause), inheritsUnreadEvidence, context);
   }
 
-  /** Raises the reviews that an evaluation of the member would, and writes nothing else. */
+  /**
+   * Raises the reviews that an evaluation of the member would, and writes nothing else. A suspended
+   * member gets one review for all of its actions instead.
+   */
   void collectReviews(MemberStore.Head head, Timeline timeline, ApplyContext context) {
+    String memberId = head.member().getMemberId();
+    if (context.environment().engineVersion() >= 5 && context.isSuspended(memberId)) {
+      context.reviews().addIncompleteScan(memberId);
+      return;
+    }
+    try {
+      reviewRetractions(head, timeline, context);
+    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      throw context.attributeFailure(memberId, e);
+    }
+  }
+
+  private void reviewRetractions(MemberStore.Head head, Timeline timeline, ApplyContext context) {
     List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
     Freshness freshness = context.getFreshness(head.member());
     EvaluationResult result =

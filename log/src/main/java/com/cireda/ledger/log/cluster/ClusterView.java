@@ -69,7 +69,7 @@ public final class ClusterView implements NodeMonitor {
   private volatile NodeStatus ownAttachment = NodeStatus.getDefaultInstance();
   private volatile boolean pollRequested;
   private volatile boolean areTicksSuspended;
-  private volatile boolean avoidsLeadership;
+  private volatile int leadershipPenalty;
   private int roundCount;
   private long lastPollNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
@@ -169,8 +169,8 @@ public final class ClusterView implements NodeMonitor {
   }
 
   @Override
-  public void setAvoidsLeadership(boolean avoidsLeadership) {
-    this.avoidsLeadership = avoidsLeadership;
+  public void setLeadershipPenalty(int penalty) {
+leadershipPenalty = penalty;
   }
 
   @Override
@@ -321,7 +321,7 @@ public final class ClusterView implements NodeMonitor {
         ownStatus.toBuilder()
             .setIncarnation(incarnation)
             .setTicksSuspended(areTicksSuspended)
-            .setAvoidsLeadership(avoidsLeadership)
+            .setLeadershipPenalty(leadershipPenalty)
             .setInPreferredZone(layout.isInPreferredZone())
             .setMajorityDistanceNanos(computeMajorityDistanceNanos(ownStatus.getVoters()));
     for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {

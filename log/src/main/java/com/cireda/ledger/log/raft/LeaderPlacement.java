@@ -10,14 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Decides when a healthy leader hands over: to a voter that does not avoid leadership, then to the
+ * Decides when a healthy leader hands over: to a voter with a lower leadership penalty, then to the
  * preferred zone, and otherwise to a voter that is much nearer to a majority. For one thread;
  * journal/zones.md has the reasons.
  */
 final class LeaderPlacement {
   /** Orders the voters from the best placed leader to the worst. */
   static final Comparator<NodeStatus> BEST_FIRST =
-      Comparator.comparing(NodeStatus::getAvoidsLeadership)
+      Comparator.comparingInt(NodeStatus::getLeadershipPenalty)
           .thenComparing(status -> !status.getInPreferredZone())
           .thenComparingLong(
               status -> status.getMajorityDistanceNanos() / NodeMonitor.DISTANCE_STEP_NANOS);
@@ -48,7 +48,7 @@ final class LeaderPlacement {
     if (nowNanos - lastHandoverNanos > BACKOFF_LIFETIME.toNanos()) {
       handoverCount = 0;
     }
-    int doublingCount = own.getAvoidsLeadership() ? 0 : Math.min(handoverCount, MAX_DOUBLING_COUNT);
+    int doublingCount = own.getLeadershipPenalty() > 0 ? 0 : Math.min(handoverCount, MAX_DOUBLING_COUNT);
     long delayNanos = MIN_DELAY.toNanos() << doublingCount;
     Optional<String> successorId =
         betterIds.stream()
@@ -63,8 +63,8 @@ final class LeaderPlacement {
   }
 
   private static boolean isBetter(NodeStatus candidate, NodeStatus own) {
-    if (candidate.getAvoidsLeadership() != own.getAvoidsLeadership()) {
-      return own.getAvoidsLeadership();
+    if (candidate.getLeadershipPenalty() != own.getLeadershipPenalty()) {
+return candidate.getLeadershipPenalty() < own.getLeadershipPenalty();
     }
     return candidate.getInPreferredZone() == own.getInPreferredZone()
         ? own.getMajorityDistanceNanos() - candidate.getMajorityDistanceNanos() > MIN_GAIN.toNanos()

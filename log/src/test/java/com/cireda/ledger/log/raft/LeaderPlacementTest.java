@@ -40,8 +40,8 @@ class LeaderPlacementTest {
   }
 
   @Test
-  void voterThatAvoidsLeadershipHandsOverWithoutBackoffAndDoesNotGetItBack() {
-    NodeStatus avoiding = PREFERRED.toBuilder().setAvoidsLeadership(true).build();
+  void voterWithAPenaltyHandsOverWithoutBackoffAndDoesNotGetItBack() {
+    NodeStatus avoiding = PREFERRED.toBuilder().setLeadershipPenalty(1).build();
 
     assertThat(runFor(MIN_DELAY, avoiding, FAR)).contains("far");
     assertThat(runFor(MIN_DELAY, avoiding, FAR)).contains("far");

@@ -53,20 +53,20 @@ class NodeFaultReadinessTest {
   }
 
   @Test
-  void nodeWithoutACatalogAvoidsLeadership() throws Exception {
+  void nodeWithoutACatalogHasALeadershipPenalty() throws Exception {
     try (var node = new TestNode()) {
       var view = (ClusterView) node.findComponent(ReplicatedLog.class).getMonitor();
       var replicas =
           (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
       POLLING.waitUntil(
-          "the node accepts leadership", () -> !view.getLeader().status().getAvoidsLeadership());
+          "the node has no penalty", () -> view.getLeader().status().getLeadershipPenalty() == 0);
 
       replicas
           .getCatalog()
           .fail(new ReplicaException(ReplicaException.Reason.INCOMPATIBLE, "planted failure"));
 
       POLLING.waitUntil(
-          "the node avoids leadership", () -> view.getLeader().status().getAvoidsLeadership());
+          "the node has the penalties for readiness and catalog", () -> view.getLeader().status().getLeadershipPenalty() == 2);
     }
   }
 

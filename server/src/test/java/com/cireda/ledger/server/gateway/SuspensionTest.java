@@ -119,6 +119,26 @@ class SuspensionTest {
     }
   }
 
+  @Test
+  void suspendedMemberIsPreviewedAndMergedWithoutHaltingItsPartition() throws Exception {
+    try (var node = new TestNode(config -> config.withSetting("partitionCount", 1))) {
+      plantDefect(node);
+      activateRules(node, "defective");
+      var _ = new TestPatient(node, "survivor");
+      var otherTablet = new TestTablet(node, new TestPatient(node, "other"));
+      new TestPatient(node, "failing").reportEgfr("defect", 1, 25, node.getSystemTime());
+      waitUntilSuspended(node, "failing");
+      String bundle = node.get("/v1/rules/bundled", ADMIN).getText("/bundle");
+
+      assertThat(node.send("POST", "/v1/rules/preview", ADMIN, bundle).status()).isEqualTo(200);
+      node.post("/v1/identity/merges", ADMIN, "{'changeId': 'merge', 'fromMemberId': 'failing', 'intoMemberId': 'survivor', 'reason': 'duplicate'}");
+
+      waitUntilSuspended(node, "survivor");
+      assertThat(otherTablet.downloadPayload().required("recommendations")).isNotEmpty();
+      assertThat(node.get("/v1/reviews", ADMIN).listTexts("/items", "cause")).contains("incompleteScan");
+    }
+  }
+
   /** An append of 64 KiB always compacts the chart, and this block cannot be parsed. */
   @Test
   void chartThatCannotBeWrittenSuspendsOnlyItsMember() throws Exception {

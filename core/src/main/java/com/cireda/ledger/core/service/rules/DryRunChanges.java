@@ -1,4 +1,6 @@
 package com.cireda.ledger.core.service.rules;
+import java.util.function.Supplier;
+import com.cireda.ledger.core.service.LedgerException;
 
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -43,6 +45,22 @@ public record DryRunChanges(Snapshot snapshot, Environment environment) {
   /** {@code state} is that of {@code member}, and {@code timeline} that of {@code nextMember}. */
   public List<RuleChange> listChanges(
       Member member, Member nextMember, MemberState state, Timeline timeline) {
+    return omitSuspendedFailure(snapshot, member.getMemberId(), () -> computeChanges(member, nextMember, state, timeline));
+  }
+
+  /** A suspended member that {@code computation} fails for would stay suspended, so has no change. */
+  static List<RuleChange> omitSuspendedFailure(Snapshot snapshot, String memberId, Supplier<List<RuleChange>> computation) {
+    try {
+      return computation.get();
+    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      if (e instanceof LedgerException || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private List<RuleChange> computeChanges(Member member, Member nextMember, MemberState state, Timeline timeline) {
     String memberId = member.getMemberId();
     List<RecommendationState> affected =
         state.getRecommendationsList().stream().filter(item -> !item.hasWithdrawal()).toList();

@@ -78,9 +78,8 @@ final class RulePreview {
         }
         cursor = member.getMemberId();
         MemberState state = Snapshot.parseState(states.next());
-        changes.addAll(
-            snapshot.decodeChart(
-                cursor, answers.next(), chart -> listCausedChanges(member, state, chart)));
+        List<Row> rows = answers.next();
+changes.addAll(DryRunChanges.omitSuspendedFailure(snapshot, cursor, () -> snapshot.decodeChart(member.getMemberId(), rows, chart -> listCausedChanges(member, state, chart))));
       }
     }
     return new Page<>(snapshot.asOf(), changes, cursor);
