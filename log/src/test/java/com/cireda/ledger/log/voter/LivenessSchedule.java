@@ -97,6 +97,25 @@ final class LivenessSchedule {
     return runUntilCommit() ? Optional.empty() : Optional.of(trace);
   }
 
+  /** Returns whether five voters commit after two partitioned ones replace two that crash. */
+  boolean commitsAfterLossOfAllWitnesses() {
+    List.of(0, 1).forEach(index -> loseVoter(index, /* isCrash= */ false));
+    runRounds(SETTLING_TIME, ROUND);
+    List.of(2, 3).forEach(index -> loseVoter(index, /* isCrash= */ true));
+    List.of(0, 1).forEach(this::returnVoter);
+    return runUntilCommit();
+  }
+
+  /** Returns whether three voters commit after a restart that outlasts the lease of an outage. */
+  boolean commitsAfterSlowRestart() {
+    loseVoter(0, /* isCrash= */ true);
+    runRounds(SETTLING_TIME, ROUND);
+    loseVoter(1, /* isCrash= */ true);
+    runRounds(LEASE.multipliedBy(2), ROUND);
+    returnVoter(1);
+    return runUntilCommit();
+  }
+
   private void runSequence(Sequence sequence) {
     int index = chooseElement(listRunningIndexes());
     boolean isBareMajority = outages.size() == (voterCount - 1) / 2;

@@ -1,4 +1,6 @@
 package com.cireda.ledger.log.voter;
+import com.cireda.ledger.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -367,6 +369,25 @@ class ProtocolModelTest {
   })
   void toleratedSequencesFindEachLivenessMutant(int voterCount, Mutant mutant) {
     assertThat(findLivenessFailure(voterCount, mutant)).isPresent();
+  }
+
+  @Test
+  @KnownIssue(value = "RC27", failure = "a commit without the witnesses")
+  void majorityCommitsAfterTheLossOfAllWitnesses() {
+    assertThat(createLivenessSchedule(5, Mutant.NONE, 0).commitsAfterLossOfAllWitnesses()).as("a commit without the witnesses").isTrue();
+  }
+
+  @Test
+  @KnownIssue(value = "RC28", failure = "a commit after the lease")
+  void majorityCommitsAfterASlowRestartEarlyInAnOutage() {
+    assertThat(createLivenessSchedule(3, Mutant.NONE, 0).commitsAfterSlowRestart()).as("a commit after the lease").isTrue();
+  }
+
+  /** Both mutants lose an entry in their {@link Counterexample}. */
+  @Test
+  void unsafeMutantsEndTheWaitsForAWitnessAndAfterALease() {
+    assertThat(createLivenessSchedule(5, Mutant.EARLY_RELEASE, 0).commitsAfterLossOfAllWitnesses()).isTrue();
+    assertThat(createLivenessSchedule(3, Mutant.IGNORED_LEASE, 0).commitsAfterSlowRestart()).isTrue();
   }
 
   private static Optional<List<String>> findLivenessFailure(int voterCount, Mutant mutant) {

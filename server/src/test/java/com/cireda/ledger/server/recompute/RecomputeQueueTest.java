@@ -55,6 +55,15 @@ class RecomputeQueueTest {
     assertThat(queue.pollCandidate(/* maySweep= */ true)).isEqualTo(candidate);
   }
 
+  @Test
+  void sweepThatAChangeOfTheDriverInterruptsIsDueAgainAtOnce() {
+    queue.restoreCandidate(pollAsDriver());
+    queue.updatePartitions(List.of(), partition.getCatalog());
+    assertThat(queue.pollCandidate(/* maySweep= */ true)).isNull();
+
+    assertThat(pollAsDriver()).isNotNull();
+  }
+
   private RecomputeQueue.Candidate pollAsDriver() {
     queue.updatePartitions(List.of(partition.getReplica()), partition.getCatalog());
     return queue.pollCandidate(/* maySweep= */ true);

@@ -1,4 +1,5 @@
 package com.cireda.ledger.server.topology;
+import com.cireda.ledger.testing.KnownIssue;
 
 import static com.cireda.ledger.server.topology.TestNodes.createAddresses;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -212,6 +213,15 @@ class PlannerTest {
     }
 
     assertThat(topology.listSingleZonePartitions()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "RC9", failure = "no zone has a majority")
+  void votersThatAnEarlierReleaseMovedIntoOneZoneAreSpreadWhileAZoneIsDead() {
+    Topology topology = createTopology(4, 3);
+    nodes.deadIds.add("n3");
+
+    assertThat(topology.spreadsVoters(planVoters(topology, "n1", "n2", "n4"))).as("no zone has a majority").isTrue();
   }
 
   private Set<String> planVoters(Topology topology, String... voterIds) {
