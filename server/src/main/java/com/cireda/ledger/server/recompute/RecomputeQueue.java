@@ -98,7 +98,10 @@ final class RecomputeQueue {
 
   /** Collects the members of {@code driven} that became out of date since the last call. */
   void updatePartitions(List<PartitionReplica> driven, Catalog catalog) {
-    backlogs.values().removeIf(backlog -> !driven.contains(backlog.replica));
+    if (backlogs.values().removeIf(backlog -> !driven.contains(backlog.replica))) {
+      // The rest of such a sweep is dropped, and must not wait for the next deadline.
+      sweep.stream().map(Candidate::partition).filter(partition -> !backlogs.containsKey(partition)).forEach(sweepDeadlineNanos::remove);
+    }
     rotation =
         driven.stream()
             .map(replica ->
