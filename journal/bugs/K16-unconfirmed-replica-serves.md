@@ -14,5 +14,8 @@ A write per commit was rejected, because it puts a system call that can block in
 copy of the entry and one result. A run in which that result is wrong equals, for the node, a run in which it is right, and in which one replica must
 suffice. The fault is outside assumption A1.
 
+**Tried.** A reopened replica whose peers are all unreachable stayed unconfirmed. The expected failure then passed, because that replica never serves: a partition
+would need two replicas after any restart, against the promise that one suffices. Logging each replica's digests would cover only entries that a peer had applied, and was not built.
+
 **Test.** `SupervisionSimulationTest.replayThatContradictsWhatTheNodeServedDoesNotAnswerAlone`.
 Expected to fail: `wrongReplayDoesNotAnswerWhileNoOtherReplicaIsReachable`.

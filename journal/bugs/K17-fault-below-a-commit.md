@@ -17,6 +17,11 @@ Scrubbing before each start takes hours on a large store,
 and would not close it, because a compaction can go wrong right after a scrub. Only checking every read against a second replica or a hash tree would.
 The first ends the promise that one replica suffices; the second is a new storage format, and was not attempted. No crash or disk fault causes it, since files have checksums.
 
+**Tried.** Each merge hashed its column family at one snapshot, before and after. Every run spans all keys, so the cost grows with the square of the store:
+after 100, 300 and 1,000 flushes of 50 kB it had read 7, 11 and 40 times the merged bytes. The expected failure, whose loss is outside a merge, still failed. Hashing only a merge's input files was not tried.
+
+RD18 follows from this bug: a chart's checkpoint that was derived from such an answer outlasts the store's repair. It has no test of its own.
+
 **Test.** `SupervisionSimulationTest.onlyReplicaThatAnotherProgramHasWrittenDoesNotAnswer` and `onlyReplicaWhoseTableFilesAnotherProgramHasReplacedDoesNotAnswer`;
 `StoreTest.onlyTableFilesThatAnotherProgramRemovedCountAsLost`.
 Expected to fail: `storeThatLostRowsBelowACommitDoesNotAnswerBeforeItsScrub`.

@@ -17,4 +17,7 @@ The process reads the same files and receives the same messages in both. The clo
 So it serves in run 2 too. Only a dependence on something outside its machine, or an operator's word at every start, would separate them, and either
 ends the promise that a one-node cluster restarts by itself.
 
+**Tried, for old disks of several voters.** Restarted voters waited for every configured node, dead or not. An ordinary restart beside a dead node then never ended, which is [LOG1](LOG1-added-node-never-counts-as-dead.md) for every node;
+the set-up of the expected failure hung in the same way. Consulting the archive's head at a start was not tried.
+
 **Test.** `GrowthTest.soleVoterRepairsItsStoresAndEndsItsHistoryBeforeTheRestart`. Expected to fail: `isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe`.

@@ -24,7 +24,7 @@ public interface NodeMonitor {
   void setLiveNodes(Set<String> nodeIds);
 
   /** Makes every voter with a lower {@code penalty} a better leader than this node. */
-void setLeadershipPenalty(int penalty);
+  void setLeadershipPenalty(int penalty);
 
   /** Returns the lowest index in the leader's copy of the log, or 0 without a leader. */
   long getLeaderFirstRetainedIndex();

@@ -170,7 +170,7 @@ public final class ClusterView implements NodeMonitor {
 
   @Override
   public void setLeadershipPenalty(int penalty) {
-leadershipPenalty = penalty;
+    leadershipPenalty = penalty;
   }
 
   @Override

@@ -48,7 +48,8 @@ final class LeaderPlacement {
     if (nowNanos - lastHandoverNanos > BACKOFF_LIFETIME.toNanos()) {
       handoverCount = 0;
     }
-    int doublingCount = own.getLeadershipPenalty() > 0 ? 0 : Math.min(handoverCount, MAX_DOUBLING_COUNT);
+    int doublingCount =
+        own.getLeadershipPenalty() > 0 ? 0 : Math.min(handoverCount, MAX_DOUBLING_COUNT);
     long delayNanos = MIN_DELAY.toNanos() << doublingCount;
     Optional<String> successorId =
         betterIds.stream()
@@ -64,7 +65,7 @@ final class LeaderPlacement {
 
   private static boolean isBetter(NodeStatus candidate, NodeStatus own) {
     if (candidate.getLeadershipPenalty() != own.getLeadershipPenalty()) {
-return candidate.getLeadershipPenalty() < own.getLeadershipPenalty();
+      return candidate.getLeadershipPenalty() < own.getLeadershipPenalty();
     }
     return candidate.getInPreferredZone() == own.getInPreferredZone()
         ? own.getMajorityDistanceNanos() - candidate.getMajorityDistanceNanos() > MIN_GAIN.toNanos()

@@ -214,8 +214,8 @@ final class ProtocolModel {
     runUnchecked(() ->
         node.exclusions.applyProposal(
             proposal, policy.hasSilentVoter(), replies, () -> own, logicalTime));
-var _ = node.exclusions.releaseIf(_ -> mutant == Mutant.EARLY_RELEASE);
-}
+    var _ = node.exclusions.releaseIf(_ -> mutant == Mutant.EARLY_RELEASE);
+  }
 
   void withdrawExclusion(ModelNode node) {
     if (node.gate.getTerms() != null) {

@@ -1,16 +1,16 @@
 package com.cireda.ledger.log.voter;
-import com.cireda.ledger.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.log.voter.ProtocolModel.Assumption;
 import com.cireda.ledger.log.voter.ProtocolModel.Mutant;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -374,20 +374,26 @@ class ProtocolModelTest {
   @Test
   @KnownIssue(value = "RC27", failure = "a commit without the witnesses")
   void majorityCommitsAfterTheLossOfAllWitnesses() {
-    assertThat(createLivenessSchedule(5, Mutant.NONE, 0).commitsAfterLossOfAllWitnesses()).as("a commit without the witnesses").isTrue();
+    assertThat(createLivenessSchedule(5, Mutant.NONE, 0).commitsAfterLossOfAllWitnesses())
+        .as("a commit without the witnesses")
+        .isTrue();
   }
 
   @Test
   @KnownIssue(value = "RC28", failure = "a commit after the lease")
   void majorityCommitsAfterASlowRestartEarlyInAnOutage() {
-    assertThat(createLivenessSchedule(3, Mutant.NONE, 0).commitsAfterSlowRestart()).as("a commit after the lease").isTrue();
+    assertThat(createLivenessSchedule(3, Mutant.NONE, 0).commitsAfterSlowRestart())
+        .as("a commit after the lease")
+        .isTrue();
   }
 
   /** Both mutants lose an entry in their {@link Counterexample}. */
   @Test
   void unsafeMutantsEndTheWaitsForAWitnessAndAfterALease() {
-    assertThat(createLivenessSchedule(5, Mutant.EARLY_RELEASE, 0).commitsAfterLossOfAllWitnesses()).isTrue();
-    assertThat(createLivenessSchedule(3, Mutant.IGNORED_LEASE, 0).commitsAfterSlowRestart()).isTrue();
+    assertThat(createLivenessSchedule(5, Mutant.EARLY_RELEASE, 0).commitsAfterLossOfAllWitnesses())
+        .isTrue();
+    assertThat(createLivenessSchedule(3, Mutant.IGNORED_LEASE, 0).commitsAfterSlowRestart())
+        .isTrue();
   }
 
   private static Optional<List<String>> findLivenessFailure(int voterCount, Mutant mutant) {

@@ -65,7 +65,7 @@ public final class ReportExchange implements AutoCloseable {
     var knownIds = new HashSet<>(Set.of(nodeId));
     members.stream().map(Member::id).filter(knownIds::add).forEach(this::collectReport);
     reports.retainNodes(knownIds);
-    
+
     if (replicas.isCaughtUp() && replicas.isReceivingEntries() && !members.isEmpty()) {
       knownIds.removeIf(reports::isDead);
       log.getMonitor().setLiveNodes(knownIds);
@@ -93,8 +93,9 @@ public final class ReportExchange implements AutoCloseable {
     }
     NodeReport complete = addReplicas(report.setNodeId(nodeId).setStartedAt(startedAt)).build();
     reports.recordReport(complete);
-// Only a ready leader sends webhooks, and only one with a current catalog moves replicas.
-log.getMonitor().setLeadershipPenalty((complete.getReady() ? 0 : 1) + (replicas.isCaughtUp() ? 0 : 1));
+    // Only a ready leader sends webhooks, and only one with a current catalog moves replicas.
+    log.getMonitor()
+        .setLeadershipPenalty((complete.getReady() ? 0 : 1) + (replicas.isCaughtUp() ? 0 : 1));
     log.getMonitor().publishAttachment(complete.toByteArray());
   }
 

@@ -100,7 +100,10 @@ final class RecomputeQueue {
   void updatePartitions(List<PartitionReplica> driven, Catalog catalog) {
     if (backlogs.values().removeIf(backlog -> !driven.contains(backlog.replica))) {
       // The rest of such a sweep is dropped, and must not wait for the next deadline.
-      sweep.stream().map(Candidate::partition).filter(partition -> !backlogs.containsKey(partition)).forEach(sweepDeadlineNanos::remove);
+      sweep.stream()
+          .map(Candidate::partition)
+          .filter(partition -> !backlogs.containsKey(partition))
+          .forEach(sweepDeadlineNanos::remove);
     }
     rotation =
         driven.stream()

@@ -66,7 +66,8 @@ class NodeFaultReadinessTest {
           .fail(new ReplicaException(ReplicaException.Reason.INCOMPATIBLE, "planted failure"));
 
       POLLING.waitUntil(
-          "the node has the penalties for readiness and catalog", () -> view.getLeader().status().getLeadershipPenalty() == 2);
+          "the node has the penalties for readiness and catalog",
+          () -> view.getLeader().status().getLeadershipPenalty() == 2);
     }
   }
 

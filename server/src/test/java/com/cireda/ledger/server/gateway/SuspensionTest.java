@@ -131,11 +131,15 @@ class SuspensionTest {
       String bundle = node.get("/v1/rules/bundled", ADMIN).getText("/bundle");
 
       assertThat(node.send("POST", "/v1/rules/preview", ADMIN, bundle).status()).isEqualTo(200);
-      node.post("/v1/identity/merges", ADMIN, "{'changeId': 'merge', 'fromMemberId': 'failing', 'intoMemberId': 'survivor', 'reason': 'duplicate'}");
+      node.post(
+          "/v1/identity/merges",
+          ADMIN,
+          "{'changeId': 'merge', 'fromMemberId': 'failing', 'intoMemberId': 'survivor', 'reason': 'duplicate'}");
 
       waitUntilSuspended(node, "survivor");
       assertThat(otherTablet.downloadPayload().required("recommendations")).isNotEmpty();
-      assertThat(node.get("/v1/reviews", ADMIN).listTexts("/items", "cause")).contains("incompleteScan");
+      assertThat(node.get("/v1/reviews", ADMIN).listTexts("/items", "cause"))
+          .contains("incompleteScan");
     }
   }
 

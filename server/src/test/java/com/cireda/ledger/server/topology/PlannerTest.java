@@ -1,5 +1,4 @@
 package com.cireda.ledger.server.topology;
-import com.cireda.ledger.testing.KnownIssue;
 
 import static com.cireda.ledger.server.topology.TestNodes.createAddresses;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.topology.Topology.State;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -221,7 +221,9 @@ class PlannerTest {
     Topology topology = createTopology(4, 3);
     nodes.deadIds.add("n3");
 
-    assertThat(topology.spreadsVoters(planVoters(topology, "n1", "n2", "n4"))).as("no zone has a majority").isTrue();
+    assertThat(topology.spreadsVoters(planVoters(topology, "n1", "n2", "n4")))
+        .as("no zone has a majority")
+        .isTrue();
   }
 
   private Set<String> planVoters(Topology topology, String... voterIds) {

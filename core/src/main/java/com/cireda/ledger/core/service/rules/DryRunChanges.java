@@ -1,6 +1,4 @@
 package com.cireda.ledger.core.service.rules;
-import java.util.function.Supplier;
-import com.cireda.ledger.core.service.LedgerException;
 
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -18,6 +16,7 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Compares a member's standing results with those of an evaluation in {@code environment}. */
@@ -45,22 +45,28 @@ public record DryRunChanges(Snapshot snapshot, Environment environment) {
   /** {@code state} is that of {@code member}, and {@code timeline} that of {@code nextMember}. */
   public List<RuleChange> listChanges(
       Member member, Member nextMember, MemberState state, Timeline timeline) {
-    return omitSuspendedFailure(snapshot, member.getMemberId(), () -> computeChanges(member, nextMember, state, timeline));
+    return omitSuspendedFailure(
+        snapshot, member.getMemberId(), () -> computeChanges(member, nextMember, state, timeline));
   }
 
-  /** A suspended member that {@code computation} fails for would stay suspended, so has no change. */
-  static List<RuleChange> omitSuspendedFailure(Snapshot snapshot, String memberId, Supplier<List<RuleChange>> computation) {
+  /**
+   * A suspended member that {@code computation} fails for would stay suspended, so has no change.
+   */
+  static List<RuleChange> omitSuspendedFailure(
+      Snapshot snapshot, String memberId, Supplier<List<RuleChange>> computation) {
     try {
       return computation.get();
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
-      if (e instanceof LedgerException || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
+      if (e instanceof LedgerException
+          || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
         throw e;
       }
       return List.of();
     }
   }
 
-  private List<RuleChange> computeChanges(Member member, Member nextMember, MemberState state, Timeline timeline) {
+  private List<RuleChange> computeChanges(
+      Member member, Member nextMember, MemberState state, Timeline timeline) {
     String memberId = member.getMemberId();
     List<RecommendationState> affected =
         state.getRecommendationsList().stream().filter(item -> !item.hasWithdrawal()).toList();

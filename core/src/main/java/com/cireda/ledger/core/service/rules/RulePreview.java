@@ -79,7 +79,15 @@ final class RulePreview {
         cursor = member.getMemberId();
         MemberState state = Snapshot.parseState(states.next());
         List<Row> rows = answers.next();
-changes.addAll(DryRunChanges.omitSuspendedFailure(snapshot, cursor, () -> snapshot.decodeChart(member.getMemberId(), rows, chart -> listCausedChanges(member, state, chart))));
+        changes.addAll(
+            DryRunChanges.omitSuspendedFailure(
+                snapshot,
+                cursor,
+                () ->
+                    snapshot.decodeChart(
+                        member.getMemberId(),
+                        rows,
+                        chart -> listCausedChanges(member, state, chart))));
       }
     }
     return new Page<>(snapshot.asOf(), changes, cursor);
