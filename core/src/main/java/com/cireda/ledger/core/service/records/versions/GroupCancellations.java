@@ -50,7 +50,16 @@ final class GroupCancellations {
     this.filer = filer;
   }
 
-  /** {@code cancellation} is a prefix retraction with an instance. */
+  /**
+   * Whether {@code retraction}, a prefix with an instance, is meant for a group. A client may also
+   * send one for records that name no group, which only a chart can find.
+   */
+  boolean isCancellation(Fact retraction) {
+    return retraction.getFiling().getOrder().getSentAt() != 0
+        || !directory.listGroupedIds(retraction.getRecordId()).isEmpty()
+        || batchBaseIds.containsKey(retraction.getRecordId());
+  }
+
   void addCancellation(Fact cancellation) {
     RecordHolders group = entries.getEntry(cancellation.getRecordId());
     if (group.getCancellationsList().stream().noneMatch(kept -> isRedelivery(kept, cancellation))) {
@@ -81,11 +90,12 @@ final class GroupCancellations {
       return;
     }
     batchBaseIds.put(row.getGroupPrefix(), baseId);
+    List<RecordInstance> record =
+        InstanceMatcher.select(
+            entries.getEntry(baseId).getInstancesList(),
+            other -> other.getStoredSuffix().equals(suffix));
     for (Fact cancellation : entries.getEntry(row.getGroupPrefix()).getCancellationsList()) {
-      List<RecordInstance> known = entries.getEntry(baseId).getInstancesList();
-      entries.countComparedRevisions(known.size());
-      List<RecordInstance> record =
-          InstanceMatcher.select(known, other -> other.getStoredSuffix().equals(suffix));
+      entries.countComparedRevisions(record.size());
       if (!record.contains(describeRetraction(cancellation, record.getFirst()))) {
         cancelRecord(
             cancellation,

@@ -86,7 +86,8 @@ public final class RecordInstances {
     }
     entries.loadEntries(List.copyOf(relatedIds));
     for (Fact row : rows) {
-      if (!row.getFiling().hasInstance()) {
+      if (!row.getFiling().hasInstance()
+          || (row.getPrefix() && !cancellations.isCancellation(row))) {
         result.add(row);
       } else if (row.getPrefix()) {
         cancellations.addCancellation(row);
