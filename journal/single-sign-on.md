@@ -26,7 +26,7 @@ Refusing every revoked user would lock out those who end their own token, so the
 | The tablet's token expires, and the tablet refreshes it | One more round trip per sync on a rural link, and a lost reply loses a rotated refresh token. |
 | The leader redeems each tablet's refresh token in the background | Chosen. A sync does nothing more. 40,000 tablets cost 44 requests and log entries a second. |
 
-Only `invalid_grant`, or an ID token without the group, ends a token; an outage or a wrong client secret does not. The token expires instead of being revoked, because a revocation would also
+Only `invalid_grant`, or an ID token without the group, ends a token at once; an outage or a wrong client secret does after [7 days](bugs/RC19-access-without-confirmation.md). The token expires instead of being revoked, because a revocation would also
 end the upload grant.
 
 **Wrong guess.** The first version trusted every `invalid_grant`. A model tester showed, with single-use refresh tokens, that one slow reply or a restore then ended healthy clinicians' tokens at once.

@@ -904,6 +904,19 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/ProviderSession"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/oidc/releases:
+    post:
+      operationId: releaseAccount
+      summary: Give a user name of the identity provider to whoever next signs in with it
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AccountRelease"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/users:
     get:
       operationId: listUsers
@@ -2161,11 +2174,17 @@ components:
         token: {type: string}
         expiresInSeconds: {type: integer, description: "Only for a user."}
         refreshToken: {type: string}
+    AccountRelease:
+      type: object
+      required: [username]
+      properties:
+        username: {$ref: "#/components/schemas/Id"}
+        isSamePerson: {type: boolean, description: "Keeps the name's tokens and storage key."}
     RevocationRequest:
       type: object
       required: [kind, id]
       properties:
-        kind: {enum: [user, device, source]}
+        kind: {enum: [user, device, source, account], description: "The id of an account is a user name of the identity provider."}
         id: {$ref: "#/components/schemas/Id"}
     KeyRotationRequest:
       type: object

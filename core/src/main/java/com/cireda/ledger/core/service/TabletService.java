@@ -11,7 +11,6 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
-import com.cireda.ledger.core.service.access.ProviderAccounts;
 import com.cireda.ledger.core.service.legacy.UpgradedStorageSecret;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
@@ -70,8 +69,18 @@ public final class TabletService {
     Snapshot latest = readLatest();
     String clinicianId = latest.authenticatePrincipal(device).getClinicianId();
     return new AsOf<>(
-        latest.asOf(),
-        new Clinician(clinicianId, ProviderAccounts.getStorageKeyId(latest, clinicianId)));
+        latest.asOf(), new Clinician(clinicianId, getStorageKeyId(latest, clinicianId)));
+  }
+
+  private static String getStorageKeyId(Snapshot snapshot, String clinicianId) {
+    Credential account =
+        snapshot
+            .catalog()
+            .getCredentials()
+            .get(Credential.Kind.ACCOUNT, clinicianId, snapshot.asOf());
+    String digest = account == null ? "" : account.getAccount().getSuccessorDigest();
+    // No clinicianId has a control character.
+    return digest.isEmpty() ? clinicianId : clinicianId + '\n' + digest;
   }
 
   /** Keeps {@code notices} from every later sync of the clinician of {@code device}. */

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.partition.VersionId;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,13 @@ public record FeedEvent(
 
   /** An action whose review was opened, updated or resolved. */
   public record Reviewed(ReviewView review) implements Content {}
+
+  /** Lists the members whose data the event shows. */
+  public List<String> listMemberIds() {
+    return content instanceof Changed(IdentityChange change)
+        ? List.of(change.getFromMemberId(), change.getIntoMemberId())
+        : List.of(memberId);
+  }
 
   public @Nullable ActionView findAction() {
     return switch (content) {

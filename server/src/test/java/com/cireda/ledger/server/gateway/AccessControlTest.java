@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.OpenApi.Operation;
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,26 @@ class AccessControlTest {
         .isNotEmpty()
         .allSatisfy(operation ->
             callOperation(operation, "revoked", revoked).assertProblem(401, "unauthenticated"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"admin, users, userId, role", "device, devices, deviceId, clinicianId"})
+  void expiredTokenReachesNoOperation(String role, String list, String idField, String roleField) {
+    Instant expiresAt = Instant.parse(node.getSystemTime()).plusSeconds(60);
+    String token =
+        node.post(
+                "/v1/" + list,
+                ADMIN,
+                "{'%s': 'expired', '%s': '%s', 'expiresAt': '%s'}"
+                    .formatted(idField, roleField, role, expiresAt))
+            .getText("/token");
+    node.post("/v1/admin/clock", ADMIN, "{'advance': 'PT1M'}");
+    node.getSystemTime(); // A barrier: the local catalog now has that time.
+    assertThat(listProtectedOperations())
+        .filteredOn(operation -> operation.getRoles().contains(role))
+        .isNotEmpty()
+        .allSatisfy(operation ->
+            callOperation(operation, "expired", token).assertProblem(401, "unauthenticated"));
   }
 
   @Test

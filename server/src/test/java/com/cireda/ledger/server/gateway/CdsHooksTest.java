@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -223,6 +224,24 @@ class CdsHooksTest {
     }
     node.post(SERVICE, token, formatCall("shared", "{'birthDate': '1948-03-05'}"));
     node.post("/cds/shared-lab" + SERVICE, token, formatCall("shared"));
+  }
+
+  @Test
+  @KnownIssue(value = "G6", failure = "the cards after another member got the id")
+  void deviceCannotTellThatAnotherMemberHasItsPatientId() {
+    new TestPatient(node, "g6");
+    node.putSource("g6-ehr", "clinic");
+    String token = node.putDevice("cds-g6", "g6");
+    String call = formatCall("g6", "{'birthDate': '1948-03-05'}");
+    List<String> summaries = node.post(SERVICE, token, call).listTexts("/cards", "summary");
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': 'g6-outside', 'name': 'Bo Poe', 'birthDate': '1960-01-01', 'sex': 'male', 'identifiers': [{'sourceId': 'g6-ehr', 'patientId': 'g6'}]}]}");
+
+    assertThat(node.post(SERVICE, token, call).listTexts("/cards", "summary"))
+        .as("the cards after another member got the id")
+        .isEqualTo(summaries);
   }
 
   @Test

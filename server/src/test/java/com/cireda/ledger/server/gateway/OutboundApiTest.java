@@ -16,6 +16,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -105,6 +107,69 @@ class OutboundApiTest {
         .map(event -> event.at("/task/status").asText())
         .containsExactly("requested", "cancelled", "");
     assertThat(events.get(1).at("/task/id")).isEqualTo(events.getFirst().get("actionId"));
+  }
+
+  @Test
+  void aReplayOfWebhooksIsInTheMembersTrail() throws Exception {
+    var paths = new CopyOnWriteArrayList<String>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          paths.add(exchange.getRequestURI().getPath());
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    receiver.start();
+    tablet.sendAcceptance(1, tablet.downloadPayload());
+    try {
+      for (String path : List.of("/first", "/second")) {
+        String body =
+            "{\"url\": \"http://127.0.0.1:%d%s\", \"since\": \"%s\", \"types\": [\"action.applied\"]}"
+                .formatted(receiver.getAddress().getPort(), path, startTime);
+        String since =
+            node.send("PUT", "/v1/subscriptions/replay", ADMIN, body).getText("/systemTime");
+        new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
+            .waitUntil("a delivery to " + path, () -> paths.contains(path));
+
+        assertThat(
+                node.get("/v1/audit?memberId=" + patient.memberId + "&since=" + since, ADMIN)
+                    .listTexts("/records", "operation"))
+            .as(path)
+            .contains("deliverEvents:replay");
+      }
+    } finally {
+      node.send("DELETE", "/v1/subscriptions/replay", ADMIN, null);
+      receiver.stop(0);
+    }
+  }
+
+  @Test
+  void aPageOfEventsCountsItsPatientIds() {
+    String identifiers =
+        IntStream.range(0, 999)
+            .mapToObj(index ->
+                "{'sourceId': '%s', 'patientId': '%0120d'}".formatted(patient.labId, index))
+            .collect(Collectors.joining(", "));
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': '%s', 'identifiers': [%s]}]}"
+            .formatted(patient.memberId, identifiers));
+    JsonNode payload = tablet.downloadPayload();
+    String since = node.getSystemTime();
+    tablet.sendSync(
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(sequence -> patient.formatAcceptance(sequence, payload))
+            .collect(Collectors.joining(", ", "{'actions': [", "]}")));
+
+    assertThat(
+            node.sendUnchecked(
+                    "GET", "/v1/events?sourceId=" + patient.labId + "&since=" + since, ADMIN, null)
+                .json()
+                .get("events"))
+        .hasSizeBetween(1, 20);
   }
 
   @Test

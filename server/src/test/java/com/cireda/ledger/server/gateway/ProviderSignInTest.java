@@ -234,12 +234,48 @@ class ProviderSignInTest {
   }
 
   @Test
+  void aReusedUserNameNeedsAReleaseAndGetsAnotherStorageKey() throws Exception {
+    Response first = signInTablet("reused");
+    String firstKey = readStorageKey(first);
+    String firstSession = signIn("reused", "auditors").getText("/token");
+
+    CLAIMS.put("reused", Map.of("sub", "successor"));
+    signIn("reused", "auditors").assertProblem(401, "unauthenticated");
+    sendIdToken("device", "reused", "nurses").assertProblem(401, "unauthenticated");
+
+    node.post("/v1/oidc/releases", ADMIN, "{'username': 'reused'}");
+    assertThat(getSyncStatus(first)).isEqualTo(401);
+    String nextKey = readStorageKey(signInTablet("reused"));
+    assertThat(nextKey).isNotEqualTo(firstKey);
+    node.get("/v1/users", signIn("reused", "auditors").getText("/token"));
+    node.send("GET", "/v1/users", firstSession, null).assertProblem(401, "unauthenticated");
+
+    CLAIMS.remove("reused");
+    signIn("reused", "auditors").assertProblem(401, "unauthenticated");
+    node.post("/v1/oidc/releases", ADMIN, "{'username': 'reused', 'isSamePerson': true}");
+    CLAIMS.put("reused", Map.of("sub", "recreated"));
+    assertThat(readStorageKey(signInTablet("reused"))).isEqualTo(nextKey);
+  }
+
+  @Test
   void aRenameDoesNotUndoARevocation() throws Exception {
     signIn("maiden", "admins");
     revokeUser("sso:maiden");
     CLAIMS.put("married", Map.of("sub", "maiden"));
 
     signIn("married", "admins").assertProblem(401, "unauthenticated");
+  }
+
+  @Test
+  void aRevokedAccountLosesItsTabletsAndCannotSignIn() throws Exception {
+    Response session = signInTablet("dismissed");
+
+    node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'account', 'id': 'dismissed'}");
+
+    assertThat(getSyncStatus(session)).isEqualTo(401);
+    sendIdToken("device", "dismissed", "nurses").assertProblem(401, "unauthenticated");
+    node.post("/v1/oidc/releases", ADMIN, "{'username': 'dismissed', 'isSamePerson': true}");
+    assertThat(getSyncStatus(signInTablet("dismissed"))).isEqualTo(200);
   }
 
   @Test
@@ -310,6 +346,12 @@ class ProviderSignInTest {
     return node.tryPost(
             "/v1/devices/" + session.getText("/id") + "/sync", session.getText("/token"), "{}")
         .status();
+  }
+
+  private static String readStorageKey(Response session) {
+    return node.post(
+            "/v1/devices/" + session.getText("/id") + "/storage-key", session.getText("/token"), "")
+        .getText("/storageKey");
   }
 
   /** The access token is the user name. */

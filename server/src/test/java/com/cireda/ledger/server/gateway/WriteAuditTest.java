@@ -26,9 +26,12 @@ class WriteAuditTest {
           "callPatientView",
           "callPatientViewForSource");
 
-  /** These need further nodes or a drug table. They commit as addNode and putCodeMap do. */
+  /**
+   * These need further nodes, a drug table or a provider. They commit as addNode and putCodeMap do.
+   */
   private static final Set<String> UNCALLED_WRITES =
-      Set.of("drainNode", "removeNode", "importTerminology", "replaceTerminology");
+      Set.of(
+          "drainNode", "removeNode", "importTerminology", "replaceTerminology", "releaseAccount");
 
   /** These run when no entry can be added, and name their actor in the node's log. */
   private static final Set<String> WRITES_WITHOUT_LOG = Set.of("vouchForDisk", "prepareGrowth");

@@ -128,14 +128,6 @@ public final class ProviderAccounts {
     return position.systemTime();
   }
 
-  /** Returns the id from which the storage key of the present {@code clinicianId} derives. */
-  public static String getStorageKeyId(Snapshot snapshot, String clinicianId) {
-    Credential account = findCredential(snapshot, Credential.Kind.ACCOUNT, clinicianId);
-    String digest = account == null ? "" : account.getAccount().getSuccessorDigest();
-    // No clinicianId has a control character.
-    return digest.isEmpty() ? clinicianId : clinicianId + '\n' + digest;
-  }
-
   private static Credential resolveAccount(Snapshot snapshot, Person person) {
     Credential.Builder credential =
         findAccount(snapshot, person.username())

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventFeed {
   private static final int ROWS_PER_ROUND = 128;
+  private static final int EARLIER_LIMIT_FACTOR = 4;
 
   /**
    * Bounds a request whose types pass few events. Its page may be empty, but its cursor advances.
@@ -69,7 +70,10 @@ public final class EventFeed {
       snapshot.getSource(query.sourceId());
     }
     EventPage page = readPage(snapshot, query);
-    auditPage(user, "listEvents", page);
+    auditEvents(
+        user,
+        "listEvents",
+        page.items().stream().flatMap(item -> item.event().listMemberIds().stream()).toList());
     List<LostIntervals.Interval> restores =
         snapshot.getEnvironment().engineVersion() < 5
             ? List.of()
@@ -98,9 +102,11 @@ public final class EventFeed {
     return readPage(transactions.getLocalSnapshot(), query);
   }
 
-  public void auditPage(Principal reader, String operation, EventPage page) {
-    transactions.auditMembers(
-        reader, operation, page.items().stream().map(item -> item.event().memberId()));
+  /** {@code memberIds} has an element for each event, which is empty if it names no member. */
+  public void auditEvents(Principal reader, String operation, List<String> memberIds) {
+    if (!memberIds.isEmpty()) {
+      transactions.auditHolders(reader, operation, memberIds.stream(), "");
+    }
   }
 
   private static EventPage readPage(Snapshot snapshot, Query query) {
@@ -108,6 +114,7 @@ public final class EventFeed {
     ScanLimit limit = ScanLimit.ofPage(query.limit());
     var items = new ArrayList<Item>();
     long byteCount = 0;
+    long addedBytes = 0;
     FeedCursor cursor = query.after();
     for (int round = 0; round < MAX_ROUND_COUNT && scan.hasNext(); round++) {
       List<Row> rows = scan.takeRows(ROWS_PER_ROUND);
@@ -124,7 +131,13 @@ public final class EventFeed {
             index < events.size();
             index++) {
           FeedEvent event = events.get(index);
-          if (limit.isReachedBy(items.size(), byteCount)) {
+          // An earlier release's page ignored the added bytes, so it ends only far beyond the
+          // limit.
+          long countedBytes =
+              snapshot.getEnvironment().engineVersion() >= 5
+                  ? byteCount + addedBytes
+                  : Math.max(byteCount, addedBytes / EARLIER_LIMIT_FACTOR);
+          if (limit.isReachedBy(items.size(), countedBytes)) {
             return new EventPage(snapshot.asOf(), items, new FeedCursor(row.key(), index), true);
           }
           if (query.types().contains(event.type())) {
@@ -132,6 +145,7 @@ public final class EventFeed {
                 createItem(
                     snapshot, event, new FeedCursor(row.key(), index + 1), query.sourceId()));
             byteCount += countBytes(event);
+            addedBytes += countAddedBytes(items.getLast());
           }
         }
       }
@@ -169,6 +183,16 @@ public final class EventFeed {
             .map(Identifier::getPatientId)
             .toList();
     return new Item(event, cursor, patientIds, acceptance);
+  }
+
+  /** Counts what an item takes from its member and its recommendation. */
+  private static long countAddedBytes(Item item) {
+    long byteCount = item.patientIds().stream().mapToLong(id -> id.length() + 3).sum();
+    if (item.event().content() instanceof FeedEvent.Issued issued) {
+      byteCount += issued.version().getSummaryBytes().size();
+    }
+    return byteCount
+        + (item.acceptance() == null ? 0 : item.acceptance().version().getSerializedSize());
   }
 
   private static int countBytes(Action action) {

@@ -57,7 +57,8 @@ public final class OidcRoutes {
     return Stream.of(
             Route.get("/v1/oidc", Access.PUBLIC, _ -> describeProvider()),
             Route.post("/v1/oidc/sessions", Access.PUBLIC, this::signIn),
-            Route.post("/v1/oidc/refreshes", Access.PUBLIC, this::refreshSession))
+            Route.post("/v1/oidc/refreshes", Access.PUBLIC, this::refreshSession),
+            Route.post("/v1/oidc/releases", Access.ADMIN, this::releaseAccount))
         .map(route -> route.withPriority(Priority.INTERACTIVE).withMaxBodyBytes(MAX_BODY_BYTES))
         .toList();
   }
@@ -98,6 +99,21 @@ public final class OidcRoutes {
     ledger.getAccounts().bindAccount(identity.person(), principal.kind());
     var _ = ledger.getSignIn().recordProviderSignIn(principal, identity.person().subject());
     return createReply(principal, identity);
+  }
+
+  private Reply releaseAccount(Request request) {
+    record Body(String username, boolean isSamePerson) {}
+    Body body =
+        request.decodeBody(
+            fields -> new Body(fields.getIdentifier("username"), fields.getFlag("isSamePerson")));
+    return Replies.ofCommit(
+        ledger
+            .getAccounts()
+            .releaseAccount(
+                request.getCaller(),
+                body.username(),
+                body.isSamePerson(),
+                request.computeRequestId()));
   }
 
   private Supplier<Identity> decodeProof(JsonFields fields) {

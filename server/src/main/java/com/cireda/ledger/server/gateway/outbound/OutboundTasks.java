@@ -51,6 +51,7 @@ public final class OutboundTasks implements AutoCloseable {
 
   private final NodeRuntime runtime;
   private final Cluster cluster;
+  private final WebhookBudget budget = new WebhookBudget();
   private final MeterRegistry meters;
   private final Worklist worklist;
   private final ScheduledExecutorService scheduler =
@@ -142,7 +143,8 @@ public final class OutboundTasks implements AutoCloseable {
 
   private RunningSender startSender(String subscriptionId) {
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    var sender = new WebhookSender(client, cluster, subscriptionId, () -> isReadyLeader(runtime));
+    var sender =
+        new WebhookSender(client, budget, cluster, subscriptionId, () -> isReadyLeader(runtime));
     Future<?> task =
         senderThreads.submit(() -> {
           try {

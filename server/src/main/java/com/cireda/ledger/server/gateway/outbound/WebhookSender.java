@@ -8,6 +8,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.outbound.EventFeed;
 import com.cireda.ledger.core.service.outbound.FeedCursor;
 import com.cireda.ledger.core.service.outbound.Subscriptions;
+import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.server.gateway.format.EventJson;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
@@ -20,7 +21,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +48,22 @@ final class WebhookSender {
   private static final int PAGE_SIZE = 200;
   private static final String RESTORE_TYPE = "ledger.restored";
 
+  /** A batch ends with the event that reaches this size. */
+  private static final int MAX_BATCH_BYTES = WebhookBudget.MAX_SMALL_BATCH_BYTES / 2;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Message(String eventId, long systemTime, FeedCursor cursor, byte[] body) {}
+
+  /** Rendered events, which take a fraction of the heap of parsed ones. */
+  private record Batch(
+      List<Message> messages, List<String> memberIds, FeedCursor cursor, boolean hasMore) {
+    long countBytes() {
+      return messages.stream().mapToLong(message -> message.body().length).sum();
+    }
+  }
+
   private final HttpClient client;
+  private final WebhookBudget budget;
   private final EventFeed feed;
   private final Subscriptions subscriptions;
   private final String subscriptionId;
@@ -56,12 +74,20 @@ final class WebhookSender {
 
   private String lastAuditedEventId = "";
 
+  /** As this sender last left it. Any other value comes from a request, which may replay events. */
+  private Subscription auditedSubscription = Subscription.getDefaultInstance();
+
   /** An interrupt alone does not suffice, because another exception can replace its own. */
   private volatile boolean isStopped;
 
   WebhookSender(
-      HttpClient client, Cluster cluster, String subscriptionId, BooleanSupplier isLeader) {
+      HttpClient client,
+      WebhookBudget budget,
+      Cluster cluster,
+      String subscriptionId,
+      BooleanSupplier isLeader) {
     this.client = client;
+    this.budget = budget;
     this.isLeader = isLeader;
     feed = new EventFeed(cluster);
     subscriptions = new Subscriptions(cluster, null);
@@ -113,36 +139,66 @@ final class WebhookSender {
       subscriptions.completeAnnouncement(subscription);
       return true;
     }
-    FeedCursor cursor = FeedCursor.parse(subscription.getCursor());
+    try (var lease = budget.leaseBatch(() -> loadBatch(subscription, limit), Batch::countBytes)) {
+      return sendBatch(subscription, lease.batch());
+    }
+  }
+
+  private Batch loadBatch(Subscription subscription, int limit) throws IOException {
     EventFeed.EventPage page =
         feed.readLocalPage(
             new EventFeed.Query(
-                cursor,
+                FeedCursor.parse(subscription.getCursor()),
                 EventJson.parseTypes(subscription.getTypesList()),
                 subscription.getSourceId(),
                 limit));
-    if (!page.items().isEmpty()
-        && !page.items().getLast().event().eventId().equals(lastAuditedEventId)) {
-      feed.auditPage(Principal.ROOT, "deliverEvents:" + subscriptionId, page);
-      lastAuditedEventId = page.items().getLast().event().eventId();
+    var messages = new ArrayList<Message>();
+    var memberIds = new ArrayList<String>();
+    long byteCount = 0;
+    for (EventFeed.Item item : page.items()) {
+      if (byteCount >= MAX_BATCH_BYTES) {
+        return new Batch(messages, memberIds, messages.getLast().cursor(), /* hasMore= */ true);
+      }
+      FeedEvent event = item.event();
+      byte[] body =
+          renderBody(
+              event.type().formatName(),
+              event.systemTime(),
+              json -> EventJson.writeEvent(json, item, subscription.getSourceId()));
+      messages.add(new Message(event.eventId(), event.systemTime(), item.cursor(), body));
+      memberIds.addAll(event.listMemberIds());
+      byteCount += body.length;
+    }
+    return new Batch(messages, memberIds, page.cursor(), page.hasMore());
+  }
+
+  private boolean sendBatch(Subscription subscription, Batch batch)
+      throws IOException, InterruptedException {
+    FeedCursor cursor = FeedCursor.parse(subscription.getCursor());
+    if (!batch.messages().isEmpty()
+        && !(subscription.equals(auditedSubscription)
+            && batch.messages().getLast().eventId().equals(lastAuditedEventId))) {
+      feed.auditEvents(Principal.ROOT, "deliverEvents:" + subscriptionId, batch.memberIds());
+      lastAuditedEventId = batch.messages().getLast().eventId();
     }
     long deadlineNanos = System.nanoTime() + BATCH_DURATION.toNanos();
-    if (!page.items().isEmpty() && !isLeader.getAsBoolean()) {
+    if (!batch.messages().isEmpty() && !isLeader.getAsBoolean()) {
       return false;
     }
     try {
-      for (EventFeed.Item item : page.items()) {
-        pendingSince = item.event().systemTime();
+      for (Message message : batch.messages()) {
+        pendingSince = message.systemTime();
         if (isStopped || System.nanoTime() - deadlineNanos > 0) {
           return true;
         }
-        sendEvent(subscription, item);
-        cursor = item.cursor();
+        sendMessage(subscription, message.eventId(), message.body());
+        cursor = message.cursor();
       }
-      pendingSince = page.hasMore() ? pendingSince : 0;
-      cursor = page.cursor();
-      return page.hasMore();
+      pendingSince = batch.hasMore() ? pendingSince : 0;
+      cursor = batch.cursor();
+      return batch.hasMore();
     } finally {
+      auditedSubscription = subscription.toBuilder().setCursor(cursor.format()).build();
       if (!cursor.format().equals(subscription.getCursor())) {
         subscriptions.advanceCursor(subscription, cursor);
       }
@@ -155,33 +211,19 @@ final class WebhookSender {
     sendMessage(
         subscription,
         eventId,
-        RESTORE_TYPE,
-        subscription.getConfirmedAt(),
-        json -> {
-          json.put("eventId", eventId);
-          json.put("type", RESTORE_TYPE);
-          json.putSystemTime("systemTime", subscription.getConfirmedAt());
-          json.putSystemTime("lostAfter", subscription.getLostAfter());
-        });
+        renderBody(
+            RESTORE_TYPE,
+            subscription.getConfirmedAt(),
+            json -> {
+              json.put("eventId", eventId);
+              json.put("type", RESTORE_TYPE);
+              json.putSystemTime("systemTime", subscription.getConfirmedAt());
+              json.putSystemTime("lostAfter", subscription.getLostAfter());
+            }));
   }
 
-  private void sendEvent(Subscription subscription, EventFeed.Item item)
-      throws IOException, InterruptedException {
-    sendMessage(
-        subscription,
-        item.event().eventId(),
-        item.event().type().formatName(),
-        item.event().systemTime(),
-        json -> EventJson.writeEvent(json, item, subscription.getSourceId()));
-  }
-
-  private void sendMessage(
-      Subscription subscription,
-      String eventId,
-      String type,
-      long systemTime,
-      JsonWriter.Fields data)
-      throws IOException, InterruptedException {
+  private static byte[] renderBody(String type, long systemTime, JsonWriter.Fields data)
+      throws IOException {
     var output = new OutputBuffer(1024);
     JsonWriter.writeDocument(
         output,
@@ -190,7 +232,11 @@ final class WebhookSender {
           json.putSystemTime("timestamp", systemTime);
           json.putObject("data", data);
         });
-    byte[] body = output.toByteArray();
+    return output.toByteArray();
+  }
+
+  private void sendMessage(Subscription subscription, String eventId, byte[] body)
+      throws IOException, InterruptedException {
     String timestamp = Long.toString(Instant.now().getEpochSecond());
     byte[] signature =
         Hashing.hmacSha256(subscription.getSecret().toByteArray())

@@ -111,14 +111,8 @@ class HttpsServerTest {
             Route.postAsync(
                 "/reserve",
                 Access.PUBLIC,
-                (_, _) -> {
-                  // The other request needs the only permit for large requests.
-                  Ticket other = ADMISSION.openTicket(Priority.STATUS, "other", 0, null);
-                  ADMISSION.releaseTicket(other);
-                  boolean isReserved = !other.getReservation().tryReserve(1 << 20);
-                  return CompletableFuture.completedFuture(
-                      Reply.ofJson(json -> json.put("isReserved", isReserved)));
-                }),
+                (_, _) -> CompletableFuture.completedFuture(reportReservation())),
+            Route.post("/reserve-blocking", Access.PUBLIC, _ -> reportReservation()),
             Route.post("/echo", Access.ADMIN, echo).withMaxBodyBytes(MAX_BODY_BYTES),
             Route.get(
                 "/items/{id}",
@@ -226,6 +220,24 @@ class HttpsServerTest {
     }
 
     assertThat(CANCELLATION.get()).hasMessage("the client has disconnected");
+  }
+
+  private static Reply reportReservation() {
+    // The other request needs the only permit for large requests.
+    Ticket other = ADMISSION.openTicket(Priority.STATUS, "other", 0, null);
+    ADMISSION.releaseTicket(other);
+    boolean isReserved = !other.getReservation().tryReserve(1 << 20);
+    other.getReservation().releaseBytes();
+    return Reply.ofJson(json -> json.put("isReserved", isReserved));
+  }
+
+  @Test
+  void aBlockingHandlersBodyReservesWorkingMemory() throws IOException {
+    RawConnection connection =
+        openConnection()
+            .sendHead("POST /reserve-blocking", "Content-Length: 100000")
+            .sendBytes(createBody(100_000));
+    assertThat(connection.readResponse().parseJson().required("isReserved").asBoolean()).isTrue();
   }
 
   private static Reply waitForCancellation() {
