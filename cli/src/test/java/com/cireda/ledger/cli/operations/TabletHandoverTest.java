@@ -223,7 +223,8 @@ class TabletHandoverTest {
             registerDevice(id, id), new FileTabletStorage(directory, key), InstantSource.system());
     recordDecision(encrypted, "second note");
     assertThat(directory.toFile().listFiles())
-        .hasSize(2)
+        .as("the state, the action, a copy of each, and the lock")
+        .hasSize(5)
         .allSatisfy(file ->
             assertThat(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1))
                 .doesNotContain(id, "second note"));

@@ -228,6 +228,14 @@ public final class TabletService {
    * @param statedAuthorId as the tablet states it, without proof; empty if it states none
    */
   public void reportUndecryptable(ActionView placeholder, String statedAuthorId) {
+    try {
+      openUndecryptableReview(placeholder, statedAuthorId);
+    } catch (LedgerException e) {
+      throw SyncService.createUnknownOutcome(e);
+    }
+  }
+
+  private void openUndecryptableReview(ActionView placeholder, String statedAuthorId) {
     Snapshot latest = readLatest();
     long restoreTime =
         latest

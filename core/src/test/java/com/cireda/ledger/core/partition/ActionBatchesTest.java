@@ -30,6 +30,7 @@ class ActionBatchesTest {
             .setNote("n".repeat(20_000))
             .setDeferUntil(0)
             .setInvalidCause("cause")
+            .setAuthor("nurse")
             .addExtraFields(ExtraField.newBuilder().setName("notes"))
             .build();
     Action finding =
