@@ -313,6 +313,20 @@ class LinkOrderTest {
   }
 
   @Test
+  void aSecondNumberLinksAlthoughADuplicateHasTheMembersFirst() {
+    var family = new Family();
+    Entry patient = new Entry("p", "lab", "John Ray", false, 1, false);
+
+    family.sendInOrder(
+        List.of(
+            createPatient("duplicate", "home", "John Ray"),
+            new Entry("m", "home", "John Ray", true, 1, false),
+            patient));
+
+    assertThat(family.readOutcome(patient)).isEqualTo("m");
+  }
+
+  @Test
   void aResolvedItemIsNotOpenedAgain() {
     var family = new Family();
     Entry patient = createPatient("p", "lab", "Jack Ray");

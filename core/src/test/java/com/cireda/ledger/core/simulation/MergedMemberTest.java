@@ -7,8 +7,10 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.view.RuleChange;
 import com.cireda.ledger.core.view.Trace;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,25 @@ class MergedMemberTest {
     IntStream.range(0, 3)
         .forEach(_ -> node.getCatalog().getSchedule().mayHaveVisit(memberId, scenario.getTime()));
     return node.getCatalog().getSchedule().findNextVisitStart(memberId, scenario.getTime());
+  }
+
+  @Test
+  void aPreviewShowsTheEndOfTheMergedMembersAlert() {
+    scenario.enrollMember("survivor");
+    scenario.ingestFacts("merged", "d order rx:860975 9; r lab loinc:33914-3 2 value=24");
+    scenario.ingestFacts("survivor", "n lab loinc:33914-3 1 value=90");
+    assertThat(scenario.formatStanding("merged", "metformin-renal")).contains("critical");
+
+    assertThat(
+            scenario
+                .ledger
+                .getCandidates()
+                .previewMerge(ROOT, "merged", "survivor", OptionalLong.empty())
+                .value()
+                .changes())
+        .filteredOn(change -> change.ruleId().equals("metformin-renal"))
+        .map(RuleChange::getEffect)
+        .containsExactly(RuleChange.Effect.WITHDRAWN);
   }
 
   private void mergeMember(String fromId, String intoId) {

@@ -174,7 +174,8 @@ public final class AutomaticLinks {
     for (Identifier other : holders.getIdentifiersList()) {
       if (!other.equals(own)
           && (mayBeRelative(view.getPatient(other), patient, identity, comparison)
-              || findOtherOwner(view.getPatient(other), identity, holders).isPresent())) {
+              || (!isKnownMember(other, identity)
+                  && findOtherOwner(view.getPatient(other), identity, holders).isPresent()))) {
         return Doubt.of(
             "a patient of source '"
                 + other.getSourceId()
@@ -296,6 +297,12 @@ public final class AutomaticLinks {
                 && view.readIdentity(other).compareWith(person).birthDate()
                     != DateAgreement.DIFFERENT)
         .findFirst();
+  }
+
+  /** Returns whether an enrolment or a steward has linked the patient to the member. */
+  private boolean isKnownMember(Identifier patient, MemberIdentity identity) {
+    return identity.member().getMemberId().equals(view.findMemberId(patient))
+        && !view.isUnconfirmed(view.getPatient(patient), identity.member());
   }
 
   private boolean isMinor(Person person) {

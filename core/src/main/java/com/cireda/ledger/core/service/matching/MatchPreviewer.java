@@ -15,6 +15,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.MatchCandidate;
 import com.cireda.ledger.core.view.MatchPreview;
+import com.cireda.ledger.core.view.RuleChange;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Evaluates a member with the facts that a link or a merge would give it. */
 final class MatchPreviewer {
@@ -58,6 +61,12 @@ final class MatchPreviewer {
   private MatchPreview evaluateMember(MatchCandidate candidate, Member next, String givingHolder) {
     var dryRun = new DryRunChanges(snapshot, snapshot.getEnvironment());
     Member member = candidate.member();
+    // A preview as of an earlier engine version compared only the survivor.
+    Optional<Member> merged =
+        Optional.ofNullable(
+            Keys.isMember(givingHolder) && snapshot.getEnvironment().engineVersion() >= 5
+                ? snapshot.getMember(givingHolder)
+                : null);
     return snapshot.readCharts(
         givingHolder,
         member.getMemberId(),
@@ -80,8 +89,37 @@ final class MatchPreviewer {
           return new MatchPreview(
               candidate,
               moved.listEffective(Timeline::isObservation).size(),
-              next.getDemographics().hasDeceasedAt() && !member.getDemographics().hasDeceasedAt(),
-              dryRun.listChanges(member, next, snapshot.readState(member.getMemberId()), timeline));
+              next.getDemographics().hasDeceasedAt()
+                  && Stream.concat(Stream.of(member), merged.stream())
+                      .anyMatch(side -> !side.getDemographics().hasDeceasedAt()),
+              Stream.concat(
+                      dryRun
+                          .listChanges(
+                              member, next, snapshot.readState(member.getMemberId()), timeline)
+                          .stream(),
+                      merged.stream()
+                          .flatMap(side -> streamLostAlerts(dryRun, side, next, timeline)))
+                  .toList());
         });
+  }
+
+  /**
+   * Streams the recommendations of {@code merged} that end, or have a lower severity, in {@code
+   * survivor}.
+   */
+  private Stream<RuleChange> streamLostAlerts(
+      DryRunChanges dryRun, Member merged, Member survivor, Timeline timeline) {
+    Member renamed =
+        survivor.toBuilder()
+            .setMemberId(merged.getMemberId())
+            .setIdentityVersion(merged.getIdentityVersion() + 1)
+            .build();
+    return dryRun
+        .listChanges(merged, renamed, snapshot.readState(merged.getMemberId()), timeline)
+        .stream()
+        .filter(change ->
+            change.before() != null
+                && (change.after() == null
+                    || change.after().getSeverity().compareTo(change.before().getSeverity()) < 0));
   }
 }
