@@ -199,7 +199,7 @@ test("a restored cluster", async (context) => {
       await signOut(tablet);
       await cluster.restoreBackup();
       await cluster.signIn(tablet, "device", "lost");
-      await waitForText(tablet, "the decision is in review");
+      await waitForText(tablet, "the action is in review");
       await waitForText(tablet, "this tablet no longer has decision 1");
       assert.doesNotMatch(await tablet.content(), /malformed|Unknown member/);
     },
