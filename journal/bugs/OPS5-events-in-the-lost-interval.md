@@ -8,4 +8,4 @@
 
 **Fix.** A node records the restore as soon as its catalog has caught up, and recomputes only afterwards.
 
-**Test.** `RestoreSetupTest#theLostIntervalEndsWhileAStoreCannotOpen`.
+**Test.** `RestoreSetupTest#noNewEventIsInTheLostIntervalWhileAStoreCannotOpen`.

@@ -1,5 +1,13 @@
 package com.cireda.ledger.cli.operations;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.cireda.ledger.core.service.Transactions;
+import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import com.cireda.ledger.log.LogState;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import com.cireda.ledger.server.backup.BackupManifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -174,35 +182,39 @@ class RestoreSetupTest {
     }
   }
 
-  /** The other partition serves meanwhile, and what it recomputes must not count as lost. */
+  /** The other partition serves meanwhile, and recomputes the members that two years made due. */
   @Test
-  void theLostIntervalEndsWhileAStoreCannotOpen() throws IOException {
-    String backup;
+  void noNewEventIsInTheLostIntervalWhileAStoreCannotOpen() throws IOException {
+    Path backup;
     try (var cluster = new RestorableCluster(directory)) {
-      cluster.getAdmin().putSource("lab", Source.of("lab"));
-      backup = cluster.createBackup();
+      IntStream.range(0, 8).forEach(index -> cluster.createCaseload("m" + index));
+      EmbeddedCluster.POLLING.waitUntil(
+          "each member has an alert",
+          () -> Set.copyOf(cluster.getAdmin().get("/v1/events").findValuesAsText("memberId")).size() == 8);
+      backup = Path.of(cluster.createBackup());
     }
+    BackupManifest manifest = BackupManifest.read(backup);
+    LogState state = manifest.logState();
+    var laterState = new LogState(state.index(), state.systemTimeMicros(), TimeUnit.DAYS.toMicros(730), state.registers());
+    new BackupManifest(manifest.clusterId(), manifest.historyId(), manifest.partitionCount(), laterState, null, manifest.fileChecksums(), null)
+        .write(backup);
     try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
-      restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64");
+      restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64", "--clock=simulated");
       NodeConfig config = restored.readConfig("n1");
       Path lock = config.dataDir().resolve("restored/stores/partition-0/LOCK");
       Files.deleteIfExists(lock);
       Files.createDirectory(lock);
       restored.startNodes("n1");
-      JsonNode serving =
-          restored.waitForStatus(
-              "n1", status -> status.at("/nodes/0/servingReplicaCount").asInt() > 0);
-      Instant repairTime = Instant.parse(serving.required("systemTime").asText()).plusSeconds(2);
-      restored.waitForStatus(
-          "n1",
-          status -> Instant.parse(status.required("systemTime").asText()).isAfter(repairTime));
+      restored.waitForStatus("n1", status -> status.at("/nodes/0/servingReplicaCount").asInt() > 0);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
       Files.delete(config.dataDir().resolve("stores/partition-0/LOCK"));
       restored.waitUntilHealthy();
+      var admin = new AdminClient(restored.getTransport(), config.adminToken());
+      String newEventsPath = "/v1/events?since=" + Transactions.formatTime(state.systemTimeMicros());
+      EmbeddedCluster.POLLING.waitUntil("a new event", () -> !admin.get(newEventsPath).required("events").isEmpty());
 
-      assertThatCode(() ->
-              new AdminClient(restored.getTransport(), config.adminToken())
-                  .get("/v1/sources?asOf=" + repairTime))
-          .doesNotThrowAnyException();
+      String firstTime = admin.get(newEventsPath).requiredAt("/events/0/systemTime").asText();
+      assertThatCode(() -> admin.get("/v1/sources?asOf=" + firstTime)).doesNotThrowAnyException();
     }
   }
 }

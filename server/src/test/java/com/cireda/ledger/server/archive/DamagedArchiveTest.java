@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.archive;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import com.cireda.ledger.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,6 +105,17 @@ class DamagedArchiveTest {
         .hasMessageContaining(Transactions.formatTime(intactTime));
     assertThatThrownBy(() -> ArchiveAudit.auditObjects(archive, head))
         .hasMessageContaining(damagedName);
+  }
+
+  @Test
+  @KnownIssue(value = "RC2", failure = "no complete checkpoint yet")
+  void theWritesDuringTheFirstCheckpointAreRestorable() throws IOException {
+    StoreDirectory.deleteRecursively(root);
+    Files.createDirectory(root);
+    head = ArchiveHead.getDefaultInstance();
+    appendEntries(3);
+
+    assertThatCode(this::readLatestPlan).doesNotThrowAnyException();
   }
 
   /** Release 0.4.0 uploaded such a file, whose objects decrypt. */
