@@ -1,21 +1,20 @@
 package com.cireda.ledger.cli.operations;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.cireda.ledger.core.service.Transactions;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import com.cireda.ledger.log.LogState;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import com.cireda.ledger.server.backup.BackupManifest;
+import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.cireda.ledger.cli.acceptance.Facts;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.Member;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.server.archive.AccessJournals;
@@ -23,17 +22,22 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -182,24 +186,48 @@ class RestoreSetupTest {
     }
   }
 
-  /** The other partition serves meanwhile, and recomputes the members that two years made due. */
+  /**
+   * The other partition serves meanwhile, and recomputes the members of the last restored entry.
+   */
   @Test
+  @Tag("slow")
   void noNewEventIsInTheLostIntervalWhileAStoreCannotOpen() throws IOException {
-    Path backup;
-    try (var cluster = new RestorableCluster(directory)) {
-      IntStream.range(0, 8).forEach(index -> cluster.createCaseload("m" + index));
-      EmbeddedCluster.POLLING.waitUntil(
-          "each member has an alert",
-          () -> Set.copyOf(cluster.getAdmin().get("/v1/events").findValuesAsText("memberId")).size() == 8);
-      backup = Path.of(cluster.createBackup());
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    Path key = directory.resolve("key");
+    runCommand("cluster", "archive", "create-key", key).requireSuccess();
+    Instant batchTime;
+    try (var cluster =
+        new RestorableCluster(
+            directory, "--set=archiveUrl=" + archive, "--set=archiveKeyFile=" + key)) {
+      var feed =
+          new FeedClient(
+              cluster.getTransport(), "lab", cluster.getAdmin().putSource("lab", Source.of("lab")));
+      var rows = new ArrayList<Observation>();
+      for (String id : List.of("a", "b", "c", "d", "e", "f", "g", "h")) {
+        cluster
+            .getAdmin()
+            .enrollMembers(
+                List.of(
+                    new Member(
+                        id, id, "1950", "female", null, List.of(new Identifier("lab", id)))));
+        var facts = new Facts(id, Instant.now());
+        rows.addAll(List.of(facts.createOrder(Facts.METFORMIN), facts.createEgfr(1, 24)));
+      }
+      waitUntilVerified("--archive", archive, "--key", key);
+      batchTime = feed.commitBatch(ObservationBatch.of(rows, null), "batch").systemTime();
+      waitUntilVerified("--archive", archive, "--key", key, "--until", batchTime);
     }
-    BackupManifest manifest = BackupManifest.read(backup);
-    LogState state = manifest.logState();
-    var laterState = new LogState(state.index(), state.systemTimeMicros(), TimeUnit.DAYS.toMicros(730), state.registers());
-    new BackupManifest(manifest.clusterId(), manifest.historyId(), manifest.partitionCount(), laterState, null, manifest.fileChecksums(), null)
-        .write(backup);
     try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
-      restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64", "--clock=simulated");
+      restored.configureCluster(
+          1,
+          "restore",
+          "--archive",
+          archive,
+          "--key",
+          key,
+          "--until",
+          batchTime,
+          "--memory-budget-mib=64");
       NodeConfig config = restored.readConfig("n1");
       Path lock = config.dataDir().resolve("restored/stores/partition-0/LOCK");
       Files.deleteIfExists(lock);
@@ -210,11 +238,19 @@ class RestoreSetupTest {
       Files.delete(config.dataDir().resolve("stores/partition-0/LOCK"));
       restored.waitUntilHealthy();
       var admin = new AdminClient(restored.getTransport(), config.adminToken());
-      String newEventsPath = "/v1/events?since=" + Transactions.formatTime(state.systemTimeMicros());
-      EmbeddedCluster.POLLING.waitUntil("a new event", () -> !admin.get(newEventsPath).required("events").isEmpty());
+      String newEventsPath = "/v1/events?since=" + batchTime;
+      EmbeddedCluster.POLLING.waitUntil(
+          "a new event", () -> !admin.get(newEventsPath).required("events").isEmpty());
 
       String firstTime = admin.get(newEventsPath).requiredAt("/events/0/systemTime").asText();
       assertThatCode(() -> admin.get("/v1/sources?asOf=" + firstTime)).doesNotThrowAnyException();
     }
+  }
+
+  private static void waitUntilVerified(Object... options) {
+    Object[] command =
+        ObjectArrays.concat(new Object[] {"cluster", "archive", "verify"}, options, Object.class);
+    EmbeddedCluster.POLLING.waitUntil(
+        "the archive verifies", () -> runCommand(command).exitCode() == 0);
   }
 }

@@ -3,7 +3,6 @@ package com.cireda.ledger.server.replica;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.cireda.ledger.io.file.DurableFiles;
-import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,11 +21,11 @@ public final class LogDisk {
    * Names the node's directory in {@code logDir}. If the old cluster's log is there at a restored
    * node's first start, the name also has the new cluster's id.
    */
-  public static String selectDirectoryName(NodeConfig config) {
+  public static String selectDirectoryName(NodeConfig config, boolean isFirstRestoredStart) {
     String name = config.node().id() + "-" + config.clusterId();
     return config.logDir() != null
             && (Files.exists(config.logDir().resolve(name))
-                || (RestoredData.hasPendingData(config.dataDir())
+                || (isFirstRestoredStart
                     && Files.exists(config.logDir().resolve(config.node().id()))
                     && !Files.exists(config.dataDir().resolve("log"), NOFOLLOW_LINKS)))
         ? name

@@ -1,8 +1,7 @@
 package com.cireda.ledger.server.archive;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import com.cireda.ledger.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.Position;
@@ -18,6 +17,7 @@ import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
