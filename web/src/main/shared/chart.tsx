@@ -32,17 +32,66 @@ export function listGroups({ items }: Schemas["ChartSection"]): ChartGroup[] {
   return [...groups.values()];
 }
 
-/** Returns the item that names a group: an order if it has one, because that states the strength. */
+function isDenial(item: Schemas["ChartItem"]): boolean {
+  return !!item.negated || !!item.qualifiers?.includes("stopped");
+}
+
+/**
+ * Lists the items that name a group, one for each current product. Orders go first, because they
+ * state the strength.
+ */
+function listSubjects(group: ChartGroup): ChartGroup {
+  const preferences: ((item: Schemas["ChartItem"]) => unknown)[] = [
+    (item) => !isDenial(item),
+    ({ author }) => !author,
+    ({ display }) => display,
+    ({ type }) => type === "medicationOrder",
+  ];
+  const [first = group[0], ...others] = preferences
+    .reduce<Schemas["ChartItem"][]>(
+      (items, isPreferred) => (items.some(isPreferred) ? items.filter(isPreferred) : items),
+      group,
+    )
+    .filter((item, index, items) => items.findIndex((other) => isSameProduct(item, other)) === index);
+  return first.type?.startsWith("medication") && !isDenial(first) ? [first, ...others] : [first];
+}
+
+function isSameProduct(first: Schemas["ChartItem"], second: Schemas["ChartItem"]): boolean {
+  return first.code === second.code || first.display?.toLowerCase() === second.display?.toLowerCase();
+}
+
 export function findSubject(group: ChartGroup): Schemas["ChartItem"] {
-  const named = group.filter(({ display }) => display);
-  const subject = named.find(({ type }) => type === "medicationOrder") ?? named[0] ?? group[0];
-  return { ...subject, negated: false };
+  return { ...listSubjects(group)[0], negated: false };
+}
+
+/** Splits a drug's group if several of its products are current, so that an answer names one. */
+export function listProducts(group: ChartGroup): ChartGroup[] {
+  const subjects = listSubjects(group);
+  return subjects.length === 1
+    ? [group]
+    : subjects.map((subject) => [
+        subject,
+        ...group.filter((item) => item !== subject && isSameProduct(item, subject)),
+      ]);
+}
+
+/** Under a generic code, only another coding names an allergen. */
+function listNames(item: Schemas["ChartItem"]): string[] {
+  const others = item.type === "allergy" || item.qualifiers?.includes("mixture") ? item.otherCodings : [];
+  const names = [formatFactName({ ...item, negated: false }), ...(others ?? []).flatMap(({ display }) => display ?? [])];
+  return names.filter(
+    (name, index) => !names.slice(0, index).some((earlier) => earlier.toLowerCase().includes(name.toLowerCase())),
+  );
+}
+
+export function formatGroupName(group: ChartGroup): string {
+  return listSubjects(group)
+    .map((subject) => listNames(subject).join(": "))
+    .join(" and ");
 }
 
 /** A clinician's later answer replaces their own earlier one. */
 export function hasDisagreement(group: ChartGroup): boolean {
-  const isDenial = (item: Schemas["ChartItem"]) =>
-    item.negated || item.qualifiers?.includes("stopped");
   // A group lists its newest item first.
   const current = group.filter(
     (item) =>
@@ -66,7 +115,7 @@ export function explainGaps(section: Schemas["ChartSection"], aging?: string | n
     .join(" ");
 }
 
-function ItemLine({ item }: { item: Schemas["ChartItem"] }) {
+function ItemLine({ item, groupName }: { item: Schemas["ChartItem"]; groupName: string }) {
   const isDrug = item.type?.startsWith("medication");
   return (
     <li>
@@ -87,7 +136,12 @@ function ItemLine({ item }: { item: Schemas["ChartItem"] }) {
       )}
       <small>
         {[
-          isDrug && item.display,
+          isDrug
+            ? item.display
+            : (item.display || item.otherCodings) &&
+              listNames(item)
+                .filter((name) => !groupName.includes(name))
+                .join(": "),
           isDrug && formatFactValue(item),
           item.prescriber,
           item.author ? `Visit by ${item.author}` : item.sourceId,
@@ -109,7 +163,7 @@ export function ChartPanel(props: {
   const gaps = explainGaps(props.section, props.aging);
   // By name, so that a sync does not move a row while the clinician works down the list.
   const groups = listGroups(props.section)
-    .map((group) => ({ group, name: formatFactName(findSubject(group)) }))
+    .map((group) => ({ group, name: formatGroupName(group), products: listProducts(group) }))
     .sort((a, b) => a.name.localeCompare(b.name));
   return (
     <Panel title={formatLabel(props.name)}>
@@ -121,7 +175,7 @@ export function ChartPanel(props: {
         </Notice>
       )}
       {groups.length === 0 && <p class="muted">{gaps ? "Unknown" : "None recorded"}</p>}
-      {groups.map(({ group, name }) => (
+      {groups.map(({ group, name, products }) => (
         <section class="chart-group" key={`${name} ${findSubject(group).code}`} aria-label={name}>
           <div>
             <h3>
@@ -129,11 +183,22 @@ export function ChartPanel(props: {
             </h3>
             <ul class="facts">
               {group.map((item) => (
-                <ItemLine key={item} item={item} />
+                <ItemLine key={item} item={item} groupName={name} />
               ))}
             </ul>
           </div>
-          {props.renderControls?.(group)}
+          {products.length === 1
+            ? props.renderControls?.(group)
+            : props.renderControls && (
+                <div>
+                  {products.map((product) => (
+                    <fieldset key={product[0].code}>
+                      <legend>{formatGroupName(product)}</legend>
+                      {props.renderControls?.(product)}
+                    </fieldset>
+                  ))}
+                </div>
+              )}
         </section>
       ))}
     </Panel>

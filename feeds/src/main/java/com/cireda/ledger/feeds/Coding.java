@@ -1,5 +1,7 @@
 package com.cireda.ledger.feeds;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
@@ -106,6 +108,32 @@ public record Coding(String system, String code, @Nullable String display, List<
     return added.isEmpty()
         ? Optional.empty()
         : Optional.of(new Coding(system, code, display, added));
+  }
+
+  /**
+   * Returns this concept with {@code text} before its display, unless one contains the other. Under
+   * a generic code, only the text names the subject.
+   */
+  public Coding addText(@Nullable String text) {
+    String name = Objects.toString(display, "").toLowerCase(Locale.ROOT);
+    String added = Objects.toString(text, "").strip();
+    if (name.contains(added.toLowerCase(Locale.ROOT))) {
+      return this;
+    }
+    return new Coding(
+        system,
+        code,
+        added.toLowerCase(Locale.ROOT).contains(name)
+            ? added
+            : Directions.joinSteps(Stream.of(added, Objects.toString(display, ""))),
+        others);
+  }
+
+  /** Plain ICD-10 also stands for ICD-10-PCS, whose codes can look like diagnoses. */
+  public Coding toProcedure() {
+    return system.equals(ICD_10) && code.matches("[A-Z][0-9A-Z]{6}")
+        ? new Coding(resolveSystem("I10P"), code, display, others)
+        : this;
   }
 
   public boolean isStandardDrug() {

@@ -1,5 +1,8 @@
 package com.cireda.ledger.feeds;
 
+import java.util.regex.Pattern;
+import java.util.Locale;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +12,45 @@ public final class Directions {
   private static final int MAX_DIRECTIONS_LENGTH = 2000;
   private static final int MAX_NAME_LENGTH = 200;
 
+  private static final Pattern AS_NEEDED =
+      Pattern.compile("(?i)\\b((as|if|when) (needed|required|necessary)|p\\.?r\\.?n)\\b");
+
   private Directions() {}
+
+  /** Returns the sender's {@code text} of one step, with the {@code parts} that it lacks. */
+  public static String completeStep(String text, List<String> parts) {
+    String lowerCaseText = text.toLowerCase(Locale.ROOT);
+    String added =
+        parts.stream()
+            .map(String::strip)
+            .filter(part ->
+                !part.isEmpty()
+                    && !Pattern.compile("(?<![\\w.])" + Pattern.quote(part.toLowerCase(Locale.ROOT)) + "(?!\\w)")
+                        .matcher(lowerCaseText)
+                        .find())
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return text.isBlank() || added.isEmpty() ? text.strip() + added : text.strip() + " (" + added + ")";
+  }
+
+  /** Returns empty text if {@code text} already states the condition and its {@code reason}. */
+  public static String formatAsNeeded(String text, String reason) {
+    if (AS_NEEDED.matcher(text).find()) {
+      return reason;
+    }
+    return reason.isEmpty() ? "as needed" : "as needed for " + reason;
+  }
+
+  public static boolean containsNumber(String text, String number) {
+    return Pattern.compile("(?<![\\d.,])" + Pattern.quote(number) + "(?![.,]?\\d)")
+        .matcher(text)
+        .find();
+  }
+
+  /** Joins the {@code words} that are not empty. */
+  public static String joinWords(String... words) {
+    return Stream.of(words).filter(word -> !word.isEmpty()).collect(Collectors.joining(" "));
+  }
 
   /** Returns null if all {@code steps} are blank. */
   public static @Nullable String joinSteps(Stream<String> steps) {

@@ -27,6 +27,9 @@ public final class Qualifiers {
    */
   public static final String GAP = "gap";
 
+  /** The procedure, such as hospice care, has not ended. */
+  public static final String ONGOING = "ongoing";
+
   /** The stay ended in death. */
   public static final String DIED = "died";
 
@@ -42,9 +45,6 @@ public final class Qualifiers {
       Pattern.compile(
           "(?i)TP|TOP|6064005|448598008|C38304|C38675|(apply )?(topical(ly)?|cutaneous)( route)?( \\(qualifier value\\))?");
 
-  private static final Pattern HEMOLYSIS =
-      Pattern.compile("(?i)(?<!\\bno |\\bnot |\\bnon-|\\bwithout )\\bha?emoly(?:[sz]ed|sis)");
-
   /** The diagnosis that a visit was admitted with. */
   public static final String ADMITTING = "admitting";
 
@@ -53,11 +53,6 @@ public final class Qualifiers {
   /** Whether a route's code or text means application to the skin. */
   public static boolean isTopicalRoute(String route) {
     return TOPICAL_ROUTE.matcher(route).matches();
-  }
-
-  /** Whether a laboratory's comment says that the specimen was hemolyzed. */
-  public static boolean mentionsHemolysis(String comment) {
-    return HEMOLYSIS.matcher(comment).find();
   }
 
   /**

@@ -339,4 +339,83 @@ class FhirReaderTest {
           .isNull();
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'doseAndRate': [{'doseQuantity': {'value': 24, 'unit': 'units'}}], 'timing': {'repeat': {'frequency': 1, 'period': 1, 'periodUnit': 'd', 'when': ['MORN']}}} | 24 units, once every 1 d, when: MORN
+          {'text': 'Take 2 daily', 'doseAndRate': [{'doseQuantity': {'value': 2.0}}], 'timing': {'repeat': {'frequency': 1}}} | Take 2 daily
+          {'text': 'Inject 28 units', 'doseAndRate': [{'doseQuantity': {'value': 8, 'unit': 'units'}}]} | Inject 28 units (8 units)
+          {'text': '1 every 4 hours', 'asNeededCodeableConcept': {'text': 'pain'}} | 1 every 4 hours (as needed for pain)
+          {'text': '1 PRN pain', 'asNeededCodeableConcept': {'text': 'Pain'}} | 1 PRN pain
+          {'text': 'Daily', 'asNeededBoolean': false} | Daily
+          {'text': 'Hourly', 'maxDosePerPeriod': {'numerator': {'value': 3, 'unit': 'g'}, 'denominator': {'value': 24, 'unit': 'h'}}} | Hourly (at most 3 g per 24 h)
+          {'text': 'One', 'timing': {'repeat': {'dayOfWeek': ['mon', 'thu']}}, 'additionalInstruction': [{'text': 'With food'}]} | One (on mon and thu, With food)
+          {'sequence': 2, 'doseAndRate': [{'doseRange': {'low': {'value': 1}, 'high': {'value': 3}}}]}, {'sequence': 1, 'text': '6 daily'} | 6 daily; 1 to 3
+          """)
+  void readsEveryPartOfADosage(String dosages, String expectedDirections) throws IOException {
+    String fields =
+        "'status': 'active', 'authoredOn': '2026-01-01', 'dosageInstruction': [%s], 'medicationCodeableConcept': %s"
+            .formatted(dosages, DRUG);
+    assertThat(
+            readLines(createResource("MedicationRequest", fields)).getSingleEffective().directions())
+        .isEqualTo(expectedDirections);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'valueRatio': {'numerator': {'value': 1}, 'denominator': {'value': 640}} | 1:640 null
+          'valueRange': {'low': {'value': 50}, 'high': {'value': 100, 'unit': '/HPF'}} | 50 to 100 /HPF null
+          'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'urn:iso:std:iso:11073:10101', 'code': '263904'} | 112 lb
+          'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'http://unitsofmeasure.org', 'code': '[lb_av]'} | 112 [lb_av]
+          'valueCodeableConcept': {'coding': [{'code': 'OTH', 'display': 'other'}], 'text': 'E. coli'} | E. coli; other null
+          """)
+  void readsEveryTypeOfValue(String value, String expectedValueAndUnit) throws IOException {
+    String fields =
+        "'status': 'final', 'effectiveDateTime': '2026-01-01', 'code': {'text': 'Test'}, " + value;
+    Observation result = readLines(createResource("Observation", fields)).getSingleEffective();
+    assertThat(result.value() + " " + result.unit()).isEqualTo(expectedValueAndUnit);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'code': {'coding': [{'code': 'UNK', 'display': 'unknown'}], 'text': 'Latex'} | Latex; unknown
+          'code': {'coding': [{'code': '1', 'display': 'Latex'}], 'text': 'LATEX'} | Latex
+          'code': {'coding': [{'code': '1', 'display': 'Drug allergy'}]}, 'reaction': [{'substance': {'text': 'Codeine'}, 'manifestation': [{'text': 'Rash'}]}] | Codeine; Drug allergy
+          """)
+  void keepsTheTextThatNamesAnAllergen(String fields, String expectedDisplay) throws IOException {
+    String allergy =
+        "{'resourceType': 'AllergyIntolerance', 'id': 'a', 'patient': {'reference': 'Patient/p'}, %s}"
+            .formatted(fields);
+    assertThat(readLines(allergy).getSingleEffective().display()).isEqualTo(expectedDisplay);
+  }
+
+  @Test
+  void readsThePeriodOfAProcedure() throws IOException {
+    String fields =
+        "'status': '%s', 'code': {'text': 'Hospice'}, 'performedPeriod': {'start': '2026-01-01'%s}";
+    assertThat(
+            readLines(
+                    createResource(
+                        "Procedure", fields.formatted("completed", ", 'end': '2026-02-01'")))
+                .getSingleEffective()
+                .validTo())
+        .isEqualTo("2026-02-01");
+    assertThat(
+            readLines(createResource("Procedure", fields.formatted("in-progress", "")))
+                .getSingleEffective()
+                .qualifiers())
+        .containsExactly("ongoing");
+  }
 }

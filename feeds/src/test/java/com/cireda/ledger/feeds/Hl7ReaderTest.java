@@ -364,4 +364,66 @@ class Hl7ReaderTest {
     assertThatThrownBy(() -> translateMessages("Results\r", createResult(9, "", "^1", "F")))
         .hasMessageContaining("line 1: not HL7 v2");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          RXE||855332^^RXNORM|||||^2 on Mon & Thu, else 1 # 2 on Mon & Thu, else 1
+          RXE||855332^^RXNORM|||||2 on Mon & Thu # 2 on Mon & Thu
+          RXE||311041^^RXNORM|24||U^units>TQ1|1|1|QAM # 24 units, QAM
+          RXE|^Q4H^^^^PRN^for pain|1049621^^RXNORM|1|2|TAB # 1 to 2 TAB, Q4H as needed for pain
+          RXE||1049621^^RXNORM|1||TAB||^1 every 4 hours>TQ1|1|1|Q4H||||||PRN # 1 every 4 hours (as needed)
+          RXO|198145^^RXNORM>TQ1|1|6^TAB|QD|||7^d||||||S>TQ1|2|3^TAB|QD|||7^d # 6 TAB QD for 7 d; 3 TAB QD for 7 d
+          """)
+  void readsEveryPartOfTheDirections(String segments, String expectedDirections)
+      throws IOException {
+    String order = "ORC|NW|p1\r" + segments.replace('>', '\r');
+    assertThat(
+            translateMessages(createMessage("RDE^O11", 1, order)).getSingleEffective().directions())
+        .isEqualTo(expectedDirections);
+  }
+
+  @Test
+  void keepsUnescapedDelimitersInTexts() throws IOException {
+    String result = "OBR|1||o||||20260304\rOBX|1|TX|1^Culture & smear^L||E. coli & 10^5 yeast||||||F";
+    assertThat(translateMessages(createMessage("ORU^R01", 1, result)).getSingleEffective())
+        .extracting(Observation::display, Observation::value)
+        .containsExactly("Culture & smear", "E. coli & 10^5 yeast");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          Specimen grossly hemolyzed # true
+          Slightly haemolysed, result may be falsely elevated. # true
+          No lipemia. Hemolysis: 2+ # true
+          No visible hemolysis. Verified by repeat analysis. # false
+          Hemolysis: none # false
+          Hemolysis - absent # false
+          Negative for hemolysis. # false
+          Hemolysis index 0 # false
+          Non-hemolyzed # false
+          No lipemia, icterus, hemolysis # false
+          There is no evidence of~hemolysis # false
+          Hemolysis can raise potassium. # false
+          Hemolysis ruled out # false
+          Hemolyzed? # false
+          """)
+  void onlyAnAffirmationMarksAResultAsHemolyzed(String comment, boolean expected)
+      throws IOException {
+    String order = "OBR|1||o||||20260304\r";
+    String result = "OBX|1|NM|2823-3^^LN||6.8||||||F\r";
+    String note = "NTE|1||" + comment + "\r";
+    for (String segments : List.of(order + result + note, order + note + result)) {
+      assertThat(
+              translateMessages(createMessage("ORU^R01", 1, segments))
+                  .getSingleEffective()
+                  .qualifiers())
+          .isEqualTo(expected ? List.of("hemolyzed") : null);
+    }
+  }
 }

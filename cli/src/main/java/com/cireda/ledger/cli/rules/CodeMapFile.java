@@ -67,6 +67,10 @@ final class CodeMapFile {
 
   private static Map<String, Object> readMapping(Path file, List<String> header, CsvRecord row) {
     var mapping = new LinkedHashMap<String, Object>();
+    int typeIndex = header.indexOf(toKey("factType"));
+    if (typeIndex >= 0 && typeIndex < row.getFieldCount() && !row.getField(typeIndex).isBlank()) {
+      mapping.put("factType", row.getField(typeIndex).strip());
+    }
     for (String column : COLUMNS) {
       int index = header.indexOf(toKey(column));
       String value =

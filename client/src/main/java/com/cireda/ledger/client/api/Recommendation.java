@@ -52,7 +52,8 @@ public record Recommendation(
       @Nullable String system,
       @Nullable String directions,
       @Nullable String prescriber,
-      @Nullable String author) {}
+      @Nullable String author,
+      @Nullable List<Coding> otherCodings) {}
 
   /** {@code reason} is sourceBehind or pendingRecompute. */
   public record StaleReason(String reason, @Nullable String sourceId, @Nullable String kind) {}

@@ -183,14 +183,14 @@ record Classifier(
     }
 
     void addCoding(String system, String text) {
-      Code code = vocabulary.translateCode(fact.getSourceId(), system, text);
+      Code code = vocabulary.translateCode(fact, system, text);
       BitSet listedSets = codeIndex.findSets(code.system(), code.code());
       Composition composition = vocabulary.terminology().findComposition(code);
       sets = uniteSets(sets, listedSets);
       if (composition != null) {
         addComposition(composition);
       }
-      boolean isMapped = vocabulary.hasMapping(fact.getSourceId(), system, text);
+      boolean isMapped = vocabulary.hasMapping(fact, system, text);
       // Only the mapping of a code to itself states that the value sets rightly omit it.
       boolean isOpenEnded =
           code.system().equals(IndexedFact.isResult(fact.getType()) ? Code.LOINC : Code.SNOMED)
@@ -244,7 +244,7 @@ record Classifier(
             engineVersion < 5
                 ? Code.normalizeSystem(other.getSystem())
                 : vocabulary
-                    .translateCode(fact.getSourceId(), other.getSystem(), other.getCode())
+                    .translateCode(fact, other.getSystem(), other.getCode())
                     .system())) {
           displays.add(other.getDisplay());
         }

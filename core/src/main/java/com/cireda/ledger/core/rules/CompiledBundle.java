@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.Map;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
@@ -96,6 +97,11 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
+  public FactMeaning describeFact(Fact fact) {
+    return FactMeaning.of(fact, classifier, usedSets);
+  }
+
+  @Override
   public boolean usesTerminology() {
     return classifier.format().usesTerminology();
   }
@@ -132,6 +138,19 @@ final class CompiledBundle implements RuleBundle {
                 + ": RxCUI "
                 + ingredient.rxcui()
                 + " is not an ingredient (IN) in the terminology");
+      }
+    }
+  }
+
+  @Override
+  public void checkReplacements(Map<Integer, Integer> replacements) {
+    for (ValueSetParser.Ingredient ingredient : ingredients) {
+      Integer replacement = replacements.get(ingredient.rxcui());
+      if (replacement != null) {
+        throw new InvalidBundleException(
+            ingredient.line(),
+            "%s: the products of RxCUI %s now have RxCUI %s"
+                .formatted(ingredient.name(), ingredient.rxcui(), replacement));
       }
     }
   }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * How an evaluation reads dates that have only a year or a month. A rule whose outcome differs
  * between the two bounds is indeterminate.
  */
-enum DateBound {
+public enum DateBound {
   /** Periods start as early and end as late as their dates allow. */
   WIDEST,
   /** Periods start as late and end as early as their dates allow. */
@@ -31,6 +31,14 @@ enum DateBound {
     long dayCount =
         NARROWEST.resolveStart(date).toEpochDay() - WIDEST.resolveStart(date).toEpochDay();
     return (dayCount + 1) * TimeFilters.DAY_MICROS;
+  }
+
+  /** Returns how many days a year, a month or a date covers, and 0 for empty text. */
+  public static int countDays(String date) {
+    if (isImprecise(date)) {
+      return (int) (getLengthMicros(date) / TimeFilters.DAY_MICROS);
+    }
+    return date.isEmpty() ? 0 : 1;
   }
 
   LocalDate resolveStart(String date) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.Map;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.List;
@@ -36,6 +37,10 @@ public interface RuleBundle {
     return List.of();
   }
 
+  default FactMeaning describeFact(Fact fact) {
+    return FactMeaning.UNLISTED;
+  }
+
   /** Returns false for a bundle of format 1, which matches codes literally. */
   boolean usesTerminology();
 
@@ -57,6 +62,13 @@ public interface RuleBundle {
    *     allowsUnknown}, is missing
    */
   void checkIngredients(boolean allowsUnknown);
+
+  /**
+   * Checks that no {@code ingredients} of the bundle are keys of {@code replacements}.
+   *
+   * @throws InvalidBundleException if one is
+   */
+  default void checkReplacements(Map<Integer, Integer> replacements) {}
 
   /**
    * Checks what compilation accepts only because logged bundles may have it.

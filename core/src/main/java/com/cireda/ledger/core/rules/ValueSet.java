@@ -125,6 +125,10 @@ record ValueSet(
     return List.of(patterns, units, possibleValues, displayFilter);
   }
 
+  boolean listsDiagnoses() {
+    return listsSystem(Code.ICD_10);
+  }
+
   private boolean hasAmbiguousDomain() {
     return listsSystem(Code.SNOMED)
         && Stream.of(Code.ICD_10, Code.CPT, Code.ACT_CODE).noneMatch(this::listsSystem);

@@ -19,8 +19,8 @@ final class Candidate {
   /** The group's number, the flags and the content's length, which are all that a reply reads. */
   private static final int PREFIX_BYTES = 2 + Integer.BYTES;
 
-  /** The three hashes, the time and {@link #plainBytes}. */
-  private static final int SUFFIX_BYTES = 3 * Long.BYTES + Integer.BYTES + Character.BYTES;
+  /** The three hashes, the time, the position, the day count and {@link #plainBytes}. */
+  private static final int SUFFIX_BYTES = 4 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
 
   private static final int ROLE_MASK = 3;
   private static final int FILL_FLAG = 4;
@@ -35,7 +35,11 @@ final class Candidate {
 
   final long time;
 
-  /** Orders simultaneous facts, whatever their order of arrival. */
+  private final int dayCount;
+
+  /** This and then {@link #recordHash} order simultaneous facts, whatever their arrival. */
+  final long position;
+
   final int recordHash;
 
   private int flags;
@@ -53,12 +57,15 @@ final class Candidate {
       Placement placement,
       long groupHash,
       long seriesHash,
+      long position,
       int variantIndex,
       boolean isContradicted) {
     this.fact = fact;
     this.groupHash = groupHash;
     this.seriesHash = seriesHash;
     time = placement.time();
+    dayCount = placement.dayCount();
+    this.position = position;
     recordHash = RecordFilter.hashRecord(fact) + variantIndex;
     flags =
         ROLES.indexOf(placement.role())
@@ -74,6 +81,8 @@ final class Candidate {
     groupHash = input.getLong();
     seriesHash = input.getLong();
     time = input.getLong();
+    dayCount = input.getChar();
+    position = input.getLong();
     recordHash = input.getInt();
     plainBytes = input.getChar();
   }
@@ -107,12 +116,18 @@ final class Candidate {
         .putLong(groupHash)
         .putLong(seriesHash)
         .putLong(time)
+        .putChar((char) dayCount)
+        .putLong(position)
         .putInt(recordHash)
         .putChar((char) plainBytes);
   }
 
   int measureStoredBytes() {
     return PREFIX_BYTES + content.getLength() + SUFFIX_BYTES;
+  }
+
+  long getLastTime() {
+    return Placement.getLastTime(time, dayCount);
   }
 
   Role getRole() {

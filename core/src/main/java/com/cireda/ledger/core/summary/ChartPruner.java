@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.summary;
 
+import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartCheckpoint;
 import com.cireda.ledger.core.model.Fact;
@@ -25,15 +26,17 @@ final class ChartPruner {
   private static final int MAX_BYTES = 1 << 20;
 
   /** The facts of one series share their group and series in a chart, under any rules. */
-  private record SeriesKey(Role role, Fact content) {}
+  private record SeriesKey(Role role, ValueKind valueKind, Fact content) {}
 
   private record Placed(RecordHistory record, Placement placement) {}
 
   private final long asOf;
+  private final int engineVersion;
   private final Set<RecordHistory> kept = new HashSet<>();
   private final Map<SeriesKey, List<Placed>> factsBySeries = new HashMap<>();
 
-  private ChartPruner(long asOf) {
+  private ChartPruner(long asOf, int engineVersion) {
+    this.engineVersion = engineVersion;
     this.asOf = asOf;
   }
 
@@ -47,7 +50,7 @@ final class ChartPruner {
         Comparator.comparingLong(record -> -record.getRevisions().getLast().getSystemTime()));
     List<RecordHistory> recent =
         newestFirst.subList(0, Math.min(RECENT_RECORD_COUNT, records.size()));
-    var pruner = new ChartPruner(asOf);
+    var pruner = new ChartPruner(asOf, engineVersion);
     pruner.kept.addAll(recent);
     RecordFilter.Builder older = omitted.toBuilder();
     for (RecordHistory record : newestFirst.subList(recent.size(), records.size())) {
@@ -84,7 +87,13 @@ final class ChartPruner {
         kept.add(record);
         continue;
       }
-      Placement placement = Placement.placeFact(fact, asOf);
+      // Later rules may read any claim as an allergy, which never ends.
+      ChartSection section =
+          fact.getType() == Fact.Type.CLAIM
+              ? ChartSection.ALLERGIES
+              : Placement.findSectionOfType(fact.getType());
+      Placement placement =
+          section == null ? null : Placement.placeFact(fact, section, asOf, engineVersion);
       if (placement == null) {
         continue;
       }
@@ -111,7 +120,7 @@ final class ChartPruner {
       for (; series.get(newerCount).placement().time() > placed.placement().time(); newerCount++) {
         newerEnd = Math.max(newerEnd, series.get(newerCount).placement().end());
       }
-      if (placed.placement().time() >= oldestShownTime
+      if (Placement.getLastTime(placed.placement().time(), placed.placement().dayCount()) >= oldestShownTime
           || (role == Role.STATEMENT && placed.placement().end() > newerEnd)) {
         kept.add(placed.record());
       }
@@ -125,16 +134,19 @@ final class ChartPruner {
             .setType(fact.getType())
             .setSystem(fact.getSystem())
             .setCode(fact.getCode())
-            .setDisplay(fact.getDisplay());
-    // The rules do not group measurements.
+            .setDisplay(fact.getDisplay())
+            .addAllOtherCodings(fact.getOtherCodingsList())
+            .setUnit(fact.getUnit());
     if (role != Role.MEASUREMENT) {
       content
-          .addAllOtherCodings(fact.getOtherCodingsList())
           .addAllQualifiers(fact.getQualifiersList())
-          .setUnit(fact.getUnit())
+          .setComparator(fact.getComparator())
           .setValueText(fact.getValueText())
           .setDirections(fact.getDirections());
+      if (fact.hasValue()) {
+        content.setValue(fact.getValue());
+      }
     }
-    return new SeriesKey(role, content.build());
+    return new SeriesKey(role, ValueKind.of(fact), content.build());
   }
 }

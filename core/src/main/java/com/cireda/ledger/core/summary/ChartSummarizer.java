@@ -39,14 +39,8 @@ public final class ChartSummarizer {
   /** A larger filter would outweigh its state, so that chart is read again after each change. */
   private static final int MAX_FILTER_HASH_COUNT = 4096;
 
-  /**
-   * Codes that name no subject: the importer's for a text, and HL7's null flavors and absent
-   * reasons.
-   */
-  private static final Set<String> PLACEHOLDER_CODES =
-      Set.of("uncoded", "oth", "unk", "ni", "unknown", "other");
-
   private final Environment environment;
+  private final ChartLayout layout;
   private final long asOf;
   private final @Nullable ChartState base;
   private final Map<ChartSection, SectionBuilder> builders = new EnumMap<>(ChartSection.class);
@@ -58,6 +52,7 @@ public final class ChartSummarizer {
   private ChartSummarizer(
       Environment environment, long asOf, @Nullable ChartState base, RecordFilter filter) {
     this.environment = environment;
+    layout = ChartLayout.of(environment);
     this.asOf = asOf;
     this.base = base;
     this.filter = filter.toBuilder();
@@ -80,7 +75,7 @@ public final class ChartSummarizer {
       ItemEncoder encoder) {
     var summarizer = new ChartSummarizer(environment, asOf, null, omitted);
     for (RecordHistory record : latest) {
-      RecentRecords.Entry entry = RecentRecords.Entry.of(record, asOf);
+      RecentRecords.Entry entry = RecentRecords.Entry.of(record, summarizer.layout, asOf);
       // A checkpoint lacks the facts that its older records hide.
       if (entry != null && !omitted.mayConcern(record.getRevisions().getFirst())) {
         summarizer.recent.putEntry(entry);
@@ -128,7 +123,7 @@ public final class ChartSummarizer {
 
   /** {@code record} has only the revisions that follow the base, whose filter is {@code known}. */
   private boolean tryAddRevisions(RecordHistory record, RecordFilter known) {
-    RecentRecords.Entry entry = RecentRecords.Entry.of(record, asOf);
+    RecentRecords.Entry entry = RecentRecords.Entry.of(record, layout, asOf);
     if (Iterables.any(record.getRevisions(), known::mayConcern)) {
       RecentRecords.Entry earlier = entry == null ? null : recent.findEntry(entry);
       if (entry == null || earlier == null || known.mayCover(record.getRevisions().getFirst())) {
@@ -200,14 +195,14 @@ public final class ChartSummarizer {
   private void markIncomplete(List<Fact.Type> possibleTypes) {
     for (ChartSection section : ChartSection.values()) {
       if (possibleTypes.isEmpty()
-          || !Collections.disjoint(possibleTypes, section.listFactTypes())) {
+          || !Collections.disjoint(possibleTypes, layout.listPossibleTypes(section))) {
         getBuilder(section).markIncomplete();
       }
     }
   }
 
   private void addObservation(Fact fact, int variantIndex, boolean isContradicted) {
-    Placement placement = Placement.placeFact(fact, asOf);
+    Placement placement = layout.placeFact(fact, asOf);
     if (placement != null) {
       validUntil = Math.min(validUntil, placement.findNextChange(asOf));
       getBuilder(placement.section())
@@ -215,55 +210,12 @@ public final class ChartSummarizer {
               new Candidate(
                   fact,
                   placement,
-                  hashKey(formatGroupKey(fact, placement.section())),
-                  hashSeries(fact, placement),
+                  ChartKeys.hashKey(layout.formatGroupKey(fact, placement.section())),
+                  layout.hashSeries(fact, placement.role(), placement.time() > asOf),
+ layout.computePosition(fact),
                   variantIndex,
                   isContradicted));
     }
-  }
-
-  /** An order's RxCUI and a fill's NDC name one drug if their ingredients are equal. */
-  private String formatGroupKey(Fact fact, ChartSection section) {
-    List<Integer> ingredients =
-        section == ChartSection.MEDICATIONS || section == ChartSection.ALLERGIES
-            ? environment.rules().listIngredients(fact)
-            : List.of();
-    if (!ingredients.isEmpty()) {
-      return new TreeSet<>(ingredients).toString();
-    }
-    Code code = Code.normalize(fact.getSystem(), fact.getCode());
-    return code.system()
-        + '\0'
-        + code.code()
-        + (PLACEHOLDER_CODES.contains(fact.getCode().toLowerCase(Locale.ROOT))
-            ? '\0' + fact.getDisplay().toLowerCase(Locale.ROOT)
-            : "");
-  }
-
-  /** Under a generic code, only the text names the substance. */
-  private long hashSeries(Fact fact, Placement placement) {
-    long hash = 2L * placement.role().name().hashCode() + (placement.time() > asOf ? 1 : 0);
-    if (placement.role() == Role.MEASUREMENT || placement.role() == Role.EXPIRED_FILL) {
-      return hash;
-    }
-    var key = new StringBuilder(128).append(hash).append(' ').append(fact.getTypeValue());
-    appendText(key, fact.getSourceId());
-    appendText(key, fact.getCode());
-    appendText(key, fact.getDisplay().toLowerCase(Locale.ROOT));
-    appendText(key, fact.getValueText());
-    appendText(key, fact.getDirections());
-    if (fact.getQualifiersCount() > 0) {
-      new TreeSet<>(fact.getQualifiersList()).forEach(qualifier -> appendText(key, qualifier));
-    }
-    return hashKey(key.toString());
-  }
-
-  private static void appendText(StringBuilder key, String text) {
-    key.append(' ').append(text.length()).append(' ').append(text);
-  }
-
-  private static long hashKey(String key) {
-    return Hashing.farmHashFingerprint64().hashBytes(key.getBytes(UTF_8)).asLong();
   }
 
   private ByteSpan getBaseSection(ChartSection section) {

@@ -1,18 +1,19 @@
 package com.cireda.ledger.core.summary;
 
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.terminology.Code;
+import com.cireda.ledger.core.rules.DateBound;
 import com.cireda.ledger.core.view.ChartSection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an observation means for the chart at one system time, whatever the rules are.
+ * What an observation means for the chart at one system time.
  *
  * @param time orders the facts of a group
+ * @param dayCount how many days from {@code time} its date can mean; 0 for an instant
  * @param end when the fact is no longer current
  */
-record Placement(ChartSection section, Role role, long time, long end) {
+record Placement(ChartSection section, Role role, long time, int dayCount, long end) {
   /** What a fact says about the subject of its group. */
   enum Role {
     MEASUREMENT,
@@ -32,28 +33,32 @@ record Placement(ChartSection section, Role role, long time, long end) {
   private static final long DEFAULT_SUPPLY_MICROS = TimeUnit.DAYS.toMicros(30);
   private static final long FILL_GRACE_MICROS = TimeUnit.DAYS.toMicros(30);
 
-  private static final String DRUG_ALLERGY_STATUS_PREFIX = "Z88";
-
-  /** Returns null if no chart from {@code asOf} on can show {@code fact}. */
-  static @Nullable Placement placeFact(Fact fact, long asOf) {
-    ChartSection section = findSection(fact);
-    if (section == null) {
-      return null;
-    }
+  /** Returns null if {@code section} cannot show {@code fact} from {@code asOf} on. */
+  static @Nullable Placement placeFact(
+      Fact fact, ChartSection section, long asOf, int engineVersion) {
     long start = fact.getValidFrom();
-    long end = computeEnd(fact, section);
+    int dayCount = engineVersion < 5 ? 0 : DateBound.countDays(fact.getValidFromDate());
+    // As in the rules, a window counts from the start of a day, but from any instant of a month.
+    long end = computeEnd(fact, section, dayCount > 1 ? getLastTime(start, dayCount) : start);
+    if (engineVersion >= 5 && section == ChartSection.MEDICATIONS && isStop(fact)) {
+      end = Math.min(end, fact.getValidTo());
+    }
+    Role role;
     if (section == ChartSection.RESULTS || section == ChartSection.VITALS) {
-      return asOf < end ? new Placement(section, Role.MEASUREMENT, start, end) : null;
+      role = asOf < end ? Role.MEASUREMENT : null;
+    } else if (fact.getNegated() || asOf < end) {
+      role = fact.getNegated() ? Role.NEGATION : Role.STATEMENT;
+    } else if (section == ChartSection.MEDICATIONS && isStop(fact)) {
+      return new Placement(section, Role.NEGATION, fact.getValidTo(), 0, end);
+    } else {
+      role = fact.getType() == Fact.Type.MEDICATION_DISPENSE ? Role.EXPIRED_FILL : null;
     }
-    if (fact.getNegated() || asOf < end) {
-      return new Placement(section, fact.getNegated() ? Role.NEGATION : Role.STATEMENT, start, end);
-    }
-    if (section == ChartSection.MEDICATIONS && isStop(fact)) {
-      return new Placement(section, Role.NEGATION, fact.getValidTo(), end);
-    }
-    return fact.getType() == Fact.Type.MEDICATION_DISPENSE
-        ? new Placement(section, Role.EXPIRED_FILL, start, end)
-        : null;
+    return role == null ? null : new Placement(section, role, start, dayCount, end);
+  }
+
+  /** Returns the last instant that a date of {@code dayCount} days from {@code time} can mean. */
+  static long getLastTime(long time, int dayCount) {
+    return dayCount == 0 ? time : time + TimeUnit.DAYS.toMicros(dayCount) - 1;
   }
 
   /** Whether a medication becomes a negation when it ends. */
@@ -66,45 +71,34 @@ record Placement(ChartSection section, Role role, long time, long end) {
     return Math.min(asOf < end ? end : Long.MAX_VALUE, asOf < time ? time : Long.MAX_VALUE);
   }
 
-  private static @Nullable ChartSection findSection(Fact fact) {
-    return switch (fact.getType()) {
+  /** Returns the section of a fact whose codes do not select another. */
+  static @Nullable ChartSection findSectionOfType(Fact.Type type) {
+    return switch (type) {
       case MEDICATION_ORDER, MEDICATION_DISPENSE, MEDICATION_STATEMENT -> ChartSection.MEDICATIONS;
       case ALLERGY -> ChartSection.ALLERGIES;
       case LAB -> ChartSection.RESULTS;
       case VITAL -> ChartSection.VITALS;
-      case CONDITION, CLAIM -> findDiagnosisSection(fact);
+      case CONDITION, CLAIM -> ChartSection.CONDITIONS;
       case ENCOUNTER, PROCEDURE, TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
     };
   }
 
-  private static @Nullable ChartSection findDiagnosisSection(Fact fact) {
-    Code code = Code.normalize(fact.getSystem(), fact.getCode());
-    // The codes of ICD-10-PCS, which has the same system, mostly start with a digit.
-    if (!code.system().equals(Code.ICD_10) || code.code().compareTo("A") < 0) {
-      return fact.getType() == Fact.Type.CONDITION ? ChartSection.CONDITIONS : null;
-    }
-    return code.code().startsWith(DRUG_ALLERGY_STATUS_PREFIX)
-        ? ChartSection.ALLERGIES
-        : ChartSection.CONDITIONS;
-  }
-
-  /** Returns the time from which {@code fact} is no longer current. */
-  private static long computeEnd(Fact fact, ChartSection section) {
-    long start = fact.getValidFrom();
+  /** Returns the time from which {@code fact} is no longer current if it began at {@code start}. */
+  private static long computeEnd(Fact fact, ChartSection section, long start) {
     return switch (fact.getType()) {
       case LAB, VITAL, CLAIM ->
           section == ChartSection.ALLERGIES ? Long.MAX_VALUE : start + RECENT_MICROS;
-      case MEDICATION_DISPENSE -> computeSupplyEnd(fact) + FILL_GRACE_MICROS;
+      case MEDICATION_DISPENSE -> computeSupplyEnd(fact, start) + FILL_GRACE_MICROS;
       default -> fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;
     };
   }
 
-  private static long computeSupplyEnd(Fact fill) {
+  private static long computeSupplyEnd(Fact fill, long start) {
     if (fill.getDaysSupply() > 0) {
-      return fill.getValidFrom() + TimeUnit.DAYS.toMicros(fill.getDaysSupply());
+      return start + TimeUnit.DAYS.toMicros(fill.getDaysSupply());
     }
     return fill.hasValidTo() && fill.getValidTo() > fill.getValidFrom()
         ? fill.getValidTo()
-        : fill.getValidFrom() + DEFAULT_SUPPLY_MICROS;
+        : start + DEFAULT_SUPPLY_MICROS;
   }
 }

@@ -35,7 +35,7 @@ final class RecentRecords {
       long contentHash,
       @Nullable ChartSection section) {
     /** Returns null if {@code record} does not qualify. */
-    static @Nullable Entry of(RecordHistory record, long asOf) {
+    static @Nullable Entry of(RecordHistory record, ChartLayout layout, long asOf) {
       Fact latest = record.getRevisions().getFirst();
       int variantCount = 0;
       for (Fact fact : record.getRevisions()) {
@@ -55,7 +55,7 @@ final class RecentRecords {
       if (variantCount > 1) {
         return null;
       }
-      Placement placement = record.isEffective(latest) ? Placement.placeFact(latest, asOf) : null;
+      Placement placement = record.isEffective(latest) ? layout.placeFact(latest, asOf) : null;
       return new Entry(
           RecordFilter.hashRecord(latest),
           hashFact(

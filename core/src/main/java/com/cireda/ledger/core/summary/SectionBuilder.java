@@ -32,7 +32,9 @@ final class SectionBuilder {
       (first, second) ->
           first.time != second.time
               ? Long.compare(second.time, first.time)
-              : Integer.compare(first.recordHash, second.recordHash);
+              : first.position != second.position
+                  ? Long.compare(first.position, second.position)
+                  : Integer.compare(first.recordHash, second.recordHash);
 
   private static final Comparator<Candidate> BY_SERIES =
       (first, second) ->
@@ -186,8 +188,9 @@ final class SectionBuilder {
     // Of the current series: its candidates so far, and those of them that are not recent.
     int rank = 0;
     int settledRank = 0;
-    boolean isKept = true;
-    boolean isRevealable = true;
+    // The time of the last of those that can be shown, once the series has that many.
+    long oldestShownTime = Long.MIN_VALUE;
+    long oldestSettledTime = Long.MIN_VALUE;
     Candidate previous = null;
     for (int index = 0; index < candidates.size(); index++) {
       Candidate candidate = candidates.get(index);
@@ -196,20 +199,23 @@ final class SectionBuilder {
           || candidate.seriesHash != previous.seriesHash) {
         rank = 0;
         settledRank = 0;
+        oldestShownTime = Long.MIN_VALUE;
+        oldestSettledTime = Long.MIN_VALUE;
       }
-      // Simultaneous facts stay together, because nothing tells which of them is right.
-      if (previous == null || rank == 0 || candidate.time != previous.time) {
-        isKept = rank < candidate.getRole().getShownCount();
-        isRevealable = settledRank < candidate.getRole().getShownCount();
-      }
+      // A fact that may be as new as a shown one stays, because nothing tells which is right.
       boolean isRecent = recent.mayContain(candidate);
-      if (isKept) {
+      if (candidate.getLastTime() >= oldestShownTime) {
         candidates.set(keptCount++, candidate);
-      } else if (isRevealable || isRecent) {
+      } else if (isRecent || candidate.getLastTime() >= oldestSettledTime) {
         reserves.add(candidate);
       }
-      rank++;
-      settledRank += isRecent ? 0 : 1;
+      int shownCount = candidate.getRole().getShownCount();
+      if (++rank == shownCount) {
+        oldestShownTime = candidate.time;
+      }
+      if (!isRecent && ++settledRank == shownCount) {
+        oldestSettledTime = candidate.time;
+      }
       previous = candidate;
     }
     candidates.subList(keptCount, candidates.size()).clear();
@@ -240,7 +246,7 @@ final class SectionBuilder {
         boolean isShown =
             switch (candidate.getRole()) {
               case MEASUREMENT, STATEMENT -> true;
-              case NEGATION -> hasStatement && candidate.time >= oldestStatementTime;
+              case NEGATION -> hasStatement && candidate.getLastTime() >= oldestStatementTime;
               case EXPIRED_FILL -> hasStatement && !hasFill;
             };
         (isShown ? shown : unshown).add(candidate);

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.terminology;
 
+import com.google.common.collect.Sets;
+import java.util.Map;
 import com.cireda.ledger.core.model.DrugTable;
 import com.cireda.ledger.core.model.DrugTable.Composition;
 import com.google.common.collect.Streams;
@@ -258,6 +260,32 @@ public final class Terminology {
   public boolean isIngredient(int rxcui) {
     Composition composition = findByKey(rxcui);
     return composition != null && composition.getSystemicIngredientsList().equals(List.of(rxcui));
+  }
+
+  /**
+   * Maps each ingredient that {@code release} has retired to one that a concept has there in its
+   * place.
+   */
+  public Map<Integer, Integer> findReplacedIngredients(Terminology release) {
+    var replacements = new HashMap<Integer, Integer>();
+    for (int index = 0; index < keys.length && DrugKeys.isRxcui(keys[index]); index++) {
+      Composition later = release.findByKey(keys[index]);
+      if (later == null || later.equals(getComposition(index))) {
+        continue;
+      }
+      Set<Integer> before = collectIngredients(getComposition(index));
+      Set<Integer> after = collectIngredients(later);
+      for (int added : Sets.difference(after, before)) {
+        Sets.difference(before, after).stream()
+            .filter(lost -> !release.isIngredient(lost))
+            .forEach(lost -> replacements.putIfAbsent(lost, added));
+      }
+    }
+    return replacements;
+  }
+
+  public boolean hasAllCodesOf(Terminology other) {
+    return Arrays.stream(other.keys).allMatch(key -> findByKey(key) != null);
   }
 
   /** A package that the table lacks is another size of its product. */

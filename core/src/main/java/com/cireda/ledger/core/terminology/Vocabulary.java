@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.terminology;
 
+import com.cireda.ledger.core.model.Fact;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -8,19 +9,19 @@ public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localC
   public static final Vocabulary EMPTY = new Vocabulary(Terminology.EMPTY, Map.of());
 
   /**
-   * Returns what a code that the source sent stands for, which may be {@link LocalCodes#IGNORED}.
+   * Returns what a code of {@code fact} stands for, which may be {@link LocalCodes#IGNORED}.
    */
-  public Code translateCode(String sourceId, String system, String code) {
-    Code target = findTarget(sourceId, system, code);
+  public Code translateCode(Fact fact, String system, String code) {
+    Code target = findTarget(fact, system, code);
     return target != null ? target : Code.normalize(system, code);
   }
 
-  public boolean hasMapping(String sourceId, String system, String code) {
-    return findTarget(sourceId, system, code) != null;
+  public boolean hasMapping(Fact fact, String system, String code) {
+    return findTarget(fact, system, code) != null;
   }
 
-  private @Nullable Code findTarget(String sourceId, String system, String code) {
-    LocalCodes localCodes = localCodesBySource.get(sourceId);
-    return localCodes == null ? null : localCodes.findTarget(system, code);
+  private @Nullable Code findTarget(Fact fact, String system, String code) {
+    LocalCodes localCodes = localCodesBySource.get(fact.getSourceId());
+    return localCodes == null ? null : localCodes.findTarget(LocalCodes.Key.of(system, code, fact.getType()));
   }
 }

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 public final class FactNotation {
   public static final long DAY = TimeFilters.DAY_MICROS;
   public static final long NOW = Instant.parse("2027-01-07T12:00:00Z").getEpochSecond() * 1_000_000;
-  static final RuleBundle BUNDLED =
+  public static final RuleBundle BUNDLED =
       RuleBundles.compile(RuleBundles.readBundledSource())
           .withVocabulary(
               new Vocabulary(Terminology.decode(Terminology.readBundledTable()), Map.of()));

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.simulation;
 
+import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
@@ -53,6 +54,9 @@ class ChartHistoryTest {
           "claim icd:I50.9",
           "claim icd:M10.9");
 
+  /** Of the days that the generated facts start on, in the forms that a source may send. */
+  private static final List<Integer> DATE_LENGTHS = List.of(4, 7, 10);
+
   private final ScenarioLedger scenario = new ScenarioLedger();
   private final Cluster gateway = scenario.cluster.connectGateway(_ -> {});
   private final InMemoryCharts charts = new InMemoryCharts();
@@ -98,6 +102,37 @@ class ChartHistoryTest {
 
     assertThat(pathCounts.elementSet())
         .contains("cached", "extended", "checkpoint", "checkpoint and chart", "chart");
+  }
+
+  @Test
+  void everyPathGivesTheSameChartOfPartialDatesAndGenericCodes() {
+    var random = new Random(4);
+    scenario.enrollMember("m");
+    for (int step = 0; step < 60; step++) {
+      var facts = new ArrayList<Fact>();
+      for (int index = 0; index < 20; index++) {
+        Fact.Builder fact = fillContent("r" + step + "-" + index, random);
+        if (random.nextInt(8) == 0) {
+          String date =
+              LocalDate.ofEpochDay(fact.getValidFrom() / FactNotation.DAY)
+                  .toString()
+                  .substring(0, DATE_LENGTHS.get(random.nextInt(3)));
+          fact.setValidFromDate(date)
+              .setValidFrom(FactNotation.parseFact("r lab a:b @" + date).getValidFrom());
+        }
+        if (random.nextInt(8) == 0) {
+          fact.clearValue().addOtherCodingsBuilder().setSystem("I10").setCode("Z88.0");
+        }
+        facts.add(fact.build());
+      }
+      scenario.ingestBatch("clinic", facts, OptionalLong.empty());
+      if (step % 3 == 0) {
+        advanceClock(random.nextInt(60));
+      }
+      var _ = syncAndCompareChart(step);
+    }
+
+    assertThat(pathCounts.elementSet()).contains("extended", "checkpoint");
   }
 
   /** The facts have few concepts and times, so that revisions often hide and reveal others. */

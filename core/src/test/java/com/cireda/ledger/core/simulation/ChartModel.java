@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.terminology.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
@@ -57,7 +58,7 @@ record ChartModel(RuleBundle rules, long time) {
     }
     var shown = new HashSet<>(current);
     selectNewest(group, this::isNegation).stream()
-        .filter(negation -> current.stream().anyMatch(fact -> getTime(fact) <= getTime(negation)))
+        .filter(negation -> current.stream().anyMatch(fact -> getTime(fact) <= getLastTime(negation)))
         .forEach(shown::add);
     if (current.stream().noneMatch(ChartModel::isFill)) {
       shown.addAll(selectNewest(group, this::isExpiredFill));
@@ -75,11 +76,19 @@ record ChartModel(RuleBundle rules, long time) {
   }
 
   private boolean hides(Fact newer, Fact older) {
-    return getTime(newer) > getTime(older)
+    return getTime(newer) > getLastTime(older)
         && (getTime(newer) > time) == (getTime(older) > time)
+        && (!isMeasurement(older) || describeValue(newer).equals(describeValue(older)))
         && (isMeasurement(older)
             || isExpiredFill(older)
             || getContent(newer).equals(getContent(older)));
+  }
+
+  private static String describeValue(Fact result) {
+    boolean isStated = !result.getNegated() && !result.getQualifiersList().contains("pending");
+    return isStated && result.hasValue()
+        ? "number"
+        : isStated && !result.getValueText().isEmpty() ? "text" : "none";
   }
 
   private static List<Object> getContent(Fact fact) {
@@ -88,6 +97,7 @@ record ChartModel(RuleBundle rules, long time) {
         fact.getType(),
         fact.getCode(),
         fact.getDisplay().toLowerCase(Locale.ROOT),
+        Set.copyOf(fact.getOtherCodingsList()),
         fact.getValueText(),
         Set.copyOf(fact.getQualifiersList()),
         fact.getDirections());
@@ -113,13 +123,30 @@ record ChartModel(RuleBundle rules, long time) {
     return hasStopped(fact) ? fact.getValidTo() : fact.getValidFrom();
   }
 
+  private long getLastTime(Fact fact) {
+    return hasStopped(fact) ? fact.getValidTo() : getLastStart(fact);
+  }
+
+  private static long getLastStart(Fact fact) {
+    String date = fact.getValidFromDate();
+    if (date.isEmpty()) {
+      return fact.getValidFrom();
+    }
+    Fact period = FactNotation.parseFact("r lab a:b @" + date + " to=@" + date);
+    return fact.getValidFrom() + period.getValidTo() - period.getValidFrom() - 1;
+  }
+
   /** Every generated fill has a supply. */
   private static long getEnd(Fact fact) {
+    long start = fact.getValidFromDate().length() == 10 ? fact.getValidFrom() : getLastStart(fact);
     if (isFill(fact)) {
-      return fact.getValidFrom() + fact.getDaysSupply() * FactNotation.DAY + MONTH;
+      long graceEnd = start + fact.getDaysSupply() * FactNotation.DAY + MONTH;
+      return fact.hasValidTo() && fact.getQualifiersList().contains("stopped")
+          ? Math.min(graceEnd, fact.getValidTo())
+          : graceEnd;
     }
     if (isMeasurement(fact) || fact.getType() == Fact.Type.CLAIM) {
-      return fact.getValidFrom() + YEAR;
+      return start + YEAR;
     }
     return fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;
   }
@@ -131,7 +158,13 @@ record ChartModel(RuleBundle rules, long time) {
             ? rules.listIngredients(fact)
             : List.of();
     return ingredients.isEmpty()
-        ? List.of(fact.getSystem(), fact.getCode())
+        ? Stream.concat(
+                Stream.of(List.of(fact.getSystem(), fact.getCode())),
+                fact.getOtherCodingsList().stream()
+                    .map(other -> List.of(other.getSystem(), other.getCode())))
+            .filter(code -> Code.isStandardSystem(code.getFirst()))
+            .findFirst()
+            .orElse(List.of(fact.getSystem(), fact.getCode(), fact.getDisplay()))
         : Set.copyOf(ingredients);
   }
 

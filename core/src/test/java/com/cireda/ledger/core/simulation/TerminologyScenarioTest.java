@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.cireda.ledger.core.model.Fact;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -52,5 +55,50 @@ class TerminologyScenarioTest {
         .reportUnclassified(ROOT, "clinic", OptionalLong.empty())
         .value()
         .isComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importThatReplacesAnIngredientOfTheRulesIsRefused(boolean replacesTable) {
+    assertThatThrownBy(() ->
+            terminology.importTable(
+                ROOT, SmallDrugTable.encodeForm(860975, 9_999_999), replacesTable))
+        .hasMessageContaining("RxCUI 6809 now have RxCUI 9999999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportIsIncompleteOnlyAfterATableHasDroppedCodes(boolean replacesTable) {
+    scenario.ingestFacts("m", "d fill rx:860975 5 source=clinic");
+
+    terminology.importTable(ROOT, SmallDrugTable.encodeForm(6809, 6809), replacesTable);
+
+    assertThat(isReportComplete()).isEqualTo(!replacesTable);
+  }
+
+  @Test
+  void anIgnoredTestHidesNoDrugWithItsNumber() {
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "s lab local:1001 2 value=140; e lab loinc:33914-3 1 value=24");
+    var codeMap = CodeMap.newBuilder();
+    codeMap.addMappingsBuilder().setSystem("local").setCode("1001");
+    terminology.putCodeMap(ROOT, "clinic", codeMap.build());
+    scenario.ingestFacts("m", "d order local:1001 1");
+
+    // The steward sends the same file again, with the drug now in the report.
+    terminology.putCodeMap(ROOT, "clinic", codeMap.build());
+    assertThat(scenario.formatStanding("m", "metformin-renal")).isEqualTo("none");
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .anyMatch(item -> item.ruleId().equals("metformin-renal"));
+
+    codeMap
+        .addMappingsBuilder()
+        .setSystem("local")
+        .setCode("1001")
+        .setFactType(Fact.Type.MEDICATION_DISPENSE)
+        .setTargetSystem("RxNorm")
+        .setTargetCode("860975");
+    terminology.putCodeMap(ROOT, "clinic", codeMap.build());
+    assertThat(scenario.formatStanding("m", "metformin-renal")).contains("critical");
   }
 }

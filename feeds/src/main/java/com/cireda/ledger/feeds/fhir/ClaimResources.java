@@ -83,7 +83,10 @@ final class ClaimResources {
           addRefusal(facts, suffix);
           continue;
         }
-        Coding coding = facts.getCoding(concept);
+        Coding coding =
+            element.equals("procedure")
+                ? facts.getCoding(concept).toProcedure()
+                : facts.getCoding(concept);
         if (element.equals("item")
             && coding.isLocal()
             && !(findChild(claim, "type") instanceof CodeableConcept type

@@ -1,5 +1,7 @@
 package com.cireda.ledger.feeds.fhir;
 
+import com.cireda.ledger.feeds.Hemolysis;
+import com.google.common.base.Strings;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.findTime;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getEnd;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
@@ -71,7 +73,7 @@ final class ClinicalResources {
           index == 0 ? result.getCode() : result.getComponent().get(index - 1).getCode();
       Observation.Builder fact =
           facts
-              .startFact(type, stage, facts.getCoding(code), suffix)
+              .startFact(type, stage, facts.getNamedCoding(code), suffix)
               .validFrom(
                   getTime(
                       "effective[x] or issued", result.getEffective(), result.getIssuedElement()));
@@ -87,7 +89,7 @@ final class ClinicalResources {
       }
       if (result.getNote().stream()
           .anyMatch(
-              note -> note.getText() != null && Qualifiers.mentionsHemolysis(note.getText()))) {
+              note -> note.getText() != null && Hemolysis.isReported(note.getText()))) {
         fact.qualifier(Qualifiers.HEMOLYZED);
       }
       facts.addFact(fact);
@@ -99,21 +101,16 @@ final class ClinicalResources {
     switch (value) {
       case null -> {}
       case Quantity quantity ->
-          fact.value(
-                  quantity.getValue(),
-                  quantity.getCode() != null ? quantity.getCode() : quantity.getUnit())
+          fact.value(quantity.getValue(), ValueTexts.findUnit(quantity))
               .comparator(quantity.getComparatorElement().getValueAsString());
       case IntegerType integer -> fact.value(integer.getValue(), null);
       case CodeableConcept concept -> {
-        Coding coding = facts.getCoding(concept);
+        Coding coding = facts.getNamedCoding(concept);
         fact.value(Objects.requireNonNullElse(coding.display(), coding.code()), null);
       }
       case Type primitive when primitive.isPrimitive() ->
           fact.value(primitive.primitiveValue(), null);
-      default ->
-          facts.translation.addInstruction(
-              new Instruction.Warning(
-                  "results stored without their value of type " + value.fhirType()));
+      default -> fact.value(Strings.emptyToNull(ValueTexts.formatValue(value)), null);
     }
   }
 
@@ -122,6 +119,7 @@ final class ClinicalResources {
         new ResourceFacts(condition, condition.getSubject(), translation),
         "condition",
         condition.getCode(),
+        List.of(),
         Stream.of("unconfirmed", "provisional", "differential")
             .filter(status -> hasCode(condition.getVerificationStatus(), status))
             .toList(),
@@ -175,6 +173,9 @@ final class ClinicalResources {
         facts,
         "allergy",
         allergen,
+        allergy.getReaction().stream()
+            .flatMap(reaction -> Stream.ofNullable(reaction.getSubstance().getText()))
+            .toList(),
         qualifiers,
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
@@ -188,6 +189,7 @@ final class ClinicalResources {
       ResourceFacts facts,
       String type,
       CodeableConcept code,
+      List<String> substanceTexts,
       List<String> qualifiers,
       CodeableConcept verification,
       CodeableConcept clinicalStatus,
@@ -218,9 +220,13 @@ final class ClinicalResources {
         abatement != null || hasCode(clinicalStatus, "inactive", "remission", "resolved");
     boolean refuted = hasCode(verification, "refuted");
     String start = Objects.requireNonNullElse(findTime(starts), UNKNOWN_START);
+    Coding coding = facts.getNamedCoding(code);
+    for (String text : substanceTexts) {
+      coding = coding.addText(text);
+    }
     Observation.Builder fact =
         facts
-            .startFact(type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, code)
+            .startFact(type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, coding, "")
             .validFrom(start)
             .negated(refuted);
     qualifiers.forEach(fact::qualifier);
@@ -309,7 +315,7 @@ final class ClinicalResources {
         boolean isInterrupted = status.equals("stopped") || status.equals("on-hold");
         boolean notDone =
             status.equals("not-done") || (isInterrupted && !spansDays(procedure.getPerformed()));
-        facts.addFact(
+        Observation.Builder fact =
             facts
                 .startFact(
                     "procedure",
@@ -322,7 +328,14 @@ final class ClinicalResources {
                     getTime(
                         "performed[x]",
                         procedure.getPerformed(),
-                        notDone ? procedure.getMeta().getLastUpdatedElement() : null)));
+                        notDone ? procedure.getMeta().getLastUpdatedElement() : null));
+        // Care such as hospice counts until its end.
+        if (spansDays(procedure.getPerformed())) {
+          fact.validTo(findTime(getEnd(procedure.getPerformed())));
+        } else if (status.equals("in-progress") && findTime(getEnd(procedure.getPerformed())) == null) {
+          fact.qualifier(Qualifiers.ONGOING);
+        }
+        facts.addFact(fact);
       }
     }
   }

@@ -23,8 +23,7 @@ final class Dosages {
   static Course readCourse(List<Dosage> dosages) {
     var steps = new ArrayList<Course.Step>();
     int previousSequence = 0;
-    for (Dosage dosage :
-        dosages.stream().sorted(Comparator.comparingInt(Dosages::getSequence)).toList()) {
+    for (Dosage dosage : sortSteps(dosages)) {
       Type bounds = dosage.getTiming().getRepeat().getBounds();
       Quantity duration =
           switch (bounds) {
@@ -42,6 +41,10 @@ final class Dosages {
       previousSequence = sequence;
     }
     return new Course(steps, null);
+  }
+
+  static List<Dosage> sortSteps(List<Dosage> dosages) {
+    return dosages.stream().sorted(Comparator.comparingInt(Dosages::getSequence)).toList();
   }
 
   static @Nullable Duration readDuration(Quantity duration, String field) {

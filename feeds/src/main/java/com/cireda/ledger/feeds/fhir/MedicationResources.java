@@ -281,9 +281,7 @@ final class MedicationResources {
     List<Coding> drugs = listDrugs(medication, facts, new HashSet<>());
     Optional<Coding> mixture = drugs.getFirst().addIngredients(drugs);
     Observation.Builder fact = facts.startFact(type, stage, mixture.orElse(drugs.getFirst()), "");
-    fact.directions(
-            Directions.joinSteps(
-                dosages.stream().flatMap(dosage -> Stream.ofNullable(dosage.getText()))))
+    fact.directions(DosageTexts.formatDirections(dosages))
         .prescriber(prescriber);
     if (mixture.isPresent()) {
       fact.qualifier(Qualifiers.MIXTURE);
@@ -301,7 +299,7 @@ final class MedicationResources {
     }
     if (!(item instanceof Reference reference
         && reference.getResource() instanceof Medication medication)) {
-      return List.of(facts.getCoding(item));
+      return List.of(facts.getNamedCoding(item));
     }
     if (medication.getStatus() == Medication.MedicationStatus.ENTEREDINERROR) {
       throw new InvalidRecordException(
@@ -316,7 +314,7 @@ final class MedicationResources {
             .filter(ingredient -> !Boolean.FALSE.equals(ingredient.getIsActiveElement().getValue()))
             .toList();
     if (medication.hasCode() || ingredients.isEmpty()) {
-      drugs.add(facts.getCoding(medication.getCode()));
+      drugs.add(facts.getNamedCoding(medication.getCode()));
     }
     boolean isProduct = !drugs.isEmpty() && drugs.getFirst().isStandardDrug();
     // A coded product includes its only ingredient, and those that its name has.

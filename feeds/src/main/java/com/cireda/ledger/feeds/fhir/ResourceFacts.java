@@ -348,6 +348,11 @@ final class ResourceFacts {
         .orElseGet(() -> Coding.of("", toCode(concept), concept.getText()));
   }
 
+  /** As {@link #getCoding}, for a fact that a chart lists. */
+  Coding getNamedCoding(@Nullable Type value) {
+    return getCoding(value).addText(value instanceof CodeableConcept concept ? concept.getText() : null);
+  }
+
   /** A code map can name a concept that has only a text by that text. */
   private static String toCode(CodeableConcept concept) {
     return concept.getText() != null && concept.getText().matches("\\P{Cc}{1,64}")

@@ -43,6 +43,22 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
     return value.equals(NULL) ? "" : value;
   }
 
+  /** Returns a component that has no parts, so that an unescaped ampersand is a character. */
+  String getFreeText(int field, int repetition, int component) {
+    return getText(field, repetition, component, 0);
+  }
+
+  /** As {@link #getFreeText(int, int, int)}, for a field without components. */
+  String getFreeText(int field, int repetition) {
+    return getFreeText(field, repetition, 0);
+  }
+
+  /** Returns the text of a coded field, or else its code. Many senders put the text there. */
+  String getCodedText(int field, int repetition) {
+    return MessageContext.getFirstNonEmpty(
+        getFreeText(field, repetition, 2), getFreeText(field, repetition, 1));
+  }
+
   /** Whether the field tells the receiver to delete its value. */
   boolean isNull(int field) {
     return getRawText(field, 0, 1, 1).equals(NULL);
@@ -83,7 +99,8 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
 
   /** Reads the codings of a CE or CWE field, which older versions describe in other fields. */
   Coding getCoding(int field, String defaultSystem, String defaultText) {
-    return readCodings(field, defaultSystem, defaultText, 1, 4, 10);
+    return readCodings(field, defaultSystem, defaultText, 1, 4, 10)
+        .addText(getFreeText(field, 0, 9));
   }
 
   /** Returns the code that release 0.1.0 put in record ids. */
@@ -104,14 +121,22 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
                         MessageContext.getFirstNonEmpty(
                             getText(field, first + 2), first == 1 ? defaultSystem : ""),
                         getText(field, first),
-                        getText(field, first + 1)))
+                        readDisplay(field, first)))
                 .toList())
         .orElseGet(() -> {
           if (text.isEmpty()) {
             throw new InvalidRecordException(name + "-" + field + " has no code");
           }
-          return Coding.of("", text, text);
+          return Coding.of("", text, text).addText(getFreeText(field, 0, 2));
         });
+  }
+
+  /** A text in the code's component is cut at an ampersand, as it is in stored record ids. */
+  private String readDisplay(int field, int codeComponent) {
+    String code = getFreeText(field, 0, codeComponent);
+    return MessageContext.getFirstNonEmpty(
+        getFreeText(field, 0, codeComponent + 1),
+        code.equals(getText(field, codeComponent)) ? "" : code);
   }
 
   /** Returns the issuer of an EI field's number, or an empty string. */

@@ -97,7 +97,7 @@ final class PharmacySegments {
               revision,
               context);
       addRoute(fact, following, context);
-      fact.directions(readDirections(drug))
+      fact.directions(OrderDirections.formatDirections(order, drug, listGroup(following)))
           .prescriber(Directions.joinName(Stream.of(order.getText(12, 3), order.getText(12, 2))));
       boolean statesEnd =
           setPeriod(
@@ -124,15 +124,6 @@ final class PharmacySegments {
             null,
             usesTransactionTime ? order.getText(9) : null,
             supplyDays));
-  }
-
-  /** Reads RXE-7 or RXO-7. Many senders put the text in the code's component. */
-  private static @Nullable String readDirections(Hl7Segment drug) {
-    return Directions.joinSteps(
-        IntStream.range(0, drug.countRepetitions(7))
-            .mapToObj(index ->
-                MessageContext.getFirstNonEmpty(
-                    drug.getText(7, index, 2), drug.getText(7, index, 1))));
   }
 
   /** An unreadable timing names no course, and does not prevent the cancellation. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
@@ -46,6 +47,9 @@ final class ResultSegments {
   /** The OBX-14 of each result of the current order, by code and sub-id. */
   private final Map<List<String>, Multiset<String>> timesByCode = new HashMap<>();
 
+  /** Whether a comment on the current order says so. */
+  private boolean isOrderHemolyzed;
+
   ResultSegments(MessageContext context, String factType) {
     this.context = context;
     this.factType = factType;
@@ -54,6 +58,8 @@ final class ResultSegments {
   /** A cancelled order may come without OBX segments. */
   void translateOrder(Hl7Segment order, List<Hl7Segment> following) {
     timesByCode.clear();
+    isOrderHemolyzed =
+        reportsHemolysis(following.stream().takeWhile(segment -> segment.name().equals("NTE")));
     following.stream()
         .takeWhile(segment -> !segment.name().equals("OBR") && !segment.name().equals("PID"))
         .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
@@ -320,9 +326,10 @@ final class ResultSegments {
                       IntStream.rangeClosed(1, 4)
                           .mapToObj(component -> result.getText(5, repetition, component))
                           .collect(Collectors.joining());
-                  case "CE", "CWE", "CNE" ->
-                      MessageContext.getFirstNonEmpty(
-                          result.getText(5, repetition, 2), result.getText(5, repetition, 1));
+                  case "CE", "CWE", "CNE" -> result.getCodedText(5, repetition);
+                  case "ST", "TX", "FT" -> result.getFreeText(5, repetition);
+                  case "NR" ->
+                      result.getText(5, repetition, 1) + " to " + result.getText(5, repetition, 2);
                   default ->
                       result.getText(5, repetition, 1)
                           + (valueType.equals("NM") ? result.getText(5, repetition, 2) : "");
@@ -341,17 +348,26 @@ final class ResultSegments {
 
   /** Reads the comments on this result and the condition of its order's specimen. */
   private boolean isHemolyzed(Hl7Segment result, List<Hl7Segment> following) {
-    return following.stream()
-            .takeWhile(segment ->
-                segment.name().equals("NTE")
-                    || (segment.name().equals("OBX")
-                        && segment.getText(11).isEmpty()
-                        && segment.getText(3).equals(result.getText(3))))
-            .flatMap(ResultSegments::streamComments)
-            .anyMatch(Qualifiers::mentionsHemolysis)
+    return (isOrderHemolyzed && context.hasSegment("OBR"))
+        || reportsHemolysis(
+            following.stream()
+                .takeWhile(segment ->
+                    segment.name().equals("NTE")
+                        || (segment.name().equals("OBX")
+                            && segment.getText(11).isEmpty()
+                            && segment.getText(3).equals(result.getText(3)))))
         || streamSpecimens(following)
             .flatMap(specimen -> specimen.streamRepetitions(24))
             .anyMatch("HEM"::equalsIgnoreCase);
+  }
+
+  private static boolean reportsHemolysis(Stream<Hl7Segment> comments) {
+    // A denial may be on another line than the term.
+    List<String> lines = comments.flatMap(ResultSegments::streamComments).toList();
+    return IntStream.range(0, lines.size())
+        .anyMatch(index ->
+            Hemolysis.isReported(lines.get(index))
+                && (index == 0 || !Hemolysis.endsWithDenial(lines.get(index - 1))));
   }
 
   private Stream<Hl7Segment> streamSpecimens(List<Hl7Segment> following) {
@@ -367,7 +383,7 @@ final class ResultSegments {
     int field = segment.name().equals("NTE") ? 3 : 5;
     return IntStream.range(0, segment.countRepetitions(field))
         .mapToObj(repetition ->
-            segment.getText(field, repetition, 1) + " " + segment.getText(field, repetition, 2));
+            segment.getCodedText(field, repetition));
   }
 
   private String getRole(String status) {

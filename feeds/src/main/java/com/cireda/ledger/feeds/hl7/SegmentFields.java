@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.google.common.base.CharMatcher;
 import ca.uhn.hl7v2.parser.DefaultEscaping;
 import ca.uhn.hl7v2.parser.EncodingCharacters;
 import ca.uhn.hl7v2.parser.Escaping;
@@ -22,7 +23,8 @@ record SegmentFields(List<List<String>> fields, int firstFieldNumber, EncodingCh
     return new SegmentFields(fields, line.startsWith("MSH") ? 1 : 0, encoding);
   }
 
-  /** Repetitions are numbered from 0, the others from 1. An absent value is empty. */
+  /** Repetitions are numbered from 0, the others from 1. An absent value is empty. The number 0
+   * selects all components or subcomponents, with the delimiters between them. */
   String getValue(int field, int repetition, int component, int subcomponent) {
     String value =
         repetition < countRepetitions(field)
@@ -52,6 +54,9 @@ record SegmentFields(List<List<String>> fields, int firstFieldNumber, EncodingCh
   }
 
   private static String selectPart(String text, char separator, int index) {
+    if (index < 0) {
+      return CharMatcher.is(separator).trimFrom(text);
+    }
     int start = 0;
     for (int skipped = 0; skipped < index; skipped++) {
       start = text.indexOf(separator, start) + 1;

@@ -170,8 +170,9 @@ class PackageChartTest {
 
     assertThat(chart.at("/allergies/items")).hasSize(100);
     assertThat(chart.at("/allergies/omittedCount").asInt()).isEqualTo(30);
+    // A laboratory's record may be a vital sign.
     assertThat(chart.findValuesAsText("incomplete"))
-        .containsExactly("false", "false", "false", "true", "false");
+        .containsExactly("false", "false", "false", "true", "true");
   }
 
   private String formatRow(String recordId, int daysAgo, String fields) {

@@ -37,22 +37,24 @@ public final class EarlierReleases {
   /** The system time at which release 0.1.0 ended, or 0 if it did not have the source. */
   private final Supplier<Long> firstUpgradeTime;
 
-  /** Likewise for the latest release whose readers differ from this one's. */
+  /** Likewise for the latest release whose readers differ in more than {@link EarlierTexts}. */
   private final Supplier<Long> lastUpgradeTime;
 
+  private final Supplier<Long> textUpgradeTime;
   private final SourceZones zones;
 
   public EarlierReleases(Snapshot snapshot, String sourceId, SourceZones zones) {
     this.zones = zones;
+    firstUpgradeTime = Suppliers.memoize(() -> findUpgradeTime(snapshot, sourceId, 2));
+    lastUpgradeTime = Suppliers.memoize(() -> findUpgradeTime(snapshot, sourceId, ENGINE_VERSION));
+    textUpgradeTime = Suppliers.memoize(() -> EarlierTexts.findUpgradeTime(snapshot, sourceId));
+  }
+
+  /** Returns when {@code engineVersion} began, or 0 if the source was registered after that. */
+  static long findUpgradeTime(Snapshot snapshot, String sourceId, int engineVersion) {
     Environments environments = snapshot.catalog().getEnvironments();
-    IntFunction<Long> findUpgradeTime =
-        engineVersion -> {
-          long time =
-              Math.min(environments.findEngineStartTime(engineVersion), snapshot.asOf() + 1);
-          return environments.get(time - 1).sources().containsKey(sourceId) ? time : 0;
-        };
-    firstUpgradeTime = Suppliers.memoize(() -> findUpgradeTime.apply(2));
-    lastUpgradeTime = Suppliers.memoize(() -> findUpgradeTime.apply(ENGINE_VERSION));
+    long time = Math.min(environments.findEngineStartTime(engineVersion), snapshot.asOf() + 1);
+    return environments.get(time - 1).sources().containsKey(sourceId) ? time : 0;
   }
 
   public boolean isFromFirstRelease(Fact stored) {
@@ -65,6 +67,9 @@ public final class EarlierReleases {
 
   /** Whether an earlier release may have read {@code stored} from the input of {@code row}. */
   public boolean isEarlierReading(Fact stored, Fact row) {
+    if (row.getFiling().hasEarlierReading() && hasEarlierTexts(stored, row)) {
+      return true;
+    }
     return row.getFiling().hasEarlierReading()
         && isFromEarlierRelease(stored)
         && FactContents.isActive(stored)
@@ -73,6 +78,15 @@ public final class EarlierReleases {
         && stored.getPatientId().equals(row.getPatientId())
         && (!stored.hasDaysSupply() || stored.getDaysSupply() == row.getDaysSupply())
         && mayHaveSameInput(stored, row);
+  }
+
+  private boolean hasEarlierTexts(Fact stored, Fact row) {
+    return predatesReaders(stored) && EarlierTexts.mayHaveSameInput(stored, row);
+  }
+
+  /** Whether any release whose readers differ from this one's stored the fact. */
+  public boolean predatesReaders(Fact stored) {
+    return stored.getSystemTime() != 0 && stored.getSystemTime() < textUpgradeTime.get();
   }
 
   public boolean hasFirstReleaseData() {
@@ -216,7 +230,7 @@ public final class EarlierReleases {
       List<Fact> rows, List<Fact> facts, Function<List<RecordKey>, List<Fact>> readRevisions) {
     Set<RecordKey> rereadKeys =
         rows.stream()
-            .filter(row -> row.getFiling().hasEarlierReading() && hasUpgraded())
+            .filter(row -> row.getFiling().hasEarlierReading() && textUpgradeTime.get() != 0)
             .map(RecordKey::of)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     List<RecordKey> keys =
@@ -269,6 +283,7 @@ public final class EarlierReleases {
     return current.stream()
         .filter(variant ->
             (hasEarlierReading && isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
+                || (hasEarlierReading && hasEarlierTexts(variant, fact))
                 || (zones.hasChanged()
                     && FactContents.isActive(fact)
                     && zones.hasSameInput(variant, fact)))

@@ -52,11 +52,17 @@ public final class TerminologyService {
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           ByteString table = replaces ? encoded : mergeTables(imported, getBaseTable(snapshot));
-          checkActiveRules(snapshot, table);
+          checkActiveRules(snapshot, table, imported);
           String activeDigest = RuleStaging.getTableSet(snapshot).getDrugTableDigest();
-          return activeDigest.equals(CodeTables.computeDigest(table))
-              ? new Proposal()
-              : staging.stageRules(snapshot, StagedRules.newBuilder().setDrugTable(table).build());
+          if (activeDigest.equals(CodeTables.computeDigest(table))) {
+            return new Proposal();
+          }
+          Proposal proposal =
+              staging.stageRules(snapshot, StagedRules.newBuilder().setDrugTable(table).build());
+          if (replaces && !imported.hasAllCodesOf(getVocabulary(snapshot).terminology())) {
+            UnclassifiedCodeLog.markIncomplete(UnclassifiedCodeLog.ALL_SOURCES, proposal);
+          }
+          return proposal;
         };
     return commitChange(admin, "importTerminology", imported.getRelease(), planner);
   }
@@ -66,16 +72,18 @@ public final class TerminologyService {
     return new AsOf<>(snapshot.asOf(), findCodeMap(snapshot, sourceId));
   }
 
-  public long putCodeMap(Principal user, String sourceId, CodeMap codeMap) {
-    LocalCodes localCodes = parseInput(() -> new LocalCodes(codeMap));
-    var staged = StagedRules.newBuilder().setCodeMap(codeMap.toByteString()).build();
-    String digest = CodeTables.computeDigest(staged.getCodeMap());
+  public long putCodeMap(Principal user, String sourceId, CodeMap sentMap) {
+    var _ = parseInput(() -> new LocalCodes(sentMap));
     var staging = new RuleStaging();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
+          CodeMap codeMap =
+              IgnoredCodes.addFactTypes(sentMap, findCodeMap(snapshot, sourceId), snapshot, sourceId);
           if (findCodeMap(snapshot, sourceId).equals(codeMap)) {
             return new Proposal();
           }
+          var staged = StagedRules.newBuilder().setCodeMap(codeMap.toByteString()).build();
+          String digest = CodeTables.computeDigest(staged.getCodeMap());
           checkTotalSize(snapshot, sourceId, codeMap);
           CodeTableSet tables = RuleStaging.getTableSet(snapshot);
           var codeMaps = new TreeMap<String, SourceTable>();
@@ -83,7 +91,7 @@ public final class TerminologyService {
           codeMaps.put(
               sourceId, SourceTable.newBuilder().setSourceId(sourceId).setDigest(digest).build());
           Proposal proposal = staging.stageRules(snapshot, staged);
-          if (!localCodes.mapsAllCodesOf(findCodeMap(snapshot, sourceId))) {
+          if (!new LocalCodes(codeMap).mapsAllCodesOf(findCodeMap(snapshot, sourceId))) {
             UnclassifiedCodeLog.markIncomplete(sourceId, proposal);
           }
           proposal
@@ -144,7 +152,7 @@ public final class TerminologyService {
   }
 
   /** A rule would silently miss an ingredient's products once they resolve to another RxCUI. */
-  private static void checkActiveRules(Snapshot snapshot, ByteString table) {
+  private static void checkActiveRules(Snapshot snapshot, ByteString table, Terminology release) {
     var vocabulary = new Vocabulary(parseInput(() -> Terminology.decode(table)), Map.of());
     try {
       snapshot
@@ -152,6 +160,10 @@ public final class TerminologyService {
           .rules()
           .withVocabulary(vocabulary)
           .checkIngredients(/* allowsUnknown= */ true);
+      snapshot
+          .getEnvironment()
+          .rules()
+          .checkReplacements(getVocabulary(snapshot).terminology().findReplacedIngredients(release));
     } catch (InvalidBundleException e) {
       throw new LedgerException(
           Code.INVALID_RULES,

@@ -20,6 +20,9 @@ import java.util.Set;
  * report omits the codes that have been classified since.
  */
 public final class UnclassifiedCodeLog {
+  /** The source id of a mark that concerns every source of its time. */
+  static final String ALL_SOURCES = "";
+
   private static final int MAX_BATCH_CODE_COUNT = 2_000;
   private static final int MAX_REPORT_CODE_COUNT = 20_000;
   private static final int MAX_REPORT_INPUT_BYTES = 4 << 20;
@@ -76,6 +79,10 @@ public final class UnclassifiedCodeLog {
     long inputBytes = 0;
     boolean hasGap = predatesClassifier(snapshot, sourceId);
     var history = snapshot.catalog().getUnclassifiedCodes();
+    UnclassifiedCodes mark = history.findLatest(ALL_SOURCES, snapshot.asOf());
+    hasGap |=
+        mark != null
+            && snapshot.rewindTo(mark.getSystemTime()).getEnvironment().sources().containsKey(sourceId);
     UnclassifiedCodes batch = history.findLatest(sourceId, snapshot.asOf());
     while (batch != null
         && inputBytes < MAX_REPORT_INPUT_BYTES

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.CodeMap;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.rules.TerminologyService;
@@ -104,6 +105,7 @@ public final class TerminologyRoutes {
         CodeMap.Mapping.newBuilder()
             .setSystem(fields.get("system", FactJson::checkCode))
             .setCode(fields.get("code", FactJson::checkCode));
+    fields.find("factType", FactJson.TYPES::parse).ifPresent(mapping::setFactType);
     if (!fields.getFlag("ignore")) {
       mapping
           .setTargetSystem(fields.get("targetSystem", FactJson::checkCode))
@@ -115,6 +117,9 @@ public final class TerminologyRoutes {
   private static void writeMapping(JsonWriter json, CodeMap.Mapping mapping) throws IOException {
     json.put("system", mapping.getSystem());
     json.put("code", mapping.getCode());
+    if (mapping.getFactType() != Fact.Type.TYPE_UNSPECIFIED) {
+      json.put("factType", mapping.getFactType());
+    }
     json.putIfNotEmpty("targetSystem", mapping.getTargetSystem());
     json.putIfNotEmpty("targetCode", mapping.getTargetCode());
     if (mapping.getTargetCode().isEmpty()) {

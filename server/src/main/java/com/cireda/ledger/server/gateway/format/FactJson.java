@@ -26,7 +26,7 @@ public final class FactJson {
   private static final int MAX_DAYS_SUPPLY = 36_500;
   private static final EnumNames<Fact.Status> STATUSES =
       new EnumNames<>(EnumSet.range(Fact.Status.ACTIVE, Fact.Status.REASSIGNED));
-  static final EnumNames<Fact.Type> TYPES =
+  public static final EnumNames<Fact.Type> TYPES =
       new EnumNames<>(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
 
   private FactJson() {}

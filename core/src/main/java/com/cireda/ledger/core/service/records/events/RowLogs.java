@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.service.records.events;
 
+import com.cireda.ledger.core.service.legacy.EarlierTexts;
+import java.util.concurrent.TimeUnit;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Delivery;
 import com.cireda.ledger.core.model.Fact;
@@ -54,6 +56,7 @@ public final class RowLogs {
   private final RecordEntries entries;
   private final Proposal proposal;
   private final SourceZones zones;
+  private final long textUpgradeTime;
   private final RecordSeeds seeds;
   private final ReductionContext context;
   private final Map<RowLogId, RowLogEditor> editors = new LinkedHashMap<>();
@@ -69,6 +72,7 @@ public final class RowLogs {
     this.entries = entries;
     this.proposal = proposal;
     zones = new SourceZones(snapshot, sourceId);
+    textUpgradeTime = EarlierTexts.findUpgradeTime(snapshot, sourceId);
     seeds = new RecordSeeds(snapshot, sourceId, entries, zones);
     var holdersByPatientId = new HashMap<String, String>();
     context =
@@ -267,7 +271,9 @@ public final class RowLogs {
         compactLog(log, logs);
       }
       if (log.getRows().hasCapacityFor(sent)) {
-        log.addRow(sent);
+        if (!completeEarlierRow(log, row, sent)) {
+          log.addRow(sent);
+        }
         seeds
             .findDecidedItemId(row)
             .ifPresent(itemId -> RecordConflicts.proposeResolution(itemId, row, proposal));
@@ -286,6 +292,14 @@ public final class RowLogs {
       }
     }
     logs.forEach(log -> compactLog(log, logs));
+  }
+
+  /** Returns whether {@code row} has replaced an earlier importer's partial reading of it. */
+  private boolean completeEarlierRow(RowLogEditor log, Fact row, SentRow sent) {
+    return row.getFiling().hasEarlierReading()
+        && !(row.getDirections().isEmpty() && row.getDisplay().isEmpty())
+        && TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond()) < textUpgradeTime
+        && log.getRows().correctTimes(sent, context.zone(), EarlierTexts::mayHaveSameInput);
   }
 
   private SentRow createSentRow(Fact row) {

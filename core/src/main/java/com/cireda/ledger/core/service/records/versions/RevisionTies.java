@@ -77,7 +77,7 @@ public final class RevisionTies {
         stored.stream()
             .sorted(Comparator.comparingLong(Fact::getSystemTime))
             .map(fact ->
-                releases.isFromEarlierRelease(fact)
+                releases.predatesReaders(fact)
                     ? rows.stream()
                         .filter(row -> releases.isEarlierReading(fact, row))
                         .findFirst()

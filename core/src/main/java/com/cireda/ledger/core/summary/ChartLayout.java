@@ -1,0 +1,32 @@
+package com.cireda.ledger.core.summary;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.summary.Placement.Role;
+import com.cireda.ledger.core.view.ChartSection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns facts to sections, groups and series, as one engine version and its rules do. */
+sealed interface ChartLayout permits CodedLayout, LegacyLayout {
+  static ChartLayout of(Environment environment) {
+    return environment.engineVersion() < 5
+        ? new LegacyLayout(environment.rules())
+        : new CodedLayout(environment.rules());
+  }
+
+  /** Returns null if no chart from {@code asOf} on can show {@code fact}. */
+  @Nullable Placement placeFact(Fact fact, long asOf);
+
+  /** Lists the types of the unread records that may belong in {@code section}. */
+  List<Fact.Type> listPossibleTypes(ChartSection section);
+
+  /** The facts with one key are about one drug, allergen, condition or test. */
+  String formatGroupKey(Fact fact, ChartSection section);
+
+  /** Within a group, a fact hides only older ones with its key. */
+  long hashSeries(Fact fact, Role role, boolean isFuture);
+
+  /** Orders simultaneous facts before the hashes of their records do. */
+  long computePosition(Fact fact);
+}

@@ -1,0 +1,40 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.rules.RuleService;
+import com.cireda.ledger.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+class OpenRuleIssuesTest {
+  /** 414189000 is a fall down stairs. */
+  @Test
+  @KnownIssue(value = "K11", failure = "an unlisted fall is read or flagged")
+  void anUnlistedCodeWithoutAKeywordIsNotUnrelated() {
+    assertThat(
+            FactNotation.BUNDLED.isRelevant(
+                FactNotation.parseFact("f condition sct:414189000 1 display=Tumbled_down_steps")))
+        .as("an unlisted fall is read or flagged")
+        .isTrue();
+  }
+
+  @Test
+  @KnownIssue(value = "RD24", failure = "the outdated bundle is refused")
+  void anOutdatedBundleDoesNotRestoreARuleThatItsTokenRemoved() {
+    String base = RuleBundles.readBundledSource();
+    String outdated =
+        base
+            + "  - {id: extra, version: 1, title: T, citations: [C], needs: [lab], when: 'age > 1', findings: [{severity: info, summary: S}], supporting: [inr.results()]}\n";
+    RuleService rules = new ScenarioLedger().ledger.getRules();
+    rules.activateBundle(ROOT, outdated);
+    rules.activateBundle(ROOT, base);
+
+    assertThat(catchThrowable(() -> rules.activateBundle(ROOT, outdated)))
+        .as("the outdated bundle is refused")
+        .isNotNull();
+  }
+}

@@ -1,0 +1,65 @@
+package com.cireda.ledger.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.EarlierReading;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.reads.ReadService;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A record that 0.4.0 imported is imported again, and its directions are now read in full. */
+class TextsAfterUpgradeTest {
+  @ParameterizedTest
+  @CsvSource({
+    "dated, 2 on Mon & Thu, 2 on Mon & Thu",
+    "undated, 2 on Mon & Thu, 2 on Mon & Thu",
+    "event, 2 on Mon & Thu, 2 on Mon & Thu",
+    "dated, 3 on Tue, 2 on Mon/3 on Tue"
+  })
+  void completesTheStoredFact(String kind, String directions, String expectedDirections) {
+    var scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
+    scenario.enrollMember("patient");
+    Fact.Builder row =
+        FactNotation.parseFact("o order rx:855332 9 source=clinic revision=1").toBuilder()
+            .clearSystemTime()
+            .setDirections("2 on Mon");
+    var filing = row.getFilingBuilder().setEarlierReading(EarlierReading.getDefaultInstance());
+    if (kind.equals("undated")) {
+      filing.setTieTo(1 << 20).setTieRule(Filing.TieRule.ARRIVAL);
+    } else if (kind.equals("event")) {
+      filing.getEventBuilder().setKind(RecordEvent.Kind.ORDER).setAction(RecordEvent.Action.START);
+      filing.getClockBuilder().setSecond(TimeUnit.MICROSECONDS.toSeconds(row.getValidFrom()));
+    }
+    scenario.ingestBatch("clinic", List.of(row.build()), OptionalLong.empty());
+    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.advanceClock(1);
+
+    for (int count = 0; count < 2; count++) {
+      scenario.ingestBatch(
+          "clinic", List.of(row.setDirections(directions).build()), OptionalLong.empty());
+    }
+
+    assertThat(
+            scenario
+                .ledger
+                .getReads()
+                .listFacts(
+                    Principal.ROOT,
+                    "patient",
+                    new ReadService.FactFilter(false, OptionalLong.empty()),
+                    ScenarioLedger.FIRST_PAGE)
+                .items())
+        .map(view -> view.fact().getDirections())
+        .containsExactlyInAnyOrder(expectedDirections.split("/", -1));
+  }
+}

@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type ChartGroup, findSubject, formatGroupName, listProducts } from "../main/shared/chart";
+import type { Schemas } from "../main/shared/schemas";
+
+function createOrder(strength: number, fields: Partial<Schemas["ChartItem"]> = {}) {
+  const display = `Warfarin ${strength} mg`;
+  return { type: "medicationOrder", code: `${strength}`, display, ...fields } as Schemas["ChartItem"];
+}
+
+test("a stopped or negated order does not name a drug", () => {
+  for (const denial of [{ qualifiers: ["stopped"] }, { negated: true }]) {
+    for (const type of ["medicationOrder", "medicationDispense"] as const) {
+      const group: ChartGroup = [createOrder(5, denial), createOrder(2, { type })];
+      assert.equal(findSubject(group).code, "2");
+      assert.equal(formatGroupName(group), "Warfarin 2 mg");
+      assert.deepEqual(listProducts(group), [group]);
+    }
+  }
+});
+
+test("each current product has its own answer", () => {
+  const answer = createOrder(5, { type: "medicationStatement", author: "nurse", negated: true });
+  const group: ChartGroup = [answer, createOrder(2), createOrder(5), createOrder(2)];
+  assert.equal(formatGroupName(group), "Warfarin 2 mg and Warfarin 5 mg");
+  assert.deepEqual(
+    listProducts(group).map((product) => findSubject(product).code),
+    ["2", "5"],
+  );
+});
+
+test("another coding names the allergen of a generic code", () => {
+  const otherCodings = [{ system: "sct", code: "111088007", display: "Latex" }];
+  const allergy = createOrder(1, { type: "allergy", display: "Allergy to substance", otherCodings });
+  assert.equal(formatGroupName([allergy]), "Allergy to substance: Latex");
+});
