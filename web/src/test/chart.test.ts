@@ -5,7 +5,12 @@ import type { Schemas } from "../main/shared/schemas";
 
 function createOrder(strength: number, fields: Partial<Schemas["ChartItem"]> = {}) {
   const display = `Warfarin ${strength} mg`;
-  return { type: "medicationOrder", code: `${strength}`, display, ...fields } as Schemas["ChartItem"];
+  return {
+    type: "medicationOrder",
+    code: `${strength}`,
+    display,
+    ...fields,
+  } as Schemas["ChartItem"];
 }
 
 test("a stopped or negated order does not name a drug", () => {
@@ -31,6 +36,10 @@ test("each current product has its own answer", () => {
 
 test("another coding names the allergen of a generic code", () => {
   const otherCodings = [{ system: "sct", code: "111088007", display: "Latex" }];
-  const allergy = createOrder(1, { type: "allergy", display: "Allergy to substance", otherCodings });
+  const allergy = createOrder(1, {
+    type: "allergy",
+    display: "Allergy to substance",
+    otherCodings,
+  });
   assert.equal(formatGroupName([allergy]), "Allergy to substance: Latex");
 });

@@ -52,12 +52,16 @@ function listSubjects(group: ChartGroup): ChartGroup {
       (items, isPreferred) => (items.some(isPreferred) ? items.filter(isPreferred) : items),
       group,
     )
-    .filter((item, index, items) => items.findIndex((other) => isSameProduct(item, other)) === index);
+    .filter(
+      (item, index, items) => items.findIndex((other) => isSameProduct(item, other)) === index,
+    );
   return first.type?.startsWith("medication") && !isDenial(first) ? [first, ...others] : [first];
 }
 
 function isSameProduct(first: Schemas["ChartItem"], second: Schemas["ChartItem"]): boolean {
-  return first.code === second.code || first.display?.toLowerCase() === second.display?.toLowerCase();
+  return (
+    first.code === second.code || first.display?.toLowerCase() === second.display?.toLowerCase()
+  );
 }
 
 export function findSubject(group: ChartGroup): Schemas["ChartItem"] {
@@ -77,10 +81,15 @@ export function listProducts(group: ChartGroup): ChartGroup[] {
 
 /** Under a generic code, only another coding names an allergen. */
 function listNames(item: Schemas["ChartItem"]): string[] {
-  const others = item.type === "allergy" || item.qualifiers?.includes("mixture") ? item.otherCodings : [];
-  const names = [formatFactName({ ...item, negated: false }), ...(others ?? []).flatMap(({ display }) => display ?? [])];
+  const others =
+    item.type === "allergy" || item.qualifiers?.includes("mixture") ? item.otherCodings : [];
+  const names = [
+    formatFactName({ ...item, negated: false }),
+    ...(others ?? []).flatMap(({ display }) => display ?? []),
+  ];
   return names.filter(
-    (name, index) => !names.slice(0, index).some((earlier) => earlier.toLowerCase().includes(name.toLowerCase())),
+    (name, index) =>
+      !names.slice(0, index).some((earlier) => earlier.toLowerCase().includes(name.toLowerCase())),
   );
 }
 

@@ -1,8 +1,8 @@
 package com.cireda.ledger.feeds;
 
-import java.util.regex.Pattern;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +25,17 @@ public final class Directions {
             .map(String::strip)
             .filter(part ->
                 !part.isEmpty()
-                    && !Pattern.compile("(?<![\\w.])" + Pattern.quote(part.toLowerCase(Locale.ROOT)) + "(?!\\w)")
+                    && !Pattern.compile(
+                            "(?<![\\w.])"
+                                + Pattern.quote(part.toLowerCase(Locale.ROOT))
+                                + "(?!\\w)")
                         .matcher(lowerCaseText)
                         .find())
             .distinct()
             .collect(Collectors.joining(", "));
-    return text.isBlank() || added.isEmpty() ? text.strip() + added : text.strip() + " (" + added + ")";
+    return text.isBlank() || added.isEmpty()
+        ? text.strip() + added
+        : text.strip() + " (" + added + ")";
   }
 
   /** Returns empty text if {@code text} already states the condition and its {@code reason}. */

@@ -26,7 +26,8 @@ public final class Hemolysis {
           the this a specimen sample serum plasma blood tube note comment warning is was appears \
           appeared has shows showed with of for in received slight slightly mild mildly moderate \
           moderately gross grossly marked markedly severe severely significant significantly \
-          visible visibly very present detected noted observed seen positive yes + 1+ 2+ 3+ 4+"""
+          visible visibly very present detected noted observed seen positive yes + 1+ 2+ 3+ 4+\
+          """
               .split(" "));
 
   private Hemolysis() {}

@@ -361,7 +361,9 @@ class FhirReaderTest {
         "'status': 'active', 'authoredOn': '2026-01-01', 'dosageInstruction': [%s], 'medicationCodeableConcept': %s"
             .formatted(dosages, DRUG);
     assertThat(
-            readLines(createResource("MedicationRequest", fields)).getSingleEffective().directions())
+            readLines(createResource("MedicationRequest", fields))
+                .getSingleEffective()
+                .directions())
         .isEqualTo(expectedDirections);
   }
 

@@ -387,7 +387,8 @@ class Hl7ReaderTest {
 
   @Test
   void keepsUnescapedDelimitersInTexts() throws IOException {
-    String result = "OBR|1||o||||20260304\rOBX|1|TX|1^Culture & smear^L||E. coli & 10^5 yeast||||||F";
+    String result =
+        "OBR|1||o||||20260304\rOBX|1|TX|1^Culture & smear^L||E. coli & 10^5 yeast||||||F";
     assertThat(translateMessages(createMessage("ORU^R01", 1, result)).getSingleEffective())
         .extracting(Observation::display, Observation::value)
         .containsExactly("Culture & smear", "E. coli & 10^5 yeast");

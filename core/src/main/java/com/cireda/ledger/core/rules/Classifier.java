@@ -243,9 +243,7 @@ record Classifier(
         if (Code.isStandardSystem(
             engineVersion < 5
                 ? Code.normalizeSystem(other.getSystem())
-                : vocabulary
-                    .translateCode(fact, other.getSystem(), other.getCode())
-                    .system())) {
+                : vocabulary.translateCode(fact, other.getSystem(), other.getCode()).system())) {
           displays.add(other.getDisplay());
         }
       }

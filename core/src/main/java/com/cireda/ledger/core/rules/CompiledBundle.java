@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.rules;
 
-import java.util.Map;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;

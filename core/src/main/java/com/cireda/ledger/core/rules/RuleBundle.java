@@ -1,9 +1,9 @@
 package com.cireda.ledger.core.rules;
 
-import java.util.Map;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.List;
+import java.util.Map;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {

@@ -1,12 +1,12 @@
 package com.cireda.ledger.core.summary;
 
-import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartCheckpoint;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.summary.Placement.Role;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ChartSection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -120,7 +120,8 @@ final class ChartPruner {
       for (; series.get(newerCount).placement().time() > placed.placement().time(); newerCount++) {
         newerEnd = Math.max(newerEnd, series.get(newerCount).placement().end());
       }
-      if (Placement.getLastTime(placed.placement().time(), placed.placement().dayCount()) >= oldestShownTime
+      if (Placement.getLastTime(placed.placement().time(), placed.placement().dayCount())
+              >= oldestShownTime
           || (role == Role.STATEMENT && placed.placement().end() > newerEnd)) {
         kept.add(placed.record());
       }

@@ -1,13 +1,9 @@
 package com.cireda.ledger.core.summary;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.storage.ByteSpan;
-import com.cireda.ledger.core.summary.Placement.Role;
-import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.timeline.ArchivePointer;
 import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordHistory;
@@ -19,16 +15,13 @@ import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary.ItemEncoder;
 import com.cireda.ledger.core.view.ChartSummary.Validity;
 import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,7 +205,7 @@ public final class ChartSummarizer {
                   placement,
                   ChartKeys.hashKey(layout.formatGroupKey(fact, placement.section())),
                   layout.hashSeries(fact, placement.role(), placement.time() > asOf),
- layout.computePosition(fact),
+                  layout.computePosition(fact),
                   variantIndex,
                   isContradicted));
     }

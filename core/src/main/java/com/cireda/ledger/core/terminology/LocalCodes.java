@@ -1,7 +1,7 @@
 package com.cireda.ledger.core.terminology;
 
-import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.CodeMap;
+import com.cireda.ledger.core.model.Fact;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

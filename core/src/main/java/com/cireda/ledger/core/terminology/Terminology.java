@@ -1,9 +1,8 @@
 package com.cireda.ledger.core.terminology;
 
-import com.google.common.collect.Sets;
-import java.util.Map;
 import com.cireda.ledger.core.model.DrugTable;
 import com.cireda.ledger.core.model.DrugTable.Composition;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;

@@ -8,9 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localCodesBySource) {
   public static final Vocabulary EMPTY = new Vocabulary(Terminology.EMPTY, Map.of());
 
-  /**
-   * Returns what a code of {@code fact} stands for, which may be {@link LocalCodes#IGNORED}.
-   */
+  /** Returns what a code of {@code fact} stands for, which may be {@link LocalCodes#IGNORED}. */
   public Code translateCode(Fact fact, String system, String code) {
     Code target = findTarget(fact, system, code);
     return target != null ? target : Code.normalize(system, code);
@@ -22,6 +20,8 @@ public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localC
 
   private @Nullable Code findTarget(Fact fact, String system, String code) {
     LocalCodes localCodes = localCodesBySource.get(fact.getSourceId());
-    return localCodes == null ? null : localCodes.findTarget(LocalCodes.Key.of(system, code, fact.getType()));
+    return localCodes == null
+        ? null
+        : localCodes.findTarget(LocalCodes.Key.of(system, code, fact.getType()));
   }
 }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.simulation;
 
-import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
@@ -26,6 +25,7 @@ import com.cireda.ledger.core.view.SyncReply;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.core.terminology.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
 import java.util.Collection;
@@ -58,7 +58,8 @@ record ChartModel(RuleBundle rules, long time) {
     }
     var shown = new HashSet<>(current);
     selectNewest(group, this::isNegation).stream()
-        .filter(negation -> current.stream().anyMatch(fact -> getTime(fact) <= getLastTime(negation)))
+        .filter(
+            negation -> current.stream().anyMatch(fact -> getTime(fact) <= getLastTime(negation)))
         .forEach(shown::add);
     if (current.stream().noneMatch(ChartModel::isFill)) {
       shown.addAll(selectNewest(group, this::isExpiredFill));

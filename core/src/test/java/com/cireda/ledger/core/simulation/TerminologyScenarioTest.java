@@ -1,19 +1,19 @@
 package com.cireda.ledger.core.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.cireda.ledger.core.model.Fact;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.CodeMap;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.rules.TerminologyService;
 import com.cireda.ledger.core.terminology.SmallDrugTable;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TerminologyScenarioTest {
   private final ScenarioLedger scenario = new ScenarioLedger();
@@ -89,6 +89,7 @@ class TerminologyScenarioTest {
     terminology.putCodeMap(ROOT, "clinic", codeMap.build());
     assertThat(scenario.formatStanding("m", "metformin-renal")).isEqualTo("none");
     assertThat(scenario.readAdvice("m").cannotAssess())
+        .as("with %s", terminology.getCodeMap(ROOT, "clinic", OptionalLong.empty()).value())
         .anyMatch(item -> item.ruleId().equals("metformin-renal"));
 
     codeMap

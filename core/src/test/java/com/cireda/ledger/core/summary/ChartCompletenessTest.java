@@ -186,7 +186,8 @@ class ChartCompletenessTest {
   }
 
   private static boolean mayBeCurrent(Fact fact, Concept concept) {
-    long age = NOW - (fact.getValidFromDate().length() == 10 ? fact.getValidFrom() : getLastStart(fact));
+    long age =
+        NOW - (fact.getValidFromDate().length() == 10 ? fact.getValidFrom() : getLastStart(fact));
     return switch (fact.getType()) {
       case LAB, CLAIM -> age < 365 * DAY || concept.section() == ChartSection.ALLERGIES;
       case MEDICATION_DISPENSE -> age < 120 * DAY;

@@ -1,7 +1,5 @@
 package com.cireda.ledger.feeds.fhir;
 
-import com.cireda.ledger.feeds.Hemolysis;
-import com.google.common.base.Strings;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.findTime;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getEnd;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
@@ -10,12 +8,13 @@ import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
-import com.cireda.ledger.feeds.Instruction;
+import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
+import com.google.common.base.Strings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -88,8 +87,7 @@ final class ClinicalResources {
         fact.qualifier(Qualifiers.PENDING);
       }
       if (result.getNote().stream()
-          .anyMatch(
-              note -> note.getText() != null && Hemolysis.isReported(note.getText()))) {
+          .anyMatch(note -> note.getText() != null && Hemolysis.isReported(note.getText()))) {
         fact.qualifier(Qualifiers.HEMOLYZED);
       }
       facts.addFact(fact);
@@ -226,7 +224,8 @@ final class ClinicalResources {
     }
     Observation.Builder fact =
         facts
-            .startFact(type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, coding, "")
+            .startFact(
+                type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, coding, "")
             .validFrom(start)
             .negated(refuted);
     qualifiers.forEach(fact::qualifier);
@@ -332,7 +331,8 @@ final class ClinicalResources {
         // Care such as hospice counts until its end.
         if (spansDays(procedure.getPerformed())) {
           fact.validTo(findTime(getEnd(procedure.getPerformed())));
-        } else if (status.equals("in-progress") && findTime(getEnd(procedure.getPerformed())) == null) {
+        } else if (status.equals("in-progress")
+            && findTime(getEnd(procedure.getPerformed())) == null) {
           fact.qualifier(Qualifiers.ONGOING);
         }
         facts.addFact(fact);

@@ -4,7 +4,6 @@ import static com.cireda.ledger.feeds.Directions.joinWords;
 import static com.cireda.ledger.feeds.fhir.ValueTexts.formatValue;
 
 import com.cireda.ledger.feeds.Directions;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,8 +94,7 @@ final class DosageTexts {
   }
 
   private static String formatBounds(PrimitiveType<?> minimum, PrimitiveType<?> maximum) {
-    return joinWords(
-        formatValue(minimum), addLabel(minimum.hasValue() ? "to" : "up to", maximum));
+    return joinWords(formatValue(minimum), addLabel(minimum.hasValue() ? "to" : "up to", maximum));
   }
 
   private static String joinValues(String label, List<? extends Type> values) {
@@ -108,5 +106,4 @@ final class DosageTexts {
   private static String addLabel(String label, @Nullable Type value) {
     return joinValues(label, Stream.ofNullable(value).toList());
   }
-
 }

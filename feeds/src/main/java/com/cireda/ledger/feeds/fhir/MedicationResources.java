@@ -281,8 +281,7 @@ final class MedicationResources {
     List<Coding> drugs = listDrugs(medication, facts, new HashSet<>());
     Optional<Coding> mixture = drugs.getFirst().addIngredients(drugs);
     Observation.Builder fact = facts.startFact(type, stage, mixture.orElse(drugs.getFirst()), "");
-    fact.directions(DosageTexts.formatDirections(dosages))
-        .prescriber(prescriber);
+    fact.directions(DosageTexts.formatDirections(dosages)).prescriber(prescriber);
     if (mixture.isPresent()) {
       fact.qualifier(Qualifiers.MIXTURE);
     }

@@ -350,7 +350,8 @@ final class ResourceFacts {
 
   /** As {@link #getCoding}, for a fact that a chart lists. */
   Coding getNamedCoding(@Nullable Type value) {
-    return getCoding(value).addText(value instanceof CodeableConcept concept ? concept.getText() : null);
+    return getCoding(value)
+        .addText(value instanceof CodeableConcept concept ? concept.getText() : null);
   }
 
   /** A code map can name a concept that has only a text by that text. */

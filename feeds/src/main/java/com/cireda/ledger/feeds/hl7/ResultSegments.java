@@ -1,8 +1,8 @@
 package com.cireda.ledger.feeds.hl7;
 
-import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
@@ -382,8 +382,7 @@ final class ResultSegments {
   private static Stream<String> streamComments(Hl7Segment segment) {
     int field = segment.name().equals("NTE") ? 3 : 5;
     return IntStream.range(0, segment.countRepetitions(field))
-        .mapToObj(repetition ->
-            segment.getCodedText(field, repetition));
+        .mapToObj(repetition -> segment.getCodedText(field, repetition));
   }
 
   private String getRole(String status) {

@@ -1,9 +1,9 @@
 package com.cireda.ledger.feeds.hl7;
 
-import com.google.common.base.CharMatcher;
 import ca.uhn.hl7v2.parser.DefaultEscaping;
 import ca.uhn.hl7v2.parser.EncodingCharacters;
 import ca.uhn.hl7v2.parser.Escaping;
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,8 +23,10 @@ record SegmentFields(List<List<String>> fields, int firstFieldNumber, EncodingCh
     return new SegmentFields(fields, line.startsWith("MSH") ? 1 : 0, encoding);
   }
 
-  /** Repetitions are numbered from 0, the others from 1. An absent value is empty. The number 0
-   * selects all components or subcomponents, with the delimiters between them. */
+  /**
+   * Repetitions are numbered from 0, the others from 1. An absent value is empty. The number 0
+   * selects all components or subcomponents, with the delimiters between them.
+   */
   String getValue(int field, int repetition, int component, int subcomponent) {
     String value =
         repetition < countRepetitions(field)

@@ -2,12 +2,13 @@ package com.cireda.ledger.core.service.rules;
 
 import com.cireda.ledger.core.model.CodeMap;
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.terminology.LocalCodes;
+import com.cireda.ledger.core.view.CodeReport;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Limits an ignored code to what the steward saw: a test's number may also be a drug's. */
@@ -18,8 +19,7 @@ final class IgnoredCodes {
    * Gives each ignored code of {@code sentMap} without a type those under which {@code activeMap}
    * ignores it, or else those under which it is reported. A code with neither covers every type.
    */
-  static CodeMap addFactTypes(
-      CodeMap sentMap, CodeMap activeMap, Snapshot snapshot, String sourceId) {
+  static CodeMap addFactTypes(CodeMap sentMap, CodeMap activeMap, Supplier<CodeReport> report) {
     if (sentMap.getMappingsList().stream().noneMatch(IgnoredCodes::needsType)) {
       return sentMap;
     }
@@ -29,15 +29,18 @@ final class IgnoredCodes {
         .map(LocalCodes.Key::of)
         .forEach(key -> ignoredTypes.put(key.code(), key.domain()));
     SetMultimap<Code, Fact.Type> reportedTypes = LinkedHashMultimap.create();
-    UnclassifiedCodeLog.createReport(snapshot, sourceId).items().stream()
-        .map(item -> LocalCodes.Key.of(item.coding().getSystem(), item.coding().getCode(), item.type()))
+    report.get().items().stream()
+        .map(item ->
+            LocalCodes.Key.of(item.coding().getSystem(), item.coding().getCode(), item.type()))
         .forEach(key -> reportedTypes.put(key.code(), key.domain()));
-    Set<LocalCodes.Key> sentKeys = sentMap.getMappingsList().stream().map(LocalCodes.Key::of).collect(Collectors.toSet());
+    Set<LocalCodes.Key> sentKeys =
+        sentMap.getMappingsList().stream().map(LocalCodes.Key::of).collect(Collectors.toSet());
 
     var typedMap = CodeMap.newBuilder();
     for (CodeMap.Mapping mapping : sentMap.getMappingsList()) {
       Code code = LocalCodes.Key.of(mapping).code();
-      Set<Fact.Type> types = (ignoredTypes.containsKey(code) ? ignoredTypes : reportedTypes).get(code);
+      Set<Fact.Type> types =
+          (ignoredTypes.containsKey(code) ? ignoredTypes : reportedTypes).get(code);
       if (!needsType(mapping) || types.isEmpty() || types.contains(Fact.Type.TYPE_UNSPECIFIED)) {
         typedMap.addMappings(mapping);
       } else {

@@ -18,6 +18,7 @@ import com.cireda.ledger.core.terminology.Terminology;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.CodeReport;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -74,11 +75,16 @@ public final class TerminologyService {
 
   public long putCodeMap(Principal user, String sourceId, CodeMap sentMap) {
     var _ = parseInput(() -> new LocalCodes(sentMap));
+    // A planner's snapshot may precede the report that the user has read.
+    Supplier<CodeReport> report =
+        Suppliers.memoize(() ->
+            UnclassifiedCodeLog.createReport(
+                transactions.beginRead(user, OptionalLong.empty()), sourceId));
     var staging = new RuleStaging();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           CodeMap codeMap =
-              IgnoredCodes.addFactTypes(sentMap, findCodeMap(snapshot, sourceId), snapshot, sourceId);
+              IgnoredCodes.addFactTypes(sentMap, findCodeMap(snapshot, sourceId), report);
           if (findCodeMap(snapshot, sourceId).equals(codeMap)) {
             return new Proposal();
           }
@@ -163,7 +169,8 @@ public final class TerminologyService {
       snapshot
           .getEnvironment()
           .rules()
-          .checkReplacements(getVocabulary(snapshot).terminology().findReplacedIngredients(release));
+          .checkReplacements(
+              getVocabulary(snapshot).terminology().findReplacedIngredients(release));
     } catch (InvalidBundleException e) {
       throw new LedgerException(
           Code.INVALID_RULES,

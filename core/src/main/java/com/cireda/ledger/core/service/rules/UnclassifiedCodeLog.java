@@ -82,7 +82,11 @@ public final class UnclassifiedCodeLog {
     UnclassifiedCodes mark = history.findLatest(ALL_SOURCES, snapshot.asOf());
     hasGap |=
         mark != null
-            && snapshot.rewindTo(mark.getSystemTime()).getEnvironment().sources().containsKey(sourceId);
+            && snapshot
+                .rewindTo(mark.getSystemTime())
+                .getEnvironment()
+                .sources()
+                .containsKey(sourceId);
     UnclassifiedCodes batch = history.findLatest(sourceId, snapshot.asOf());
     while (batch != null
         && inputBytes < MAX_REPORT_INPUT_BYTES

@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.CodeMap;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.rules.TerminologyService;
 import com.cireda.ledger.core.view.CodeReport;

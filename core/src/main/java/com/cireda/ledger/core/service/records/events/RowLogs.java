@@ -1,7 +1,5 @@
 package com.cireda.ledger.core.service.records.events;
 
-import com.cireda.ledger.core.service.legacy.EarlierTexts;
-import java.util.concurrent.TimeUnit;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Delivery;
 import com.cireda.ledger.core.model.Fact;
@@ -15,6 +13,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.identity.MergedIds;
+import com.cireda.ledger.core.service.legacy.EarlierTexts;
 import com.cireda.ledger.core.service.legacy.RecordSeeds;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
