@@ -142,7 +142,7 @@ paths:
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SealedUploadReply"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sealing-key:
     get:
@@ -2276,8 +2276,29 @@ components:
       required: [uploadGrant, actions]
       properties:
         uploadGrant: {type: string}
-        lastVerdictTime: {$ref: "#/components/schemas/Time", description: "As in a sync, whose errors also apply."}
+        originDeviceId: {$ref: "#/components/schemas/Id", description: "With relayGrant, relays for that earlier device id, while the grant's own token is valid."}
+        relayGrant: {type: string}
+        lastVerdictTime: {$ref: "#/components/schemas/Time", description: "As in a sync, whose errors also apply; or the systemTime of the last upload."}
         actions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/SealedAction"}}
+        sealedPackages:
+          type: string
+          description: A JSON object with a sync's held and cited, sealed as an action is, but with packages instead of action in the info.
+    SealedUploadReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      required: [acknowledgedThrough, recalls]
+      properties:
+        acknowledgedThrough: {type: integer}
+        accessEnded: {enum: [expired, reassigned], description: "The grant's token no longer downloads. Erase the packages."}
+        recalls:
+          description: Of sealedPackages. Apply them before showing a patient.
+          type: array
+          items:
+            type: object
+            required: [packageId, reason]
+            properties:
+              packageId: {type: string}
+              reason: {enum: [identityChanged, deviceReassigned, packageLost]}
     SealedAction:
       type: object
       required: [sequence]
@@ -3344,6 +3365,7 @@ components:
         sourceId: {$ref: "#/components/schemas/Id"}
         since: {$ref: "#/components/schemas/Time", description: "Moves the cursor. Otherwise a new subscription starts now, and an existing one continues."}
         rotateSecret: {type: boolean}
+        skipEventId: {type: string, description: "An event that is not to be delivered, such as refusedEventId."}
     Subscription:
       type: object
       required: [subscriptionId, url, types, cursor]
@@ -3354,6 +3376,8 @@ components:
         sourceId: {$ref: "#/components/schemas/Id"}
         cursor: {type: string, description: "Follows the events that the receiver has accepted."}
         pausedAt: {$ref: "#/components/schemas/Time", description: "The time of the restore that has paused the deliveries. Another PUT resumes them."}
+        refusedEventId: {type: string, description: "The event that holds up the deliveries, because the receiver answers it with refusedStatus."}
+        refusedStatus: {type: integer}
     SubscriptionReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}, {$ref: "#/components/schemas/Subscription"}]

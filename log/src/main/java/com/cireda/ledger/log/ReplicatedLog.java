@@ -2,6 +2,7 @@ package com.cireda.ledger.log;
 
 import com.cireda.ledger.io.rpc.Peer;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,9 @@ public interface ReplicatedLog extends AutoCloseable {
   LogStatus getStatus();
 
   NodeMonitor getMonitor();
+
+  /** Returns the time of the majority's clocks, without a simulated offset. It does not block. */
+  InstantSource getClock();
 
   /**
    * Changes the voters one at a time and returns when that is committed. Added nodes must be

@@ -138,13 +138,8 @@ public final class TabletService {
         .toList();
   }
 
-  /** Passes unless a revocation ended the token of {@code device}, which may have expired. */
-  public void confirmNotRevoked(Principal device) {
-    // No later entry undoes a revocation, so one that this node knows needs no barrier.
-    if (transactions.getLocalSnapshot().getAssignments(device.id()).isRevoked(device.generation())
-        || !readLatest().getAssignments(device.id()).isUnrevoked(device.generation())) {
-      throw new LedgerException(Code.UNAUTHENTICATED, "uploadGrant is revoked or unknown");
-    }
+  public LockedTablets getLockedTablets() {
+    return new LockedTablets(transactions);
   }
 
   /**

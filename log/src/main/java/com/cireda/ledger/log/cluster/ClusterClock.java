@@ -54,6 +54,19 @@ public final class ClusterClock {
         + TimeUnit.NANOSECONDS.toMicros(current.updatedNanos() + elapsedNanos);
   }
 
+  /**
+   * Returns a time that never stands still. Before a majority's first report, it is this node's
+   * own.
+   */
+  public Instant readInstant() {
+    Estimate current = estimate;
+    return current == null
+        ? localClock.instant()
+        : Instant.EPOCH.plus(
+            current.monotonicOffsetMicros() + TimeUnit.NANOSECONDS.toMicros(System.nanoTime()),
+            ChronoUnit.MICROS);
+  }
+
   /** Returns how far this node's clock and each reachable voter's are ahead of this one. */
   public Map<String, Duration> getSkews() {
     return skews;

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -173,6 +174,11 @@ public final class RatisLog implements ReplicatedLog {
         view.getClock().getSkews(),
         List.copyOf(waitingFor),
         view.getKnownVoters().getRecordFailure());
+  }
+
+  @Override
+  public InstantSource getClock() {
+    return view.getClock()::readInstant;
   }
 
   @Override

@@ -56,7 +56,9 @@ public final class Gateway implements AutoCloseable {
 
   private Gateway(NodeConfig config, NodeRuntime runtime) throws IOException {
     Ledger ledger = new Ledger(runtime.getCluster());
-    Tokens tokens = new Tokens(new ClusterSecret(config.clusterSecret()), config.adminToken());
+    Tokens tokens =
+        new Tokens(
+            new ClusterSecret(config.clusterSecret()), config.adminToken(), runtime.getClock());
     Runtime jvm = Runtime.getRuntime();
     Admission admission =
         new Admission(

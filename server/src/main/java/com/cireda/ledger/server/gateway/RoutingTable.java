@@ -84,7 +84,7 @@ final class RoutingTable {
             new AccessLimitRoutes(ledger).getRoutes(),
             new AuditRoutes(ledger).getRoutes(),
             sessions.getRoutes(),
-            new OidcRoutes(ledger, tokens, clinicians).getRoutes(),
+            new OidcRoutes(ledger, tokens, clinicians, runtime.getClock()).getRoutes(),
             confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),
             new IdentityRoutes(ledger).getRoutes(),
             new PatientRoutes(ledger, tokens).getRoutes(),

@@ -67,6 +67,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -407,6 +408,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public Cluster getCluster() {
     return cluster;
+  }
+
+  @Override
+  public InstantSource getClock() {
+    return log.getClock();
   }
 
   @Override

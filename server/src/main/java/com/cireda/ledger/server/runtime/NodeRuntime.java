@@ -7,6 +7,7 @@ import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Membership;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface NodeRuntime {
   /** Returns the port that the services use. */
   Cluster getCluster();
+
+  /** Returns real time for tokens and signatures, which one node's wrong clock does not affect. */
+  InstantSource getClock();
 
   Membership getMembership();
 

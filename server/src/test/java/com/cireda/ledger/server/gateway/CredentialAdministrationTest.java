@@ -59,7 +59,13 @@ class CredentialAdministrationTest {
     sendSync("expiring", grant, "{}").assertProblem(401, "unauthenticated");
     node.tryPost("/v1/users", ADMIN, "{'userId': 'expiring', 'role': 'admin', " + expiry)
         .assertProblem(400, "invalidRequest");
-    node.post("/v1/sealed-actions", null, upload);
+    assertThat(node.post("/v1/sealed-actions", null, upload).getText("/accessEnded"))
+        .isEqualTo("expired");
+    node.tryPost(
+            "/v1/sealed-actions",
+            null,
+            upload.replace("[]", "[], 'originDeviceId': 'other', 'relayGrant': 'AAAA'"))
+        .assertProblem(403, "forbidden");
     node.tryPost(
             "/v1/sealed-actions",
             null,

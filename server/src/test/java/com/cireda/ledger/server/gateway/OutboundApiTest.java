@@ -232,6 +232,69 @@ class OutboundApiTest {
   }
 
   @Test
+  void aRefusedEventIsNamedAndCanBeSkipped() throws Exception {
+    var eventIds = new CopyOnWriteArrayList<String>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/strict",
+        exchange -> {
+          eventIds.addIfAbsent(exchange.getRequestHeaders().getFirst("webhook-id"));
+          exchange.sendResponseHeaders(eventIds.size() == 1 ? 422 : 204, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      putSubscription("strict", receiver);
+      acceptAndCorrect();
+      var polling = new Polling(Duration.ofMillis(50), Duration.ofMinutes(1));
+      polling.waitUntil(
+          "the refusal is named",
+          () ->
+              node.get("/v1/subscriptions", ADMIN)
+                  .listTexts("/subscriptions", "refusedStatus")
+                  .contains("422"));
+      assertThat(node.get("/v1/subscriptions", ADMIN).listTexts("/subscriptions", "refusedEventId"))
+          .contains(eventIds.getFirst());
+
+      node.send(
+          "PUT",
+          "/v1/subscriptions/strict",
+          ADMIN,
+          "{\"url\": \"http://127.0.0.1:%d/strict\", \"skipEventId\": \"%s\"}"
+              .formatted(receiver.getAddress().getPort(), eventIds.getFirst()));
+
+      polling.waitUntil("a later event", () -> eventIds.size() > 1);
+    } finally {
+      node.send("DELETE", "/v1/subscriptions/strict", ADMIN, null);
+      receiver.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"merge", "rename"})
+  void aTaskNamesTheIdThatItsSourceStillUses(String kind) {
+    String currentId = patient.memberId + "-current";
+    node.post(
+        "/v1/sources/" + patient.labId + "/identity-events",
+        node.get("/v1/sources/" + patient.labId + "/token", ADMIN).getText("/token"),
+        "{'kind': '%s', 'patientId': '%s', 'otherPatientId': '%s', 'occurredAt': '%s'}"
+            .formatted(kind, currentId, patient.memberId, startTime));
+    tablet.sendAcceptance(1, tablet.downloadPayload());
+
+    JsonNode event =
+        listOwnItems(
+                "/v1/events?types=action.applied&sourceId=" + patient.labId + "&since=" + startTime,
+                "events")
+            .getFirst();
+
+    assertThat(event.at("/task/for/identifier/value").asText()).isEqualTo(currentId);
+    assertThat(event.get("patientIds"))
+        .map(JsonNode::asText)
+        .containsExactly(currentId, patient.memberId);
+  }
+
+  @Test
   void anAlertIsDeliveredOnlyOnceADeviceHoldsIt() {
     String uri = "/v1/recommendations?severity=critical&disposition=open&delivered=false&limit=2";
     JsonNode payload = tablet.downloadPayload();

@@ -4,14 +4,17 @@ import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Follows a source's merges among the patient ids of one member. */
 public final class MergedIds {
@@ -41,6 +44,20 @@ public final class MergedIds {
                 .setPatientId(row.getPatientId())
                 .build(),
             eventSecond);
+  }
+
+  /**
+   * Whether the source's latest merge or rename of {@code patientId} has replaced it by another id.
+   */
+  public static boolean isRetired(Snapshot snapshot, String sourceId, String patientId) {
+    var pairs = new PatientPairs(snapshot, sourceId);
+    Predicate<PatientPair> retiresId = pair -> pair.getRetiredPatientId().equals(patientId);
+    return Streams.stream(snapshot.catalog().getDirectory().scanMergedIds(sourceId, patientId))
+        .map(otherId -> pairs.getPair(patientId, otherId))
+        .filter(pair -> pairs.isMerged(pair, Long.MAX_VALUE))
+        .max(Comparator.comparingLong(PatientPair::getMergedAt).thenComparing(retiresId::test))
+        .filter(retiresId)
+        .isPresent();
   }
 
   /** Returns the other ids, nearest first and then in the order of the member's identifiers. */

@@ -158,6 +158,9 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
         return new Update(updated.build(), false);
       }
       updated.setMergedAt(time).clearLinkChangeId();
+      if (snapshot.getEnvironment().engineVersion() >= 5) {
+        updated.setRetiredPatientId(event.otherPatientId());
+      }
     }
     if (pair.getEventsCount() == 0 || time > pair.getOccurredAt()) {
       requirePossibleTime(event.occurredAt());

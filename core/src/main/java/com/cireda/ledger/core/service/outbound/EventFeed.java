@@ -11,6 +11,7 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
@@ -22,9 +23,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +186,15 @@ public final class EventFeed {
             .filter(identifier -> identifier.getSourceId().equals(sourceId))
             .map(Identifier::getPatientId)
             .toList();
+    if (patientIds.size() > 1) {
+      Map<Boolean, List<String>> idsByRetirement =
+          patientIds.stream()
+              .collect(Collectors.partitioningBy(id -> MergedIds.isRetired(then, sourceId, id)));
+      patientIds =
+          Stream.of(false, true)
+              .flatMap(isRetired -> idsByRetirement.getOrDefault(isRetired, List.of()).stream())
+              .toList();
+    }
     return new Item(event, cursor, patientIds, acceptance);
   }
 

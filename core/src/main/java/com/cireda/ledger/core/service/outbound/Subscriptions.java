@@ -106,7 +106,27 @@ public final class Subscriptions {
 
   /** Does nothing if the stored subscription is no longer {@code delivered}. */
   public void advanceCursor(Subscription delivered, FeedCursor cursor) {
-    replaceSubscription(delivered, delivered.toBuilder().setCursor(cursor.format()));
+    replaceSubscription(
+        delivered,
+        delivered.toBuilder()
+            .setCursor(cursor.format())
+            .clearRefusedEventId()
+            .clearRefusedStatus());
+  }
+
+  /**
+   * As {@link #advanceCursor}, and names the next event, which the receiver answers with {@code
+   * status}.
+   */
+  public void recordRefusal(Subscription delivered, FeedCursor cursor, String eventId, int status) {
+    Subscription.Builder next =
+        delivered.toBuilder()
+            .setCursor(cursor.format())
+            .setRefusedEventId(eventId)
+            .setRefusedStatus(status);
+    if (!next.build().equals(delivered)) {
+      replaceSubscription(delivered, next);
+    }
   }
 
   /** Records that the receiver has accepted the announcement of a restore. */

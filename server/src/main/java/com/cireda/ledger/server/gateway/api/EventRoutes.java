@@ -108,6 +108,7 @@ public final class EventRoutes {
           requested
               .setUrl(body.get("url", EventRoutes::checkUrl))
               .setSourceId(body.find("sourceId", Texts::checkIdentifier).orElse(""))
+              .setSkippedEventId(body.find("skipEventId", Texts::checkLabel).orElse(""))
               .addAllTypes(
                   body.findStrings("types", FeedEvent.Type.values().length).orElse(List.of()))
               .setCursor(
@@ -159,6 +160,10 @@ public final class EventRoutes {
     json.putStrings("types", subscription.getTypesList());
     json.putIfNotEmpty("sourceId", subscription.getSourceId());
     json.put("cursor", subscription.getCursor());
+    if (subscription.getRefusedStatus() != 0) {
+      json.put("refusedEventId", subscription.getRefusedEventId());
+      json.put("refusedStatus", subscription.getRefusedStatus());
+    }
     if (status.pausedAt() != 0) {
       json.putSystemTime("pausedAt", status.pausedAt());
     }

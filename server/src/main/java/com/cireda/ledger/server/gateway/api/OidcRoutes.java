@@ -20,6 +20,7 @@ import com.cireda.ledger.server.gateway.oidc.IdentityProvider.Identity;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -44,10 +45,13 @@ public final class OidcRoutes {
 
   private final Ledger ledger;
   private final Tokens tokens;
+  private final InstantSource clock;
   private final @Nullable ClinicianChecker clinicians;
 
   /** {@code clinicians} is null without an identity provider. */
-  public OidcRoutes(Ledger ledger, Tokens tokens, @Nullable ClinicianChecker clinicians) {
+  public OidcRoutes(
+      Ledger ledger, Tokens tokens, @Nullable ClinicianChecker clinicians, InstantSource clock) {
+    this.clock = clock;
     this.ledger = ledger;
     this.tokens = tokens;
     this.clinicians = clinicians;
@@ -179,7 +183,7 @@ public final class OidcRoutes {
       throw Problem.FORBIDDEN.toException(
           identity.person().username() + " is in no group of clinicians");
     }
-    if (identity.authenticatedAt().plus(MAX_TABLET_AUTHENTICATION_AGE).isBefore(Instant.now())) {
+    if (identity.authenticatedAt().plus(MAX_TABLET_AUTHENTICATION_AGE).isBefore(clock.instant())) {
       throw Problem.UNAUTHENTICATED.toException(
           "The ID token's auth_time is missing, or over 5 minutes ago");
     }
@@ -209,7 +213,7 @@ public final class OidcRoutes {
   }
 
   private Reply createReply(Principal principal, Identity identity) {
-    Instant now = Instant.now();
+    Instant now = clock.instant();
     Instant expiresAt =
         Collections.min(List.of(identity.expiresAt(), now.plus(MAX_SESSION_LIFETIME)));
     if (!expiresAt.isAfter(now)) {

@@ -1,10 +1,12 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.service.LockedTablets;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.TabletService.AuthoredAction;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -91,9 +93,9 @@ public final class SealedActionRoutes {
   }
 
   private Reply relayActions(Request request) {
-    SealedUpload sealed = SealedUpload.decodeBody(request.getBody(), /* isRelay= */ true);
+    SealedUpload sealed = SealedUpload.decodeBody(request.getBody(), /* hasToken= */ true);
     String deviceId = sealed.originDeviceId();
-    getKeys().checkRelayGrant(deviceId, sealed.decodeRelayGrant(), !sealed.actions().isEmpty());
+    getKeys().checkRelayGrant(deviceId, sealed.relayGrant(), !sealed.actions().isEmpty());
     Upload upload = decryptUpload(request.getCaller(), deviceId, sealed);
     SyncReply reply =
         tablets.relayActions(
@@ -115,19 +117,58 @@ public final class SealedActionRoutes {
         });
   }
 
+  /** Its reply has no patient data: a package id is a time and a number. */
   private Reply uploadWithGrant(Request request) {
-    SealedUpload sealed = SealedUpload.decodeBody(request.getBody(), /* isRelay= */ false);
-    Principal device = tokens.verifyUploadGrant(sealed.grant());
-    tablets.confirmNotRevoked(device);
-    Upload upload = decryptUpload(device, device.id(), sealed);
+    SealedUpload sealed = SealedUpload.decodeBody(request.getBody(), /* hasToken= */ false);
+    Principal device = tokens.verifyUploadGrant(sealed.uploadGrant());
+    LockedTablets.AccessState access = tablets.getLockedTablets().readAccessState(device);
+    boolean isRelay = !sealed.originDeviceId().isEmpty();
+    String deviceId = isRelay ? sealed.originDeviceId() : device.id();
+    if (isRelay) {
+      if (access.accessEnd() != null) {
+        throw Problem.FORBIDDEN.toException("A relay needs an uploadGrant whose token is valid");
+      }
+      getKeys().checkRelayGrant(deviceId, sealed.relayGrant(), !sealed.actions().isEmpty());
+    }
+    Upload upload = decryptUpload(device, deviceId, sealed);
     if (upload.actions().stream().anyMatch(action -> action.clinicianId().isEmpty())) {
       throw Problem.FORBIDDEN.toException(
           "uploadGrant allows only actions that were sealed with an authorKey of this cluster");
     }
+    List<Recall> recalls = readRecalls(device, access, sealed.sealedPackages());
+    SyncReply reply =
+        tablets.relayActions(Principal.ROOT, deviceId, upload.actions(), sealed.lastVerdictTime());
     return Replies.ofCommit(
-        tablets
-            .relayActions(Principal.ROOT, device.id(), upload.actions(), sealed.lastVerdictTime())
-            .systemTime());
+        reply.systemTime(),
+        json -> {
+          json.put("acknowledgedThrough", reply.acknowledgedThrough());
+          if (access.accessEnd() != null) {
+            json.put("accessEnded", access.accessEnd());
+          }
+          json.putObjects(
+              "recalls",
+              recalls,
+              (_, recall) -> {
+                json.put("packageId", recall.held().packageId());
+                json.put("reason", recall.reason());
+              });
+        });
+  }
+
+  /** A list that was sealed with the keys of another cluster names no package of this one. */
+  private List<Recall> readRecalls(
+      Principal device, LockedTablets.AccessState access, byte[] sealedPackages) {
+    if (access.accessEnd() != null || sealedPackages.length == 0) {
+      return List.of();
+    }
+    return getKeys()
+        .unsealPackages(device.id(), access.clinicianId(), sealedPackages)
+        .map(SyncJson::decodeRequest)
+        .map(lists ->
+            tablets
+                .getLockedTablets()
+                .readRecalls(device.id(), lists.held(), lists.inbox().cited()))
+        .orElse(List.of());
   }
 
   /** {@code sender} must be authenticated. Its requests share a few of the node's threads. */

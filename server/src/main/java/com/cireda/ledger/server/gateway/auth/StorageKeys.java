@@ -66,6 +66,15 @@ public final class StorageKeys {
    * An empty {@code clinicianId} selects the mode without an author.
    */
   public Optional<byte[]> unsealAction(String deviceId, String clinicianId, byte[] sealed) {
+    return unsealValue("action:" + deviceId, clinicianId, sealed);
+  }
+
+  /** As {@link #unsealAction}, for the list of a locked tablet's packages. */
+  public Optional<byte[]> unsealPackages(String deviceId, String clinicianId, byte[] sealed) {
+    return unsealValue("packages:" + deviceId, clinicianId, sealed);
+  }
+
+  private Optional<byte[]> unsealValue(String info, String clinicianId, byte[] sealed) {
     boolean hasAuthor = !clinicianId.isEmpty();
     try {
       return Optional.of(
@@ -73,7 +82,7 @@ public final class StorageKeys {
               .open(
                   Arrays.copyOf(sealed, PUBLIC_KEY_BYTES),
                   keyPair,
-                  ("action:" + deviceId).getBytes(UTF_8),
+                  info.getBytes(UTF_8),
                   new byte[0],
                   Arrays.copyOfRange(sealed, PUBLIC_KEY_BYTES, sealed.length),
                   hasAuthor ? deriveAuthorKey(clinicianId) : null,

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.service.access.SignInCode;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -26,8 +27,10 @@ public final class Tokens {
 
   private final ClusterSecret secret;
   private final byte[] adminToken;
+  private final InstantSource clock;
 
-  public Tokens(ClusterSecret secret, String adminToken) {
+  public Tokens(ClusterSecret secret, String adminToken, InstantSource clock) {
+    this.clock = clock;
     this.secret = secret;
     this.adminToken = adminToken.getBytes(UTF_8);
   }
@@ -36,7 +39,7 @@ public final class Tokens {
     return appendMac(TOKEN_PURPOSE, formatPrincipal(principal));
   }
 
-  /** Returns a token that also ends at {@code expiresAt}, by the clock of the verifying node. */
+  /** Returns a token that also ends at {@code expiresAt}, by the cluster's clock. */
   public String issueSessionToken(Principal user, Instant expiresAt) {
     return appendMac(TOKEN_PURPOSE, formatPrincipal(user) + "." + expiresAt.getEpochSecond());
   }
@@ -77,7 +80,7 @@ public final class Tokens {
       return Principal.ROOT;
     }
     List<String> claims = verifyClaims(TOKEN_PURPOSE, token, "bearer token");
-    if (claims.size() > 3 && Long.parseLong(claims.get(3)) <= Instant.now().getEpochSecond()) {
+    if (claims.size() > 3 && Long.parseLong(claims.get(3)) <= clock.instant().getEpochSecond()) {
       throw Problem.UNAUTHENTICATED.toException("The session has expired");
     }
     return parsePrincipal(claims);

@@ -15,39 +15,44 @@ import org.jspecify.annotations.Nullable;
  * The body of an upload of sealed actions, before any decryption. It is read as a stream, so its
  * cost is bounded before its grant is checked.
  *
- * @param originDeviceId empty unless it is a relay
- * @param grant the {@code relayGrant} of a relay, or else the {@code uploadGrant}
+ * @param uploadGrant empty for a request with a token
+ * @param originDeviceId empty, like {@code relayGrant}, unless it is a relay
+ * @param sealedPackages empty unless the tablet asks for recalls
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record SealedUpload(
-    String originDeviceId, String grant, List<SealedAction> actions, long lastVerdictTime) {
+    String uploadGrant,
+    String originDeviceId,
+    byte[] relayGrant,
+    List<SealedAction> actions,
+    long lastVerdictTime,
+    byte[] sealedPackages) {
   /** {@code sealed} is null for a placeholder, and {@code clinicianId} empty without an author. */
   @SuppressWarnings("ArrayRecordComponent")
   public record SealedAction(
       long sequence, String clinicianId, byte @Nullable [] sealed, boolean wasConflict) {}
 
-  public static SealedUpload decodeBody(byte[] body, boolean isRelay) {
-    return JsonReader.decode(body, reader -> readUpload(reader, isRelay));
+  public static SealedUpload decodeBody(byte[] body, boolean hasToken) {
+    return JsonReader.decode(body, reader -> readUpload(reader, hasToken));
   }
 
-  public byte[] decodeRelayGrant() {
-    return decodeBase64(grant);
-  }
-
-  private static SealedUpload readUpload(JsonReader reader, boolean isRelay) throws IOException {
-    String grantField = isRelay ? "relayGrant" : "uploadGrant";
+  private static SealedUpload readUpload(JsonReader reader, boolean hasToken) throws IOException {
+    String uploadGrant = "";
     String originDeviceId = "";
-    String grant = null;
+    byte[] relayGrant = null;
+    byte[] sealedPackages = {};
     var actions = new ArrayList<SealedAction>();
     boolean hasActions = false;
     long lastVerdictTime = 0;
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
-      if (field.equals(grantField)) {
-        grant = Texts.checkLabel(reader.getString());
-        if (isRelay) {
-          var _ = decodeBase64(grant);
-        }
-      } else if (isRelay && field.equals("originDeviceId")) {
+      if (!hasToken && field.equals("uploadGrant")) {
+        uploadGrant = Texts.checkLabel(reader.getString());
+      } else if (!hasToken && field.equals("sealedPackages")) {
+        sealedPackages = decodeBase64(reader.getString());
+      } else if (field.equals("relayGrant")) {
+        relayGrant = decodeBase64(Texts.checkLabel(reader.getString()));
+      } else if (field.equals("originDeviceId")) {
         originDeviceId = Texts.checkIdentifier(reader.getString());
       } else if (field.equals("actions")) {
         hasActions = true;
@@ -59,11 +64,18 @@ public record SealedUpload(
         throw InvalidValueException.ofUnknownField();
       }
     }
+    boolean isRelay = hasToken || !originDeviceId.isEmpty() || relayGrant != null;
     reader.requireField(!isRelay || !originDeviceId.isEmpty(), "originDeviceId");
-    reader.requireField(grant != null, grantField);
+    reader.requireField(!isRelay || relayGrant != null, "relayGrant");
+    reader.requireField(hasToken || !uploadGrant.isEmpty(), "uploadGrant");
     reader.requireField(hasActions, "actions");
     return new SealedUpload(
-        originDeviceId, Objects.requireNonNull(grant), actions, lastVerdictTime);
+        uploadGrant,
+        originDeviceId,
+        Objects.requireNonNullElse(relayGrant, new byte[0]),
+        actions,
+        lastVerdictTime,
+        sealedPackages);
   }
 
   private static SealedAction readAction(JsonReader reader) throws IOException {

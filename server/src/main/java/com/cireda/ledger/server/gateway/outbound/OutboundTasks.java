@@ -144,7 +144,13 @@ public final class OutboundTasks implements AutoCloseable {
   private RunningSender startSender(String subscriptionId) {
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     var sender =
-        new WebhookSender(client, budget, cluster, subscriptionId, () -> isReadyLeader(runtime));
+        new WebhookSender(
+            client,
+            budget,
+            cluster,
+            subscriptionId,
+            () -> isReadyLeader(runtime),
+            runtime.getClock());
     Future<?> task =
         senderThreads.submit(() -> {
           try {

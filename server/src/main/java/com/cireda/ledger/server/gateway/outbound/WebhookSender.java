@@ -20,7 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers one subscription's events in order, each at least once, as Standard Webhooks. A failed
- * event is retried without limit, and none is skipped.
+ * event is retried without limit, and only an administrator can skip one.
  */
 final class WebhookSender {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
@@ -62,12 +62,26 @@ final class WebhookSender {
     }
   }
 
+  private static final class RefusalException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final String eventId;
+    final int status;
+
+    RefusalException(String eventId, int status) {
+      super("the receiver answered event " + eventId + " with status " + status);
+      this.eventId = eventId;
+      this.status = status;
+    }
+  }
+
   private final HttpClient client;
   private final WebhookBudget budget;
   private final EventFeed feed;
   private final Subscriptions subscriptions;
   private final String subscriptionId;
   private final BooleanSupplier isLeader;
+  private final InstantSource clock;
 
   /** The system time of the oldest event that the receiver has not accepted, or zero. */
   private volatile long pendingSince;
@@ -85,7 +99,9 @@ final class WebhookSender {
       WebhookBudget budget,
       Cluster cluster,
       String subscriptionId,
-      BooleanSupplier isLeader) {
+      BooleanSupplier isLeader,
+      InstantSource clock) {
+    this.clock = clock;
     this.client = client;
     this.budget = budget;
     this.isLeader = isLeader;
@@ -176,7 +192,7 @@ final class WebhookSender {
       throws IOException, InterruptedException {
     FeedCursor cursor = FeedCursor.parse(subscription.getCursor());
     if (!batch.messages().isEmpty()
-        && !(subscription.equals(auditedSubscription)
+        && !(removeRefusal(subscription).build().equals(auditedSubscription)
             && batch.messages().getLast().eventId().equals(lastAuditedEventId))) {
       feed.auditEvents(Principal.ROOT, "deliverEvents:" + subscriptionId, batch.memberIds());
       lastAuditedEventId = batch.messages().getLast().eventId();
@@ -185,24 +201,36 @@ final class WebhookSender {
     if (!batch.messages().isEmpty() && !isLeader.getAsBoolean()) {
       return false;
     }
+    RefusalException refusal = null;
     try {
       for (Message message : batch.messages()) {
         pendingSince = message.systemTime();
         if (isStopped || System.nanoTime() - deadlineNanos > 0) {
           return true;
         }
-        sendMessage(subscription, message.eventId(), message.body());
+        if (!message.eventId().equals(subscription.getSkippedEventId())) {
+          sendMessage(subscription, message.eventId(), message.body());
+        }
         cursor = message.cursor();
       }
       pendingSince = batch.hasMore() ? pendingSince : 0;
       cursor = batch.cursor();
       return batch.hasMore();
+    } catch (RefusalException e) {
+      refusal = e;
+      throw e;
     } finally {
-      auditedSubscription = subscription.toBuilder().setCursor(cursor.format()).build();
-      if (!cursor.format().equals(subscription.getCursor())) {
+      auditedSubscription = removeRefusal(subscription).setCursor(cursor.format()).build();
+      if (refusal != null) {
+        subscriptions.recordRefusal(subscription, cursor, refusal.eventId, refusal.status);
+      } else if (!cursor.format().equals(subscription.getCursor())) {
         subscriptions.advanceCursor(subscription, cursor);
       }
     }
+  }
+
+  private static Subscription.Builder removeRefusal(Subscription subscription) {
+    return subscription.toBuilder().clearRefusedEventId().clearRefusedStatus();
   }
 
   /** Its id differs from that of every other confirmation, so a receiver can discard a repeat. */
@@ -237,7 +265,7 @@ final class WebhookSender {
 
   private void sendMessage(Subscription subscription, String eventId, byte[] body)
       throws IOException, InterruptedException {
-    String timestamp = Long.toString(Instant.now().getEpochSecond());
+    String timestamp = Long.toString(clock.instant().getEpochSecond());
     byte[] signature =
         Hashing.hmacSha256(subscription.getSecret().toByteArray())
             .newHasher()
@@ -259,7 +287,7 @@ final class WebhookSender {
     try {
       int status = response.get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).statusCode();
       if (status / 100 != 2) {
-        throw new IOException("the receiver answered with status " + status);
+        throw new RefusalException(eventId, status);
       }
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException(e);

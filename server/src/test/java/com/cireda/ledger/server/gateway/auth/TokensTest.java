@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Principal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullAndEmptySource;
@@ -12,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TokensTest {
   private static final String ADMIN_TOKEN = "a".repeat(32);
-  private static final Tokens TOKENS = new Tokens(new ClusterSecret("s".repeat(32)), ADMIN_TOKEN);
+  private static final Tokens TOKENS =
+      new Tokens(new ClusterSecret("s".repeat(32)), ADMIN_TOKEN, InstantSource.system());
   private static final Principal DEVICE = new Principal(Credential.Kind.DEVICE, "tablet.é 7", 2);
 
   @Test
@@ -34,7 +41,9 @@ class TokensTest {
   @Test
   void refusesTokenOfAnotherCluster() {
     assertUnauthenticated(
-        "Bearer " + new Tokens(new ClusterSecret("t".repeat(32)), ADMIN_TOKEN).issueToken(DEVICE));
+        "Bearer "
+            + new Tokens(new ClusterSecret("t".repeat(32)), ADMIN_TOKEN, InstantSource.system())
+                .issueToken(DEVICE));
   }
 
   @ParameterizedTest
@@ -46,5 +55,30 @@ class TokensTest {
 
   private static void assertUnauthenticated(String header) {
     assertThatThrownBy(() -> TOKENS.verifyToken(header)).hasMessageStartingWith("unauthenticated");
+  }
+
+  @Test
+  void aSessionEndsByTheClustersClock() {
+    Instant expiresAt = Instant.parse("2001-01-01T00:00:00Z");
+    var tokens =
+        new Tokens(
+            new ClusterSecret("s".repeat(32)),
+            ADMIN_TOKEN,
+            InstantSource.fixed(expiresAt.minusSeconds(1)));
+
+    assertThat(tokens.verifyToken("Bearer " + tokens.issueSessionToken(DEVICE, expiresAt)))
+        .isEqualTo(DEVICE);
+  }
+
+  @Test
+  void theGatewayNeverReadsItsOwnWallClock() throws IOException {
+    try (Stream<Path> paths =
+        Files.walk(Path.of("src/main/java/com/cireda/ledger/server/gateway"))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file).contains("Instant.now()"))
+            .as("%s calls Instant.now()", file)
+            .isFalse();
+      }
+    }
   }
 }

@@ -29,6 +29,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -312,7 +313,7 @@ class Http3Test {
                 Route.postBatch("/batch", Access.ADMIN, echo),
                 Route.get("/download", Access.ADMIN, _ -> Reply.ofBytes("text/plain", download))),
             new ExchangeContext(
-                new Tokens(new ClusterSecret("secret"), TOKEN),
+                new Tokens(new ClusterSecret("secret"), TOKEN, InstantSource.system()),
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
                 _ -> true,
                 _ -> false,

@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -63,7 +64,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpsServerTest {
   private static final int MAX_BODY_BYTES = 100_000;
   private static final String AUTHORIZATION = "Authorization: Bearer admin-token";
-  private static final Tokens TOKENS = new Tokens(new ClusterSecret("secret"), "admin-token");
+  private static final Tokens TOKENS =
+      new Tokens(new ClusterSecret("secret"), "admin-token", InstantSource.system());
   private static final AtomicInteger REVOCATION_READ_COUNT = new AtomicInteger();
   private static final Polling POLLING = new Polling(Duration.ofMillis(5), Duration.ofMinutes(1));
   private static final AtomicLong CLOCK_NANOS = new AtomicLong();
