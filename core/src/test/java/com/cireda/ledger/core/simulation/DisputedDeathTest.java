@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.PatientOutcome;
@@ -17,7 +16,6 @@ import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.ingestion.EarlierDeathDisputes;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.view.Advice;
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -153,7 +151,7 @@ class DisputedDeathTest {
       }
       default -> {
         reportDeath("claims", "other", DEATH_TIME);
-        mergeMember("other", "m");
+        match.mergeMember("other", "m");
       }
     }
 
@@ -179,7 +177,7 @@ class DisputedDeathTest {
   @ValueSource(booleans = {false, true})
   void anEditOfAMergedMembersDeathLeavesWithThatMember(boolean isRemoval) {
     editMember("other", DEATH_TIME);
-    mergeMember("other", "m");
+    match.mergeMember("other", "m");
     Long edited = isRemoval ? null : (Long) (DEATH_TIME + FactNotation.DAY);
 
     editMember("other", edited);
@@ -193,7 +191,7 @@ class DisputedDeathTest {
   @Test
   void aliveForAMergedMemberDisputesTheSurvivorsOwnDeath() {
     reportDeath("clinic", "m", DEATH_TIME);
-    mergeMember("other", "m");
+    match.mergeMember("other", "m");
 
     editMember("other", null);
 
@@ -203,7 +201,7 @@ class DisputedDeathTest {
   @Test
   void anUndoneMergeDisputesTheDeathThatAStewardRemovedFromTheSurvivor() {
     reportDeath("clinic", "m", DEATH_TIME);
-    mergeMember("m", "other");
+    match.mergeMember("m", "other");
     editMember("other", null);
 
     restoreMember("m", "other");
@@ -215,7 +213,7 @@ class DisputedDeathTest {
   @Test
   void anUndoneMergeDisputesTheDateThatAStewardCorrectedAtTheSurvivor() {
     editMember("other", DEATH_TIME + FactNotation.DAY);
-    mergeMember("other", "m");
+    match.mergeMember("other", "m");
     editMember("m", DEATH_TIME);
 
     restoreMember("other", "m");
@@ -239,7 +237,7 @@ class DisputedDeathTest {
 
     reportDeath("claims", "m", DEATH_TIME);
     assertAlive("m");
-    mergeMember("other", "m");
+    match.mergeMember("other", "m");
     assertThat(readDeath("m")).isEqualTo(readDeath("other")).isNotNull();
     restoreMember("other", "m");
 
@@ -330,35 +328,13 @@ class DisputedDeathTest {
             ROOT, List.of(new MemberPatch(member.build(), false, deceasedAt == null, false)));
   }
 
-  private void mergeMember(String fromId, String intoId) {
-    scenario
-        .ledger
-        .getIdentity()
-        .commitChange(
-            ROOT,
-            IdentityChange.newBuilder()
-                .setChangeId("merge")
-                .setFromMemberId(fromId)
-                .setIntoMemberId(intoId)
-                .build());
-  }
-
   private void restoreMember(String memberId, String survivorId) {
-    scenario
-        .ledger
-        .getIdentity()
-        .commitChange(
-            ROOT,
-            IdentityChange.newBuilder()
-                .setChangeId("split")
-                .setKind(IdentityChange.Kind.SPLIT)
-                .setFromMemberId(survivorId)
-                .setIntoMemberId(memberId)
-                .addAllIdentifiers(
-                    Iterables.filter(
-                        readSnapshot().getMember(survivorId).getIdentifiersList(),
-                        id -> id.getPatientId().equals(memberId)))
-                .build());
+    match.splitMember(
+        survivorId,
+        readSnapshot().getMember(survivorId).getIdentifiersList().stream()
+            .filter(id -> id.getPatientId().equals(memberId))
+            .toList(),
+        memberId);
   }
 
   private void saveItems(String sourceId, List<QuarantineItem> opened, List<String> resolvedIds) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.MatchCounts;
 import com.cireda.ledger.core.model.Member;
@@ -150,5 +151,31 @@ final class MatchLedger {
       cursor = page.nextCursor();
     }
     return items;
+  }
+
+  void mergeMember(String fromId, String intoId) {
+    ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("merge")
+                .setFromMemberId(fromId)
+                .setIntoMemberId(intoId)
+                .build());
+  }
+
+  void splitMember(String fromId, List<Identifier> identifiers, String intoId) {
+    ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("split")
+                .setKind(IdentityChange.Kind.SPLIT)
+                .setFromMemberId(fromId)
+                .setIntoMemberId(intoId)
+                .addAllIdentifiers(identifiers)
+                .build());
   }
 }

@@ -4,7 +4,6 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.RuleChange;
@@ -30,13 +29,13 @@ class MergedMemberTest {
   @Test
   void aSplitFlagsAPatientThatItSeparatesFromTheMemberOfItsLink() {
     List<Identifier> identifiers = scenario.readAdvice("merged").member().getIdentifiersList();
-    mergeMember("merged", "survivor");
+    match.mergeMember("merged", "survivor");
     scenario
         .ledger
         .getMatches(null)
         .linkPatients(ROOT, List.of(MatchLedger.toLink("merged", "p")), false, "crosswalk");
 
-    splitMember("survivor", identifiers, "merged");
+    match.splitMember("survivor", identifiers, "merged");
 
     var _ = scenario.createAcceptances("tablet");
     assertThat(match.listItemPatientIds("lab")).containsExactlyInAnyOrder("p", "merged");
@@ -59,9 +58,9 @@ class MergedMemberTest {
             .getFirst()
             .issued()
             .getPackageId();
-    mergeMember("survivor", "merged");
+    match.mergeMember("survivor", "merged");
 
-    splitMember(
+    match.splitMember(
         "merged",
         List.of(Identifier.newBuilder().setSourceId("pharmacy").setPatientId("merged").build()),
         "stranger");
@@ -78,7 +77,7 @@ class MergedMemberTest {
     assertThat(findNextVisitStart(node, "survivor")).isEqualTo(Long.MAX_VALUE);
     long visitStart = findNextVisitStart(node, "merged");
 
-    mergeMember("merged", "survivor");
+    match.mergeMember("merged", "survivor");
     assertThat(findNextVisitStart(node, "survivor")).isEqualTo(visitStart);
 
     node.restart();
@@ -110,33 +109,5 @@ class MergedMemberTest {
         .filteredOn(change -> change.ruleId().equals("metformin-renal"))
         .map(RuleChange::getEffect)
         .containsExactly(RuleChange.Effect.WITHDRAWN);
-  }
-
-  private void mergeMember(String fromId, String intoId) {
-    scenario
-        .ledger
-        .getIdentity()
-        .commitChange(
-            ROOT,
-            IdentityChange.newBuilder()
-                .setChangeId("merge")
-                .setFromMemberId(fromId)
-                .setIntoMemberId(intoId)
-                .build());
-  }
-
-  private void splitMember(String fromId, List<Identifier> identifiers, String intoId) {
-    scenario
-        .ledger
-        .getIdentity()
-        .commitChange(
-            ROOT,
-            IdentityChange.newBuilder()
-                .setChangeId("split")
-                .setKind(IdentityChange.Kind.SPLIT)
-                .setFromMemberId(fromId)
-                .setIntoMemberId(intoId)
-                .addAllIdentifiers(identifiers)
-                .build());
   }
 }
