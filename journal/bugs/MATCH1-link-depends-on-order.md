@@ -17,6 +17,10 @@ one source with the same exact name no longer prevent a link.
 
 **Cost:** The matcher checks every new link a second time. A relative who presents a member's number now flags that member's earlier automatic links too.
 
+**Measured:** `time-matching --seed 39 --members 100000 --patients 50000`, one run each on one node. 0.4.0 made 21,690 links and this build 21,686. Both had no false link,
+120 false probable candidates and no item on a link. The matcher finished 8 s after the feed in 0.4.0 and 54 s after it here, but this run shared its four CPUs with more
+other work: its roster, which the matcher hardly touches, took 2.4 times as long.
+
 **Stored data:** After the upgrade, the matcher decides every automatic link of 0.4.0 again, whenever it has no other task.
 
 **Test:** `LinkOrderTest`, `AutomaticLinkTest`.
