@@ -3580,6 +3580,7 @@ components:
               code: {type: string}
               targetSystem: {type: string}
               targetCode: {type: string}
+              factType: {$ref: "#/components/schemas/FactType", description: "Limits the mapping to results, drugs, allergies or other facts. For an ignored code, the default is the types under which it is reported."}
               ignore: {type: boolean, description: "Instead of a target: no rule needs to read this code."}
     CodeMapReply:
       type: object
