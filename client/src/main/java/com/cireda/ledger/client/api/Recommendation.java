@@ -53,7 +53,11 @@ public record Recommendation(
       @Nullable String directions,
       @Nullable String prescriber,
       @Nullable String author,
-      @Nullable List<Coding> otherCodings) {}
+      List<Coding> otherCodings) {
+    public Evidence {
+      otherCodings = Json.getOrEmpty(otherCodings);
+    }
+  }
 
   /** {@code reason} is sourceBehind or pendingRecompute. */
   public record StaleReason(String reason, @Nullable String sourceId, @Nullable String kind) {}
