@@ -95,6 +95,8 @@ class AccessLifetimeTest {
   void aDelayedRegistrationDoesNotExtendAnExpiredToken() {
     Principal expired = access.putDevice(ROOT, "tablet", "nurse", expiresAt).principal();
 
+    pausedLedger.getAccess().confirmPrincipal(expired);
+
     AccessService.Registration renewed =
         pausedLedger.getAccess().putDevice(ROOT, "tablet", "nurse", expiresAt + 9 * HOUR_MICROS);
 

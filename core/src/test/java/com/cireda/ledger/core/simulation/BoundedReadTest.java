@@ -3,9 +3,11 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Cluster;
@@ -23,6 +25,7 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.MatchCandidate;
 import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +178,34 @@ class BoundedReadTest {
         .map(AuditRecord::getDetail)
         .hasSize(4)
         .containsOnly("patientId 'unlinked' of source 'lab'");
+  }
+
+  @Test
+  @KnownIssue(value = "RC48", failure = "the page's reads of one chart")
+  void aPageOfReviewsReadsAChartOnce() {
+    scenario.enrollMember("first");
+    scenario.enrollMember("second");
+    scenario.ingestFacts("first", "d order rx:860975 30; e lab loinc:33914-3 5 value=24");
+    Action acceptance = scenario.createAcceptances("tablet").getFirst();
+    var merge =
+        IdentityChange.newBuilder()
+            .setChangeId("merge")
+            .setFromMemberId("second")
+            .setIntoMemberId("first");
+    scenario.ledger.getIdentity().commitChange(ROOT, merge.build());
+    for (int index = 0; index < 20; index++) {
+      scenario.syncDevice("tablet", List.of(acceptance), 0);
+    }
+
+    assertThat(
+            measured
+                .getReviews()
+                .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 200))
+                .items())
+        .isNotEmpty();
+    assertThat(reads.stream().filter(ChartRead.class::isInstance).count())
+        .as("the page's reads of one chart")
+        .isLessThanOrEqualTo(1);
   }
 
   private Page<MatchCandidate> readFirstPage(long asOf) {
