@@ -85,6 +85,24 @@ export async function startKeycloak(appOrigin: string): Promise<() => Promise<un
         attributes: { "pkce.code.challenge.method": "S256" },
         protocolMappers: [groupMapper],
       },
+      {
+        clientId: "wiki",
+        publicClient: true,
+        directAccessGrantsEnabled: true,
+        protocolMappers: [
+          groupMapper,
+          {
+            name: "audience",
+            protocol: "openid-connect",
+            protocolMapper: "oidc-audience-mapper",
+            config: {
+              "included.client.audience": "cireda",
+              "access.token.claim": "true",
+              "id.token.claim": "true",
+            },
+          },
+        ],
+      },
     ],
   };
   const deadlineMs = Date.now() + START_TIMEOUT_MS;
@@ -100,8 +118,7 @@ export async function startKeycloak(appOrigin: string): Promise<() => Promise<un
 }
 
 /** Returns the user's name, and their path in the administration API. */
-export async function createUser(role: string) {
-  const username = `${role}-${randomUUID().slice(0, 8)}`;
+export async function createUser(role: string, username = `${role}-${randomUUID().slice(0, 8)}`) {
   const { headers } = await callKeycloak("/hospital/users", {
     username,
     firstName: "Test",

@@ -114,6 +114,34 @@ test("after a key rotation, sign-in works and wrong tokens get 401", async (cont
   await assert.rejects(exchangeToken({}, "none"), /"status":401/);
 });
 
+test("another client's tokens and a reused user name get 401", async (context) => {
+  const { page, path, username } = await openAs(context, "admin");
+  await waitForText(page, `sso:${username}`);
+  const grant = await fetch(`${ISSUER}/protocol/openid-connect/token`, {
+    method: "POST",
+    body: new URLSearchParams({
+      grant_type: "password",
+      client_id: "wiki",
+      scope: "openid",
+      username,
+      password: PASSWORD,
+    }),
+  });
+  const tokens = await grant.json();
+  for (const idToken of [tokens.access_token, tokens.id_token]) {
+    await assert.rejects(
+      callAsAdmin(page, "/v1/oidc/sessions", { kind: "user", idToken }),
+      /its azp is not cireda/,
+    );
+  }
+
+  await callKeycloak(path, undefined, "DELETE");
+  await createUser("admin", username);
+  const successor = await openPage(context, browser, CONSOLE_URL);
+  await signIn(successor, username);
+  await waitForText(successor, "belongs to another account");
+});
+
 test("a disabled user's session ends, and they cannot sign in", async (context) => {
   await callKeycloak("/hospital", { accessTokenLifespan: 30 }, "PUT");
   const { page, path, username, issued } = await openAs(context, "steward");
