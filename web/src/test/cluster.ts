@@ -85,8 +85,8 @@ export class TestCluster {
     this.#backupPath = output.replace(/ +as of .*/s, "");
   }
 
-  /** Starts one node at n1's address, with new certificates and tokens but the same admin token. */
-  async restoreBackup(): Promise<void> {
+  /** Starts one node at n1's address, with new certificates and by default new tokens, but the same admin token. */
+  async restoreBackup(...options: string[]): Promise<void> {
     await this.runCommand("stop");
     const definition = join(this.directory, "definition.json");
     this.directory += "-restored";
@@ -98,6 +98,7 @@ export class TestCluster {
       definition,
       "--nodes=1",
       `--base-port=${this.basePort}`,
+      ...options,
     );
     await this.runCommand("start", "--timeout=180");
   }

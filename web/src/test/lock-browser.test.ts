@@ -4,9 +4,10 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, describe, type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { createCaseload, openCaseload } from "./caseload";
+import { createCaseload, openCaseload, openDecided } from "./caseload";
 import { recordDecision } from "./cluster";
 import {
   CONSOLE_URL,
@@ -16,24 +17,22 @@ import {
   saveScreenshot,
   TABLET_URL,
 } from "./demo";
-import { clickButton, dumpStorage, openPage, signOut, TIMEOUT_MS, waitForText } from "./pages";
-import { PASSPHRASE, stopUnlocking } from "./passphrase";
+import {
+  clickButton,
+  dumpStorage,
+  lockTablet,
+  openPage,
+  signOut,
+  TIMEOUT_MS,
+  unlockTablet,
+  waitForText,
+} from "./pages";
+import { PASSPHRASE, stopUnlocking, waitForState } from "./passphrase";
 
 const NOTE = "Called the prescriber";
 
 const browser = await launchBrowser();
 after(() => browser.close());
-
-async function lockTablet(tablet: Page): Promise<void> {
-  await stopUnlocking(tablet);
-  await clickButton(tablet, "Lock");
-  await waitForText(tablet, "This tablet is locked");
-}
-
-async function unlockTablet(tablet: Page, passphrase: string): Promise<void> {
-  await tablet.getByLabel("Passphrase of").fill(passphrase);
-  await clickButton(tablet, "Unlock");
-}
 
 async function choosePassphrase(tablet: Page, passphrase: string): Promise<void> {
   await tablet.getByLabel("New passphrase").fill(passphrase);
@@ -215,6 +214,86 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     await callApi("/v1/credentials/revocations", { kind: "device", id });
     await tablet.context().unroute("**/news");
     await waitForText(tablet, "This tablet needs a new token");
+  });
+
+  for (const cause of ["expiry", "reassignment"]) {
+    test(`after its ${cause}, a locked tablet erases its patients and uploads`, async (context) => {
+      const { tablet, link, callApi, registerDevice, id } = await openCaseload(context, browser);
+      link.setConnected(false);
+      await recordDecision(tablet, NOTE);
+      await lockTablet(tablet);
+      if (cause === "expiry") {
+        const expiresAt = new Date(
+          Date.parse((await registerDevice(id)).systemTime) + 4000,
+        ).toISOString();
+        await callApi("/v1/devices", { deviceId: id, clinicianId: id, expiresAt });
+        await setTimeout(4500);
+      } else {
+        await registerDevice(`${id}-successor`);
+      }
+      link.setConnected(true);
+      await waitForText(
+        tablet,
+        cause === "expiry" ? "Its access has ended" : "assigned to another clinician",
+      );
+      await tablet.getByText("unsent decision").waitFor({ state: "detached" });
+      assert.doesNotMatch(await dumpStorage(tablet), /Berger/);
+      const { actions } = await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`);
+      assert.deepEqual(
+        actions.map(({ clinicianId, note }) => [clinicianId, note]),
+        [[id, NOTE]],
+      );
+    });
+  }
+
+  test("a revocation erases a tablet that works offline once it is opened", async (context) => {
+    const { tablet, callApi, id } = await openDecided(context, browser, true);
+    await lockTablet(tablet);
+    await waitForText(tablet, "once the tablet is unlocked and online: 1 unsent decision");
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    await tablet.reload();
+    await waitForText(tablet, "This tablet needs a new token");
+    await waitForText(tablet, "1 unsent decision");
+    assert.doesNotMatch(await dumpStorage(tablet), /Berger/);
+  });
+
+  test("an unlock asks a reachable cluster before it shows a patient", async (context) => {
+    const { tablet, callApi, id } = await openDecided(context, browser, true);
+    await Promise.all([tablet.waitForResponse("**/sealed-actions"), lockTablet(tablet)]);
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    await unlockTablet(tablet);
+    await waitForText(tablet, "This tablet needs a new token");
+  });
+
+  test("an action that was uploaded while locked never counts as unsent again", async (context) => {
+    const { tablet, link, callApi, id } = await openCaseload(context, browser);
+    link.setConnected(false);
+    await recordDecision(tablet, NOTE);
+    await lockTablet(tablet);
+    await waitForText(tablet, "1 unsent decision");
+    link.setConnected(true);
+    await tablet.getByText("1 unsent decision").waitFor({ state: "detached" });
+    link.setConnected(false);
+    await unlockTablet(tablet);
+    await waitForText(tablet, "Nothing to send");
+    await lockTablet(tablet);
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    link.setConnected(true);
+    await waitForText(tablet, "This tablet needs a new token");
+    assert.doesNotMatch(await tablet.content(), /unsent decision/);
+  });
+
+  test("a recall reaches a locked tablet, and holds at an offline unlock", async (context) => {
+    const { tablet, link, card, splitMember } = await openDecided(context, browser);
+    await lockTablet(tablet);
+    await splitMember("lab");
+    await tablet.reload();
+    await waitForState(tablet, ({ session }) => "recalls" in session);
+    link.setConnected(false);
+    await unlockTablet(tablet);
+    await waitForText(tablet, "Package recalled: Ruth Berger");
+    assert.equal(await card.count(), 0);
+    assert.doesNotMatch(await dumpStorage(tablet), /etformin [^"]*eGFR|eGFR[^"]* metformin/);
   });
 
   test("a revocation erases a locked tablet", async (context) => {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import type { Browser, Locator, Page } from "playwright-core";
-import { readState, unlockAutomatically } from "./passphrase";
+import { PASSPHRASE, readState, stopUnlocking, unlockAutomatically } from "./passphrase";
 
 export const TIMEOUT_MS = 90_000;
 
@@ -72,4 +72,15 @@ export async function signOut(tablet: Page): Promise<void> {
   tablet.once("dialog", (dialog) => dialog.accept());
   await clickButton(tablet, "Sign out and erase");
   await waitForText(tablet, "Cireda Ledger tablet");
+}
+
+export async function lockTablet(tablet: Page): Promise<void> {
+  await stopUnlocking(tablet);
+  await clickButton(tablet, "Lock");
+  await waitForText(tablet, "This tablet is locked");
+}
+
+export async function unlockTablet(tablet: Page, passphrase = PASSPHRASE): Promise<void> {
+  await tablet.getByLabel("Passphrase of").fill(passphrase);
+  await clickButton(tablet, "Unlock");
 }

@@ -1,9 +1,12 @@
+import assert from "node:assert/strict";
+import { setTimeout } from "node:timers/promises";
 import type { BrowserContext, Page } from "playwright-core";
 import { derivePassphraseKey } from "../main/shared/sealing";
 import type { ActiveState, TabletState } from "../main/tablet/state";
 import { lockState, unlockState } from "../main/tablet/transitions";
 
 export const PASSPHRASE = "four unrelated test words";
+const STATE_TIMEOUT_MS = 90_000;
 
 /** Submits `PASSPHRASE` whenever a tab of `context` asks for one, until `stopUnlocking`. */
 export async function unlockAutomatically(context: BrowserContext): Promise<void> {
@@ -58,6 +61,20 @@ export async function readState(tablet: Page) {
   return stored?.session.status === "locked"
     ? unlockState(stored, await derivePassphraseKey(PASSPHRASE, stored.passphraseSalt))
     : stored;
+}
+
+/** Polls the database's record, as it is stored, until it passes `isExpected`. */
+export async function waitForState(
+  tablet: Page,
+  isExpected: (state: TabletState) => boolean,
+): Promise<void> {
+  for (const deadlineMs = Date.now() + STATE_TIMEOUT_MS; ; await setTimeout(100)) {
+    const state = await exchangeRecord(tablet);
+    if (state && isExpected(state)) {
+      return;
+    }
+    assert(Date.now() < deadlineMs, `the stored state did not pass ${isExpected}`);
+  }
 }
 
 export async function editState(tablet: Page, edit: (state: ActiveState) => void): Promise<void> {

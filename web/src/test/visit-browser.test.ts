@@ -158,7 +158,7 @@ describe("an offline visit", { concurrency: 2 }, () => {
     await reconnectTablet();
 
     await waitForText(tablet, "Package recalled");
-    await waitForText(tablet, "3 notices to read");
+    await waitForText(tablet, "4 notices to read");
     await waitForText(tablet, "Possibly allergic to Penicillin, which awaits review");
     assert.doesNotMatch(await dumpStorage(tablet), /Okafor|Codeine|101\.37/);
     await openTab("Vitals");

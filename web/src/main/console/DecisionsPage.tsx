@@ -1,4 +1,4 @@
-import { Choice, Field, Form, Panel } from "../shared/components";
+import { Choice, Field, Form, Notice, Panel, Time } from "../shared/components";
 import { DISMISSAL_REASONS, formatLabel } from "../shared/format";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
@@ -17,6 +17,14 @@ function sumCounts(rows: Row[], columns: readonly string[] = OUTCOMES): number {
   return rows
     .flatMap((row) => columns.map((column) => Number(row[column as keyof Row])))
     .reduce((sum, count) => sum + count, 0);
+}
+
+/** A conflict was not applied, and its kind is not counted. */
+function formatDismissalRate(rows: Row[]): string {
+  const appliedCount = sumCounts(rows, ["accepted", "dismissed", "deferred"]);
+  return appliedCount === 0
+    ? "None applied"
+    : `${Math.round((100 * sumCounts(rows, ["dismissed"])) / appliedCount)}% of applied`;
 }
 
 function StackedBar({ rows, maxCount }: { rows: Row[]; maxCount: number }) {
@@ -66,7 +74,7 @@ function DecisionChart({ rows, groupBy }: { rows: Row[]; groupBy: "ruleId" | "pe
         ),
         Dismissed: (group) => (
           <>
-            {Math.round((100 * sumCounts(group.rows, ["dismissed"])) / sumCounts(group.rows))}%
+            {formatDismissalRate(group.rows)}
             {[...DISMISSAL_REASONS].map(
               ([code, label]) =>
                 sumCounts(group.rows, [code]) > 0 && (
@@ -92,7 +100,8 @@ export function DecisionsPage({ getParameter }: Route) {
     <>
       <h1>Decisions</h1>
       <p class="muted">
-        By the time of their sync, in {timeZone}. Without dates, the last 12 periods.
+        By the time of their sync, in {timeZone}. Without dates, the last 12 periods. A date stands
+        for its whole period.
       </p>
       <Form
         key={JSON.stringify(query)}
@@ -104,8 +113,15 @@ export function DecisionsPage({ getParameter }: Route) {
         <button type="submit">Show</button>
       </Form>
       <Query<Schemas["DecisionReport"]> path={appendQuery(path, query)}>
-        {({ rows, asOf }) => (
+        {({ rows, asOf, countedFrom }) => (
           <>
+            {countedFrom && (
+              <Notice tone="warning">
+                <p>
+                  Decisions before the upgrade of <Time value={countedFrom} /> are not counted.
+                </p>
+              </Notice>
+            )}
             <Panel title="Per rule">
               <DecisionChart rows={rows} groupBy="ruleId" />
             </Panel>

@@ -4,16 +4,25 @@ import type { Schemas } from "../shared/schemas";
 import { AssignmentText, ExpiryField, readExpiry } from "./credentials";
 import { PagedQuery } from "./queries";
 import { formatRoute, navigateTo } from "./routes";
-import { hasPermission, sendWrite } from "./session";
+import { callApi, hasPermission, sendWrite } from "./session";
 import { Table } from "./tables";
 
 async function enrollDevice(values: FormValues): Promise<void> {
-  const deviceId = values.getText("deviceId");
-  await sendWrite("/v1/devices", {
-    deviceId,
-    clinicianId: values.getText("clinicianId"),
-    expiresAt: readExpiry(values),
-  });
+  const [deviceId, clinicianId] = [values.getText("deviceId"), values.getText("clinicianId")];
+  const { devices } = await callApi<Schemas["DevicePage"]>(
+    appendQuery("/v1/devices", { prefix: deviceId, limit: "1" }),
+  );
+  const existing = devices.find((device) => device.deviceId === deviceId && !device.revoked);
+  if (
+    existing &&
+    existing.clinicianId !== clinicianId &&
+    !confirm(
+      `${existing.clinicianId} uses device ${deviceId}. Reassign it to ${clinicianId}, which erases its patients?`,
+    )
+  ) {
+    return;
+  }
+  await sendWrite("/v1/devices", { deviceId, clinicianId, expiresAt: readExpiry(values) });
   navigateTo("device", deviceId);
 }
 

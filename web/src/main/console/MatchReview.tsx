@@ -106,13 +106,20 @@ function DecisionForm({ memberId, other, onDecide, preview }: Props & { preview:
         reason,
       });
     } else {
-      const { links } = await sendWrite<Schemas["LinkReply"]>("/v1/identity/links", {
-        links: [{ memberId, ...other }],
-        confirm: true,
-        reason,
-      });
-      if (links[0]?.cause) {
-        throw new Error(`Not linked: ${links[0].cause}`);
+      const sendLink = async (isConfirmed: boolean) =>
+        (
+          await sendWrite<Schemas["LinkReply"]>("/v1/identity/links", {
+            links: [{ memberId, ...other }],
+            confirm: isConfirmed,
+            reason,
+          })
+        ).links[0]?.cause;
+      let cause = await sendLink(false);
+      if (cause && confirm(`Not linked: ${cause}\n\nOverride this, and link them?`)) {
+        cause = await sendLink(true);
+      }
+      if (cause) {
+        throw new Error(`Not linked: ${cause}`);
       }
     }
     onDecide(decision);

@@ -153,7 +153,7 @@ function MemberHeader({ member, isPast }: { member: Schemas["MemberReply"]; isPa
         </div>
         <DownloadButton
           label="Export"
-          fileName="member.json"
+          fileName={`member-${memberId}.json`}
           loadText={async () =>
             JSON.stringify(
               await loadJoined(encodePath`/v1/members/${memberId}/export?asOf=${member.asOf}`),

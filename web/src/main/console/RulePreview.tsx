@@ -6,10 +6,29 @@ type RuleChange = Schemas["RuleChange"];
 
 const MAX_LISTED_COUNT = 1000;
 
-/** The effects of a bundle on all members, of which `changes` lists the first. */
+/** The effects of a bundle on all members, of which `changes` lists the most important. */
 export interface RuleEffects {
   counts: Record<NonNullable<RuleChange["effect" | "reopens" | "cannotAssess"]>, number>;
+  /** How many reissued recommendations get another severity. */
+  severityChangeCount: number;
   changes: RuleChange[];
+}
+
+function changesSeverity({ before, after }: RuleChange): boolean {
+  return !!before && !!after && before.severity !== after.severity;
+}
+
+/** Changes of severity come first, and reissues of an equal finding last. */
+function rankChange(change: RuleChange): number {
+  if (changesSeverity(change)) {
+    return 0;
+  }
+  return change.effect === "reissued" &&
+    !change.reopens &&
+    !change.cannotAssess &&
+    change.before?.summary === change.after?.summary
+    ? 2
+    : 1;
 }
 
 export async function sumEffects(
@@ -26,16 +45,20 @@ export async function sumEffects(
     added: 0,
     removed: 0,
   };
-  const changes: RuleChange[] = [];
+  let changes: RuleChange[] = [];
+  let severityChangeCount = 0;
   for await (const page of pages) {
     for (const { effect, reopens, cannotAssess } of page.changes) {
       for (const key of [effect, reopens ?? [], cannotAssess ?? []].flat()) {
         counts[key]++;
       }
     }
-    changes.push(...page.changes.slice(0, MAX_LISTED_COUNT - changes.length));
+    severityChangeCount += page.changes.filter(changesSeverity).length;
+    changes = [...changes, ...page.changes]
+      .sort((a, b) => rankChange(a) - rankChange(b))
+      .slice(0, MAX_LISTED_COUNT);
   }
-  return { counts, changes };
+  return { counts, severityChangeCount, changes };
 }
 
 type Bundle = Pick<Schemas["ActiveRules"], "rules" | "bundle">;
@@ -91,10 +114,17 @@ function RecommendationEffects({ counts }: Pick<RuleEffects, "counts">) {
   );
 }
 
-export function RulePreview({ counts, changes }: RuleEffects) {
+export function RulePreview({ counts, severityChangeCount, changes }: RuleEffects) {
   return (
     <>
       <RecommendationEffects counts={counts} />
+      {severityChangeCount > 0 && (
+        <p>
+          <strong>
+            The severity of {formatCount(severityChangeCount, "recommendation")} changes.
+          </strong>
+        </p>
+      )}
       <p>
         Activation adds {formatCount(counts.added, "“cannot assess” flag")} and removes{" "}
         {counts.removed.toLocaleString()}.

@@ -6,7 +6,7 @@ import type { Schemas } from "../shared/schemas";
 import { ExpiryField, readExpiry, TokenControls, Validity } from "./credentials";
 import { IdFilter } from "./IdFilter";
 import { PagedQuery } from "./queries";
-import { hasPermission, sendWrite } from "./session";
+import { callApi, getSession, hasPermission, sendWrite } from "./session";
 import { Table } from "./tables";
 
 const ROLES = ["scheduler", "auditor", "steward", "admin"];
@@ -15,11 +15,21 @@ export function UsersPage({ prefix }: { prefix: string }) {
   const [changeCount, recordChange] = useReducer<number, void>((count) => count + 1, 0);
 
   async function registerUser(values: FormValues): Promise<void> {
-    await sendWrite("/v1/users", {
-      userId: values.getText("userId"),
-      role: values.getText("role"),
-      expiresAt: readExpiry(values),
-    });
+    const [userId, role] = [values.getText("userId"), values.getText("role")];
+    const { users } = await callApi<Schemas["UserPage"]>(
+      appendQuery("/v1/users", { prefix: userId, limit: "1" }),
+    );
+    const existing = users.find((user) => user.userId === userId && !user.revoked);
+    const subject =
+      getSession()?.actor === `user:${userId}` ? "your own role" : `the role of ${userId}`;
+    if (
+      existing &&
+      existing.role !== role &&
+      !confirm(`Change ${subject} from ${existing.role} to ${role}? The current token ends.`)
+    ) {
+      return;
+    }
+    await sendWrite("/v1/users", { userId, role, expiresAt: readExpiry(values) });
     recordChange();
   }
 

@@ -1,13 +1,45 @@
 import { useReducer, useState } from "preact/hooks";
 import { Field, Form, type FormValues, Panel, Time } from "../shared/components";
-import { appendQuery } from "../shared/http";
+import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { PagedQuery } from "./queries";
+import { loadJoined, PagedQuery } from "./queries";
 import { navigateTo } from "./routes";
-import { hasPermission, sendWrite } from "./session";
+import { callApi, hasPermission, sendWrite } from "./session";
 import { Table } from "./tables";
 
 const LOOK_BACK_MS = 86_400_000;
+
+/** Lists the clinician's visits that start together with `visit`. */
+async function listVisitsAt({ clinicianId, start }: Schemas["Visit"]): Promise<Schemas["Visit"][]> {
+  const path = appendQuery("/v1/visits", { clinicianId, since: start, until: start });
+  return (await loadJoined<Schemas["VisitPage"]>(path)).visits;
+}
+
+/** A scheduler may read neither members nor devices, so an id counts as unknown without any visit. */
+async function listWarnings(
+  { clinicianId, memberId, start }: Schemas["Visit"],
+  earliestStart: string,
+): Promise<string[]> {
+  const warnings =
+    start < earliestStart ? ["The start is in the past, so no tablet gets this visit."] : [];
+  if (hasPermission("readCharts")) {
+    const { devices } = await loadJoined<Schemas["DevicePage"]>(
+      appendQuery("/v1/devices", { clinicianId }),
+    );
+    if (!devices.some((device) => device.clinicianId === clinicianId && !device.revoked)) {
+      warnings.push(`No tablet is enrolled for “${clinicianId}”. Ids are case-sensitive.`);
+    }
+    if ((await callApi<Schemas["Member"]>(encodePath`/v1/members/${memberId}`)).deceasedAt) {
+      warnings.push("This member is recorded as deceased.");
+    }
+  } else if (
+    (await callApi<Schemas["VisitPage"]>(appendQuery("/v1/visits", { clinicianId, limit: "1" })))
+      .visits.length === 0
+  ) {
+    warnings.push(`“${clinicianId}” has no other visit. Ids are case-sensitive.`);
+  }
+  return warnings;
+}
 
 export function VisitsPage({ clinicianId }: { clinicianId: string }) {
   const [since] = useState(() => new Date(Date.now() - LOOK_BACK_MS).toISOString());
@@ -23,13 +55,34 @@ export function VisitsPage({ clinicianId }: { clinicianId: string }) {
     recordChange();
   }
 
-  function scheduleVisit({ getText }: FormValues): Promise<void> {
-    return saveVisit({
-      visitId: nextVisitId,
-      clinicianId,
-      memberId: getText("memberId"),
-      start: new Date(getText("start")).toISOString(),
-    });
+  async function scheduleVisit({ getText }: FormValues): Promise<void> {
+    const start = new Date(getText("start")).toISOString();
+    const visit = { visitId: nextVisitId, clinicianId, memberId: getText("memberId"), start };
+    if (
+      (await listVisitsAt(visit)).some(
+        (other) => other.memberId === visit.memberId && other.visitId !== nextVisitId,
+      )
+    ) {
+      throw new Error("This visit is already scheduled.");
+    }
+    const warnings = await listWarnings(visit, since);
+    if (warnings.length === 0 || confirm(`${warnings.join("\n")}\n\nSchedule the visit anyway?`)) {
+      await saveVisit(visit);
+    }
+  }
+
+  async function cancelVisit(visit: Schemas["Visit"]): Promise<void> {
+    if (!confirm(`Cancel this visit to ${visit.memberId}?`)) {
+      return;
+    }
+    if (
+      !(await listVisitsAt(visit)).some(
+        (other) => other.visitId === visit.visitId && other.memberId === visit.memberId,
+      )
+    ) {
+      throw new Error("This visit has been moved or cancelled meanwhile. Show the visits again.");
+    }
+    await saveVisit({ ...visit, cancelled: true });
   }
 
   return (
@@ -53,12 +106,7 @@ export function VisitsPage({ clinicianId }: { clinicianId: string }) {
                   Member: ({ memberId }) => memberId,
                   Change: (visit) =>
                     maySchedule && (
-                      <Form
-                        onSubmit={() =>
-                          confirm(`Cancel this visit to ${visit.memberId}?`) &&
-                          saveVisit({ ...visit, cancelled: true })
-                        }
-                      >
+                      <Form key={visit.visitId} onSubmit={() => cancelVisit(visit)}>
                         <button type="submit">Cancel the visit</button>
                       </Form>
                     ),

@@ -1,5 +1,5 @@
-import { Badge, Choice, Form, Time } from "../shared/components";
-import { formatDuration, formatLabel } from "../shared/format";
+import { Badge, Choice, Form, Notice, Time } from "../shared/components";
+import { explainStaleReason, formatDuration, formatLabel } from "../shared/format";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { PagedQuery } from "./queries";
@@ -7,6 +7,12 @@ import { navigateTo, type Route } from "./routes";
 import { FindingText, MemberLink, Table } from "./tables";
 
 const DEFAULT_FILTER = { severity: "critical", disposition: "open", delivered: "false" };
+
+function explainStaleness({
+  staleReasons = [],
+}: Pick<Schemas["WorklistPage"], "staleReasons">): string {
+  return staleReasons.map(explainStaleReason).join(" ");
+}
 
 export function WorklistPage({ getParameter }: Route) {
   const readFilter = (getText: (name: string) => string) =>
@@ -17,8 +23,8 @@ export function WorklistPage({ getParameter }: Route) {
     <>
       <h1>Worklist</h1>
       <p class="muted">
-        Standing recommendations, oldest first. An undelivered one has reached no tablet: schedule a
-        visit, or call the clinician.
+        Standing recommendations, longest waiting first. No tablet holds an undelivered one for a
+        visit: schedule one, or call the clinician.
       </p>
       <div class="panel">
         <Form
@@ -49,30 +55,41 @@ export function WorklistPage({ getParameter }: Route) {
           path={appendQuery("/v1/recommendations", { ...query, limit: "50" })}
         >
           {(pages) => (
-            <Table
-              rows={pages.flatMap(({ recommendations, asOf }) =>
-                recommendations.map((item) => ({ ...item, asOf })),
+            <>
+              {pages[0]?.stale && (
+                <Notice tone="warning">
+                  <p>
+                    <strong>This list may be incomplete.</strong> {explainStaleness(pages[0])}
+                  </p>
+                </Notice>
               )}
-              emptyText="No such recommendation."
-              columns={{
-                Member: (item) => <MemberLink memberId={item.memberId} name={item.memberName} />,
-                Recommendation: (item) => <FindingText finding={item} />,
-                Issued: ({ systemTime, asOf }) => (
-                  <>
-                    {formatDuration(Date.parse(asOf) - Date.parse(systemTime))} ago
-                    <small>
-                      <Time value={systemTime} />
-                    </small>
-                  </>
-                ),
-                Status: ({ disposition, delivered }) => (
-                  <>
-                    {formatLabel(disposition)}{" "}
-                    {!delivered && <Badge tone="warning">Undelivered</Badge>}
-                  </>
-                ),
-              }}
-            />
+              <Table
+                rows={pages.flatMap(({ recommendations, asOf }) =>
+                  recommendations.map((item) => ({ ...item, asOf })),
+                )}
+                emptyText="No such recommendation."
+                columns={{
+                  Member: (item) => <MemberLink memberId={item.memberId} name={item.memberName} />,
+                  Recommendation: (item) => <FindingText finding={item} />,
+                  "Waiting since": ({ systemTime, waitingSince = systemTime, asOf }) => (
+                    <>
+                      {formatDuration(Date.parse(asOf) - Date.parse(waitingSince))} ago
+                      <small>
+                        <Time value={waitingSince} />
+                      </small>
+                    </>
+                  ),
+                  Status: ({ disposition, delivered, stale, staleReasons }) => (
+                    <>
+                      {formatLabel(disposition)}{" "}
+                      {!delivered && <Badge tone="warning">Undelivered</Badge>}{" "}
+                      {stale && <Badge tone="warning">Stale</Badge>}
+                      {stale && <small>{explainStaleness({ staleReasons })}</small>}
+                    </>
+                  ),
+                }}
+              />
+            </>
           )}
         </PagedQuery>
       </div>

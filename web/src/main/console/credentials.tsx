@@ -7,9 +7,10 @@ export function Validity({ revoked, expiresAt }: { revoked: boolean; expiresAt?:
   if (revoked) {
     return <Badge tone="critical">Revoked</Badge>;
   }
+  const hasExpired = Date.parse(expiresAt ?? "") <= Date.now();
   return expiresAt ? (
-    <Badge>
-      Valid until <Time value={expiresAt} />
+    <Badge tone={hasExpired ? "critical" : "neutral"}>
+      {hasExpired ? "Expired" : "Valid until"} <Time value={expiresAt} />
     </Badge>
   ) : null;
 }

@@ -1,8 +1,10 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Form, Notice } from "../shared/components";
+import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { callApi } from "./session";
+import { RELOAD_EVENT } from "./routes";
+import { callApi, sendAsUser } from "./session";
 
 const REFRESH_INTERVAL_MS = 2000;
 const REFRESH_TIMEOUT_MS = 3000;
@@ -13,29 +15,45 @@ interface QueryProps<Reply> {
   path: string;
   /** Replaces the default loader, a GET of `path`. */
   load?(path: string): Promise<Reply>;
-  /** Reloads periodically, and replaces the reply by a warning once the node stops answering. */
+  /** Reloads periodically instead of retrying, and replaces the reply by the node's refusal or silence. */
   isLive?: boolean;
   children(reply: Reply, reload: () => void): ComponentChildren;
 }
 
 /** Loads `path` and renders the reply, a progress message or the error. */
-export function Query<Reply>({ path, load = callApi, isLive, children }: QueryProps<Reply>) {
+export function Query<Reply>({
+  path,
+  isLive,
+  load = isLive ? sendAsUser : callApi,
+  children,
+}: QueryProps<Reply>) {
   const [outcome, setOutcome] = useState<{ path: string; reply?: Reply; error?: Error }>();
   const [loadCount, setLoadCount] = useState(0);
   const reload = () => setLoadCount((count) => count + 1);
 
   useEffect(() => {
+    addEventListener(RELOAD_EVENT, reload);
+    return () => removeEventListener(RELOAD_EVENT, reload);
+  }, []);
+
+  useEffect(() => {
     let isCurrent = true;
+    const silence = new Error(
+      `${location.host} is not answering, so the current state is unknown.`,
+    );
+    // A node without a quorum refuses slowly, and its last reason says more.
     const reportTimeout = () =>
-      setOutcome({
-        path,
-        error: new Error(`${location.host} is not answering, so the current state is unknown.`),
-      });
+      setOutcome((last) =>
+        last?.path === path && last.error instanceof ApiError ? last : { path, error: silence },
+      );
     let timer = isLive ? window.setTimeout(reportTimeout, REFRESH_TIMEOUT_MS) : undefined;
     void load(path)
       .then(
         (reply) => ({ path, reply }),
-        (error: Error) => ({ path, error }),
+        (error: Error) => ({
+          path,
+          error: isLive && !(error instanceof ApiError) ? silence : error,
+        }),
       )
       .then((loaded) => {
         if (isCurrent) {

@@ -1,5 +1,7 @@
 import { appendQuery, encodePath } from "../shared/http";
 
+export const RELOAD_EVENT = "cireda-reload";
+
 /** A location of the form `#/PAGE/ID?QUERY`. */
 export interface Route {
   page: string;
@@ -22,6 +24,11 @@ export function parseRoute(hash: string): Route {
   };
 }
 
+/** Loads the current route's data again if it is the same. */
 export function navigateTo(...route: Parameters<typeof formatRoute>): void {
+  const previousHash = location.hash;
   location.hash = formatRoute(...route);
+  if (location.hash === previousHash) {
+    dispatchEvent(new Event(RELOAD_EVENT));
+  }
 }

@@ -113,7 +113,7 @@ export function hasPermission(permission: keyof typeof ROLES_BY_PERMISSION): boo
   return ROLES_BY_PERMISSION[permission].includes(getSession()?.role ?? "");
 }
 
-function sendAsUser<Reply>(path: string, body?: object | string, idempotencyKey?: string) {
+export function sendAsUser<Reply>(path: string, body?: object | string, idempotencyKey?: string) {
   const token = getSession()?.token ?? null;
   return sendRequest<Reply>(path, token, body, idempotencyKey).catch((error) => {
     if (error instanceof ApiError && error.status === 401 && token === getSession()?.token) {

@@ -1,6 +1,12 @@
 import type { ComponentChildren } from "preact";
 import { Badge, Notice, Panel, Time } from "./components";
-import { formatCount, formatFactName, formatFactValue, formatLabel } from "./format";
+import {
+  explainStaleReason,
+  formatCount,
+  formatFactName,
+  formatFactValue,
+  formatLabel,
+} from "./format";
 import type { Schemas } from "./schemas";
 
 export type SectionName = keyof Schemas["Chart"];
@@ -113,9 +119,7 @@ export function hasDisagreement(group: ChartGroup): boolean {
 /** Returns why the absence of an item proves nothing, or empty text. */
 export function explainGaps(section: Schemas["ChartSection"], aging?: string | null): string {
   return [
-    ...section.staleReasons.map(({ sourceId, kind }) =>
-      sourceId ? `The feed ${sourceId} is behind.` : `No ${kind} feed covers this member.`,
-    ),
+    ...section.staleReasons.map(explainStaleReason),
     section.incomplete && "Records that may belong here await review.",
     section.omittedCount > 0 && `It leaves out ${formatCount(section.omittedCount, "record")}.`,
     aging,

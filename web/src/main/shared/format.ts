@@ -208,3 +208,10 @@ export function explainVerdict(
       return `The action is malformed: ${detail}`;
   }
 }
+
+export function explainStaleReason({ reason, sourceId, kind }: Schemas["StaleReason"]): string {
+  if (reason === "pendingRecompute") {
+    return "It awaits recomputation.";
+  }
+  return sourceId ? `The feed ${sourceId} is behind.` : `No ${kind} feed covers this member.`;
+}

@@ -2,6 +2,7 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { ActionNotes, Field, Form, Notice } from "../shared/components";
 import { DISMISSAL_REASONS, formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
+import { getDraftId } from "./drafts";
 import { ERASED_SUMMARY } from "./recalls";
 import type { Draft } from "./state";
 
@@ -15,7 +16,7 @@ export function DecisionForm(props: {
   draft?: Draft;
   nowMs: number;
   onChange(draft?: Draft): void;
-  onDecide(decision: Decision): Promise<void>;
+  onDecide(decision: Decision, draftId: string): Promise<void>;
 }) {
   const { recommendation, draft, onChange } = props;
   const { recommendationId, version, summary } = recommendation;
@@ -36,7 +37,9 @@ export function DecisionForm(props: {
           <button
             key={kind}
             type="button"
-            onClick={() => onChange({ ...seen, kind, deferDays: "7" })}
+            onClick={() =>
+              onChange({ ...seen, kind, deferDays: "7", draftId: crypto.randomUUID() })
+            }
           >
             {formatLabel(kind)}
           </button>
@@ -52,15 +55,18 @@ export function DecisionForm(props: {
     if (kind === "dismiss" && !overrideReason) {
       throw new Error("Enter a reason for the dismissal.");
     }
-    await props.onDecide({
-      kind,
-      overrideReason,
-      note: draft.note?.trim() || undefined,
-      deferUntil:
-        kind === "defer"
-          ? new Date(props.nowMs + Number(draft.deferDays) * 86_400_000).toISOString()
-          : undefined,
-    });
+    await props.onDecide(
+      {
+        kind,
+        overrideReason,
+        note: draft.note?.trim() || undefined,
+        deferUntil:
+          kind === "defer"
+            ? new Date(props.nowMs + Number(draft.deferDays) * 86_400_000).toISOString()
+            : undefined,
+      },
+      getDraftId(draft),
+    );
     onChange(undefined);
   };
 

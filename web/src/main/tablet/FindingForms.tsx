@@ -2,6 +2,8 @@ import type { ComponentChildren } from "preact";
 import { type ChartGroup, findSubject } from "../shared/chart";
 import { Badge, Form, Panel, Time } from "../shared/components";
 import { formatFactName, formatFinding } from "../shared/format";
+import { OutdatedDraft } from "./DraftNotices";
+import { NON_DRUG_FIELD, UNIT_SUFFIX } from "./findingDrafts";
 import {
   encodeSubstance,
   INGREDIENTS,
@@ -13,50 +15,78 @@ import {
 
 /** A name of this many UTF-16 units stays below the server's limit of 256 bytes for a code. */
 const MAX_NAME_LENGTH = 80;
+const ALLERGY_FIELDS = ["allergen", NON_DRUG_FIELD];
+const DRUG_FIELDS = ["drug", "directions"];
 
-function bindInput({ draft, saveDraft }: Recorder, name: string, defaultValue = "") {
+/** Each edit also saves `companions`. */
+function bindInput(
+  { draft, saveDraft }: Recorder,
+  name: string,
+  defaultValue = "",
+  companions = {},
+) {
   return {
     name,
-    value: draft[name] ?? defaultValue,
-    onInput: ({ target }: Event) => saveDraft({ [name]: (target as HTMLInputElement).value }),
+    value: draft.values[name] || defaultValue,
+    onInput: ({ target }: Event) =>
+      saveDraft({ ...companions, [name]: (target as HTMLInputElement).value }),
   };
 }
 
+function VitalField({
+  sign,
+  recorder,
+}: {
+  sign: (typeof VITAL_SIGNS)[number];
+  recorder: Recorder;
+}) {
+  const {
+    display,
+    codes: [code = ""],
+    units,
+  } = sign;
+  const unitName = code + UNIT_SUFFIX;
+  // A value that an earlier release stored without its unit has the first one.
+  const lastUnit = recorder.draft.values[code] ? undefined : recorder.units[unitName];
+  const unitInput = bindInput(recorder, unitName, lastUnit ?? units[0]?.names[0]);
+  return (
+    <div class="measure">
+      <label>
+        {display}
+        <input
+          inputMode="decimal"
+          autocomplete="off"
+          maxLength={8}
+          {...bindInput(recorder, code, "", { [unitName]: unitInput.value })}
+        />
+      </label>
+      {units.length > 1 ? (
+        <select aria-label={`Unit of ${display.toLowerCase()}`} {...unitInput}>
+          {units.map(({ names }) => (
+            <option key={names} value={names[0]}>
+              {names.at(-1)}
+            </option>
+          ))}
+        </select>
+      ) : (
+        <span class="muted">{units[0]?.names.at(-1)}</span>
+      )}
+    </div>
+  );
+}
+
 export function VitalsForm({ recorder }: { recorder: Recorder }) {
-  const draftNames = VITAL_SIGNS.flatMap(({ codes: [code = ""] }) => [code, `${code} unit`]);
+  const draftNames = VITAL_SIGNS.flatMap(({ codes: [code = ""] }) => [code, code + UNIT_SUFFIX]);
   return (
     <Panel title="Record vitals">
+      <OutdatedDraft recorder={recorder} names={draftNames} />
       <Form
         layout="stack"
         onSubmit={({ getText }) => recorder.recordFindings(parseVitals(getText), draftNames)}
       >
         <div class="vitals">
-          {VITAL_SIGNS.map(({ display, codes: [code = ""], units }) => (
-            <div class="measure" key={code}>
-              <label>
-                {display}
-                <input
-                  inputMode="decimal"
-                  autocomplete="off"
-                  maxLength={8}
-                  {...bindInput(recorder, code)}
-                />
-              </label>
-              {units.length > 1 ? (
-                <select
-                  aria-label={`Unit of ${display.toLowerCase()}`}
-                  {...bindInput(recorder, `${code} unit`, units[0]?.names[0])}
-                >
-                  {units.map(({ names }) => (
-                    <option key={names} value={names[0]}>
-                      {names.at(-1)}
-                    </option>
-                  ))}
-                </select>
-              ) : (
-                <span class="muted">{units[0]?.names.at(-1)}</span>
-              )}
-            </div>
+          {VITAL_SIGNS.map((sign) => (
+            <VitalField key={sign.display} sign={sign} recorder={recorder} />
           ))}
         </div>
         <div>
@@ -100,27 +130,32 @@ function SubstanceField({
 }
 
 export function AllergyForm({ recorder }: { recorder: Recorder }) {
+  const isNonDrug = !!recorder.draft.values[NON_DRUG_FIELD];
+
+  function saveAllergy(name: string) {
+    const substance = encodeSubstance(name);
+    if (isNonDrug && INGREDIENTS.has(substance.display ?? "")) {
+      throw new Error(`${substance.display} is a drug. Clear “Not a drug”.`);
+    }
+    const qualifiers = isNonDrug ? ["nonDrug"] : [];
+    return recorder.recordFindings([{ type: "allergy", ...substance, qualifiers }], ALLERGY_FIELDS);
+  }
+
   return (
     <Panel title="Record an allergy">
-      <Form
-        onSubmit={({ getText, getAll }) =>
-          recorder.recordFindings(
-            [
-              {
-                type: "allergy",
-                ...encodeSubstance(getText("allergen")),
-                qualifiers: getAll("qualifiers"),
-              },
-            ],
-            ["allergen"],
-          )
-        }
-      >
+      <OutdatedDraft recorder={recorder} names={ALLERGY_FIELDS} />
+      <Form onSubmit={({ getText }) => saveAllergy(getText("allergen"))}>
         <SubstanceField recorder={recorder} name="allergen">
           Allergic to
         </SubstanceField>
         <label class="choice">
-          <input type="checkbox" name="qualifiers" value="nonDrug" />
+          <input
+            type="checkbox"
+            checked={isNonDrug}
+            onInput={({ currentTarget }) =>
+              recorder.saveDraft({ [NON_DRUG_FIELD]: currentTarget.checked ? "yes" : "" })
+            }
+          />
           Not a drug
         </label>
         <button type="submit" class="primary">
@@ -134,6 +169,7 @@ export function AllergyForm({ recorder }: { recorder: Recorder }) {
 export function DrugForm({ recorder }: { recorder: Recorder }) {
   return (
     <Panel title="Add a drug that is not listed">
+      <OutdatedDraft recorder={recorder} names={DRUG_FIELDS} />
       <Form
         onSubmit={({ getText }) =>
           recorder.recordFindings(
@@ -144,7 +180,7 @@ export function DrugForm({ recorder }: { recorder: Recorder }) {
                 directions: getText("directions") || undefined,
               },
             ],
-            ["drug", "directions"],
+            DRUG_FIELDS,
           )
         }
       >
@@ -177,7 +213,8 @@ export function DrugAnswer({ group, recorder }: { group: ChartGroup; recorder: R
     if (isAnswer(negated)) {
       return;
     }
-    if (answer) {
+    // A drug that only this clinician has listed keeps that entry, with its directions.
+    if (answer && (answer.observation.negated || !subject.author)) {
       await recorder.retractFinding(answer);
     }
     const { system = "", code = "" } = subject;

@@ -10,7 +10,7 @@ import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
 import { type Decision, DecisionForm } from "./DecisionForm";
 import { listCurrentItems } from "./dispositions";
-import { replaceDraft } from "./drafts";
+import { replaceDraft, requireUnsavedDrafts } from "./drafts";
 import { appendEntry, type OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 import { type ActiveSession, type Draft, getOutbox } from "./state";
@@ -64,8 +64,13 @@ export function PackageView({
   const aging = explainAging(payload, payload, clock);
   const sorted = { ...payload, recommendations: sortBySeverity(payload.recommendations) };
 
-  async function queueDecision(recommendation: Schemas["Recommendation"], decision: Decision) {
+  async function queueDecision(
+    recommendation: Schemas["Recommendation"],
+    decision: Decision,
+    draftId: string,
+  ) {
     await updateSession(session, (state) => {
+      requireUnsavedDrafts(state, [draftId]);
       const { deviceId, clinicianId, data } = state.session;
       const action = {
         ...decision,
@@ -81,6 +86,7 @@ export function PackageView({
         action,
         memberName,
         summary: recommendation.summary,
+        draftIds: [draftId],
       });
       data.drafts = replaceDraft(data.drafts, recommendation.recommendationId);
     });
@@ -134,7 +140,7 @@ export function PackageView({
                   draft={drafts.find((draft) => draft.recommendationId === recommendationId)}
                   nowMs={estimateSystemTime(lastDownload, Date.now())}
                   onChange={(draft) => onDraftChange(recommendationId, draft)}
-                  onDecide={(decision) => queueDecision(recommendation, decision)}
+                  onDecide={(...values) => queueDecision(recommendation, ...values)}
                 />
               </RecommendationCard>
             );

@@ -14,7 +14,7 @@ function explainSession(session: InactiveSession): string | undefined {
     case "revoked":
       return session.wasReassigned
         ? "This tablet needs a new token. It was assigned to another clinician, so its patients were erased."
-        : "This tablet needs a new token. Its access has ended, so its patients were erased. Ask an administrator for a sign-in link.";
+        : "This tablet needs a new token. Its access has ended, so its patients were erased. Ask an administrator for a sign-in link, and do not clear the browser's data: if the server was restored, the next sign-in sends the lost decisions again.";
     case "storageLost":
       return session.unsentCount > 0
         ? `The browser's data was cleared, with ${formatCount(session.unsentCount, "unsent decision")}. Sign in and repeat what is missing.`
@@ -26,11 +26,17 @@ function explainSession(session: InactiveSession): string | undefined {
 export function SignInPage(props: {
   session: InactiveSession;
   unsentCount: number;
+  /** How many of those need no unlock. */
+  uploadableCount: number;
   warnings: ComponentChildren;
   unlocking: UnlockProps;
   onSignIn(credentials: Credentials): Promise<void>;
 }) {
   const { session, unsentCount } = props;
+  const lockedCondition =
+    props.uploadableCount < unsentCount
+      ? "once the tablet is unlocked and online"
+      : "once the tablet is online";
   const explanation = explainSession(session);
   return (
     <main class="sign-in stack">
@@ -43,7 +49,7 @@ export function SignInPage(props: {
         {unsentCount > 0 && (
           <Notice tone="info">
             Kept, and sent{" "}
-            {session.status === "locked" ? "once the tablet is online" : "after the next sign-in"}:{" "}
+            {session.status === "locked" ? lockedCondition : "after the next sign-in"}:{" "}
             {formatCount(unsentCount, "unsent decision")}.
           </Notice>
         )}

@@ -1,6 +1,6 @@
 import { Notice } from "../shared/components";
 import { formatCount, formatTime } from "../shared/format";
-import { listPending } from "./outbox";
+import { listUnsent } from "./outbox";
 import type { SyncStatus } from "./scheduler";
 import type { ActiveState } from "./state";
 
@@ -17,7 +17,7 @@ export function SyncWarnings(props: {
     failure || isRunning || session.worksOffline
       ? []
       : outboxes.filter(
-          (outbox) => outbox.deviceId !== session.deviceId && listPending(outbox).length > 0,
+          (outbox) => outbox.deviceId !== session.deviceId && listUnsent(outbox).length > 0,
         );
   const undeliveredCount = outboxes.flatMap(({ entries }) =>
     entries.filter((entry) => entry.isUndelivered),
@@ -32,7 +32,7 @@ export function SyncWarnings(props: {
       )}
       {blocked.map((outbox) => (
         <Notice key={outbox.deviceId} tone="warning">
-          Not sent: {formatCount(listPending(outbox).length, "earlier decision")} of device{" "}
+          Not sent: {formatCount(listUnsent(outbox).length, "earlier decision")} of device{" "}
           {outbox.deviceId}. Ask an administrator to register that device again and to sign it in
           here.
         </Notice>

@@ -36,7 +36,7 @@ function AllergyLine({
   aging: string | null;
   findings: OwnFinding[];
 }) {
-  const { certain, inReview } = listAllergens(section, findings);
+  const { certain, inReview, denials } = listAllergens(section, findings);
   const hasGaps = !!explainGaps(section, aging);
   return certain.length + inReview.length > 0 ? (
     <p class="allergy-line critical">
@@ -49,7 +49,7 @@ function AllergyLine({
     </p>
   ) : (
     <p class={`allergy-line ${hasGaps ? "warning" : "neutral"}`}>
-      {hasGaps ? "Allergies are unknown" : "No allergy is recorded"}
+      {hasGaps ? "Allergies are unknown" : denials.join("; ") || "No allergy is recorded"}
     </p>
   );
 }

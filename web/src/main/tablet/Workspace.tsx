@@ -5,13 +5,16 @@ import { formatCount, formatDuration } from "../shared/format";
 import { isPastRetention, readClock } from "./clock";
 import { OrphanedDraft } from "./DecisionForm";
 import { DecisionHistory } from "./DecisionHistory";
-import { useDrafts, useSelection } from "./drafts";
+import { OrphanedFindingDraft } from "./DraftNotices";
+import { saveInBackground, useDrafts, useSelection } from "./drafts";
+import { hasContent, isDraftOf } from "./findingDrafts";
+import { useNewAlerts } from "./newAlerts";
 import { PackageView } from "./PackageView";
 import type { MemberPackage } from "./packages";
 import { SyncWarnings } from "./SyncWarnings";
 import type { SyncStatus } from "./scheduler";
 import { signOut } from "./signIn";
-import { type ActiveState, countUnsent, listOwnEntries } from "./state";
+import { type ActiveState, countUnsent, type FindingDraft, listOwnEntries } from "./state";
 import { lockAllTabs, updateSession } from "./storage";
 import { countUnreadNotices, UnreadNotices } from "./UnreadNotices";
 import { findCurrentVisit, listVisits, VisitList } from "./VisitList";
@@ -44,7 +47,10 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
   const { download } = session;
   const deviceTimeMs = useDeviceTime();
   const main = useRef<HTMLElement>(null);
-  const [drafts, saveDraft] = useDrafts(session);
+  const screen = useRef<HTMLDivElement>(null);
+  // A new key of the member's view selects its advice.
+  const [alertOpenCount, setAlertOpenCount] = useState(0);
+  const [drafts, saveDraft] = useDrafts(state);
   const [selection, saveSelection] = useSelection(session);
   const clock = download && readClock(download.clock, deviceTimeMs, localStorage);
   const mustErase = !!clock && props.packages.some((payload) => isPastRetention(payload, clock));
@@ -66,7 +72,20 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
   const orphanedDrafts = download
     ? drafts.filter((draft) => !heldIds.includes(draft.recommendationId))
     : [];
-  const unreadCount = countUnreadNotices(state) + orphanedDrafts.length;
+  const orphanedFindingDrafts = (session.data.findingDrafts ?? []).filter(
+    (draft) =>
+      draft.isErased ||
+      (download && hasContent(draft) && !packages.some((payload) => isDraftOf(draft, payload))),
+  );
+  const unreadCount =
+    countUnreadNotices(state) + orphanedDrafts.length + orphanedFindingDrafts.length;
+  const [newAlerts, markAlertsSeen] = useNewAlerts(
+    packages,
+    ownEntries,
+    clock?.systemTimeMs ?? 0,
+    !!download && !download.missingCount,
+  );
+  const [newAlert] = newAlerts;
 
   // Pinning the selection keeps a sync from switching the screen to another member.
   useEffect(() => {
@@ -87,7 +106,21 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
 
   function openScreen(memberId?: string, visitId?: string) {
     saveSelection(memberId, visitId);
-    main.current?.scrollIntoView();
+    screen.current?.scrollIntoView();
+  }
+
+  function discardFindingDraft({ memberId, packageId }: FindingDraft) {
+    saveInBackground(session, ({ findingDrafts }) => ({
+      findingDrafts: findingDrafts?.filter(
+        (draft) => draft.memberId !== memberId || draft.packageId !== packageId,
+      ),
+    }));
+  }
+
+  function openAlert(memberId: string) {
+    markAlertsSeen(memberId);
+    setAlertOpenCount(alertOpenCount + 1);
+    openScreen(memberId);
   }
 
   async function setWorksOffline(worksOffline: boolean) {
@@ -104,6 +137,14 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
         <span class="fill muted">
           {clock ? `Downloaded ${formatDuration(clock.ageMs)} ago` : "Nothing downloaded"}
         </span>
+        {newAlert && (
+          <span role="alert">
+            <button type="button" class="critical" onClick={() => openAlert(newAlert.memberId)}>
+              New critical advice: {newAlert.member.name || newAlert.memberId}
+              {newAlerts.length > 1 && ` and ${newAlerts.length - 1} more`}
+            </button>
+          </span>
+        )}
         {unreadCount > 0 && (
           <button type="button" class="critical" onClick={() => main.current?.scrollIntoView()}>
             {formatCount(unreadCount, "notice")} to read
@@ -175,20 +216,30 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
               onDiscard={() => saveDraft(draft.recommendationId)}
             />
           ))}
-          {selected && clock ? (
-            <PackageView
-              session={session}
-              lastDownload={download.clock}
-              payload={selected.payload}
-              ownEntries={ownEntries}
-              clock={clock}
-              drafts={drafts}
-              onDraftChange={saveDraft}
-              onQueued={requestSync}
+          {orphanedFindingDrafts.map((draft) => (
+            <OrphanedFindingDraft
+              key={draft.packageId}
+              draft={draft}
+              onDiscard={() => discardFindingDraft(draft)}
             />
-          ) : (
-            <DecisionHistory state={state} onOpenMember={openScreen} />
-          )}
+          ))}
+          <div class="stack screen" ref={screen}>
+            {selected && clock ? (
+              <PackageView
+                key={alertOpenCount}
+                session={session}
+                lastDownload={download.clock}
+                payload={selected.payload}
+                ownEntries={ownEntries}
+                clock={clock}
+                drafts={drafts}
+                onDraftChange={saveDraft}
+                onQueued={requestSync}
+              />
+            ) : (
+              <DecisionHistory state={state} onOpenMember={openScreen} />
+            )}
+          </div>
         </main>
       </div>
     </>

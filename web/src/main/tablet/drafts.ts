@@ -1,10 +1,33 @@
 import { useState } from "preact/hooks";
+import type { OutboxEntry } from "./outbox";
 import { ERASED_SUMMARY } from "./recalls";
-import type { ActiveSession, ClinicianData, Draft } from "./state";
+import {
+  type ActiveSession,
+  type ActiveState,
+  type ClinicianData,
+  type Draft,
+  listOwnEntries,
+} from "./state";
 import { updateSession } from "./storage";
 
 export function replaceDraft(drafts: Draft[], recommendationId: string, draft?: Draft): Draft[] {
   return drafts.filter((other) => other.recommendationId !== recommendationId).concat(draft ?? []);
+}
+
+export function getDraftId({ draftId, packageId, recommendationId }: Draft): string {
+  return draftId ?? JSON.stringify([packageId, recommendationId]);
+}
+
+export function collectSavedDraftIds(entries: OutboxEntry[]): Set<string> {
+  return new Set(entries.flatMap(({ draftIds = [] }) => draftIds));
+}
+
+/** For the transaction that saves `draftIds`, because a tab learns of another's write only later. */
+export function requireUnsavedDrafts(state: ActiveState, draftIds: string[]): void {
+  const savedIds = collectSavedDraftIds(listOwnEntries(state));
+  if (draftIds.some((id) => savedIds.has(id))) {
+    throw new Error("Another tab has already saved this.");
+  }
 }
 
 /** Typing and navigation continue after a failure, which confirming a decision reports. */
@@ -17,8 +40,9 @@ export function saveInBackground(
   );
 }
 
-/** Reads the stored drafts only at the start, so that another tab cannot change an open form. */
-export function useDrafts(session: ActiveSession) {
+/** Reads the stored drafts only at the start, so that another tab closes an open form only by saving it. */
+export function useDrafts(state: ActiveState) {
+  const { session } = state;
   const [drafts, setDrafts] = useState(session.data.drafts);
 
   function saveDraft(recommendationId: string, draft?: Draft): void {
@@ -35,7 +59,9 @@ export function useDrafts(session: ActiveSession) {
     return erased ? { ...draft, summary: erased.summary, version: erased.version } : draft;
   }
 
-  return [drafts.map(applyRecall), saveDraft] as const;
+  const savedIds = collectSavedDraftIds(listOwnEntries(state));
+  const unsaved = drafts.filter((draft) => !savedIds.has(getDraftId(draft)));
+  return [unsaved.map(applyRecall), saveDraft] as const;
 }
 
 /** Reads the stored selection only at the start, so that another tab cannot switch the member. */

@@ -4,6 +4,8 @@ import { formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
+import { ERASED_SUMMARY } from "./recalls";
+import type { FindingDraft } from "./state";
 
 export { VITAL_SIGNS };
 
@@ -22,9 +24,12 @@ export interface OwnFinding {
 /** What the forms of one member's visit need. */
 export interface Recorder {
   findings: OwnFinding[];
-  draft: Record<string, string>;
+  draft: FindingDraft;
+  /** The default of each unit's field. */
+  units: Record<string, string>;
+  listOutdatedNames(names: string[]): string[];
   saveDraft(values: Record<string, string>): void;
-  /** Also clears `draftNames`, in the same write. */
+  /** Also clears `draftNames`, which are all the fields of one form, in the same write. */
   recordFindings(observations: Observation[], draftNames?: string[]): Promise<void>;
   retractFinding(finding: OwnFinding): Promise<void>;
 }
@@ -52,6 +57,20 @@ const SECTIONS_BY_TYPE = {
   medicationStatement: "medications",
 } as const;
 
+/** The SNOMED CT concepts for no known allergy: any, drug, food, environmental, latex, insect, animal. */
+const NO_ALLERGY_CODES = new Set([
+  "716186003",
+  "160244002",
+  "409137002",
+  "429625007",
+  "428607008",
+  "716184000",
+  "1003774007",
+  "428197003",
+  "716220001",
+]);
+const NO_ALLERGY_TEXT = /^(NK[DF]?A|no known ([a-z]+ )?allerg(y|ies))( \(situation\))?$/i;
+
 const SYSTOLIC_CODE = "8480-6";
 const DIASTOLIC_CODE = "8462-4";
 
@@ -75,6 +94,9 @@ export function parseVitals(getText: (name: string) => string): Observation[] {
     if (!text || !unit) {
       return [];
     }
+    if (/^\d+[.,]\d{3,}$/.test(text)) {
+      throw new Error(`${display} can have at most two decimals.`);
+    }
     const value = /^\d+([.,]\d{1,2})?$/.test(text) ? Number(text.replace(",", ".")) : Number.NaN;
     if (!(value >= unit.min && value <= unit.max)) {
       throw new Error(
@@ -93,6 +115,9 @@ export function parseVitals(getText: (name: string) => string): Observation[] {
   const [systolic, diastolic] = [SYSTOLIC_CODE, DIASTOLIC_CODE].map(
     (code) => vitals.find((vital) => vital.code === code)?.value,
   );
+  if ((systolic === undefined) !== (diastolic === undefined)) {
+    throw new Error("Enter both the systolic and the diastolic pressure.");
+  }
   if (diastolic !== undefined && !(diastolic < (systolic ?? 0))) {
     throw new Error("The systolic pressure must be above the diastolic one.");
   }
@@ -144,14 +169,13 @@ export function listOwnFindings(
   const findings: OwnFinding[] = Object.values(payload.chart ?? {})
     .flatMap(({ items }) => items)
     .filter(({ author }) => author === clinicianId)
-    .sort((a, b) => Date.parse(a.validFrom ?? "") - Date.parse(b.validFrom ?? ""))
     .map((item) => ({
       observation: toReference(item as Observation),
       packageId: payload.packageId,
       isUnsent: false,
       isInReview: !!item.disputed,
     }));
-  for (const { deviceId, action, result } of ownEntries) {
+  for (const { deviceId, action, result, summary } of ownEntries) {
     const { memberId, packageId = "", kind, observation } = action;
     if (!observation || memberId !== payload.memberId) {
       continue;
@@ -161,7 +185,10 @@ export function listOwnFindings(
     const isInReview =
       (result?.outcome === "conflict" || result?.reason === "unknownPackage") &&
       (isLater || !!payload.chart?.[SECTIONS_BY_TYPE[observation.type]].incomplete);
-    if (!isInReview && !(isLater && result?.outcome !== "rejected")) {
+    // A chart omits a negation that contradicts nothing, but its author may still retract it.
+    const isOmitted =
+      observation.negated && result?.outcome === "applied" && summary !== ERASED_SUMMARY;
+    if (!isInReview && !isOmitted && !(isLater && result?.outcome !== "rejected")) {
       continue;
     }
     const recordId = result && `${deviceId}/${action.sequence}`;
@@ -175,24 +202,45 @@ export function listOwnFindings(
       findings.splice(index, 1);
     }
   }
-  return findings;
+  return findings.sort(
+    (a, b) => Date.parse(a.observation.validFrom ?? "") - Date.parse(b.observation.validFrom ?? ""),
+  );
+}
+
+/** Whether `item` is a statement of no known allergy, which sources send as an allergy. */
+function statesNoAllergy(item: Observation | Schemas["ChartItem"]): boolean {
+  return (
+    [item, ...(item.otherCodings ?? [])].some(
+      ({ system = "", code = "" }) =>
+        /snomed|^sct$|6\.96$/i.test(system) && NO_ALLERGY_CODES.has(code),
+    ) || NO_ALLERGY_TEXT.test(formatFactName(item))
+  );
 }
 
 /** Names the allergens, apart from those that may be another person's or mistaken. */
 export function listAllergens(
   section: Schemas["ChartSection"],
   findings: OwnFinding[],
-): { certain: string[]; inReview: string[] } {
-  const allergens = [
+): { certain: string[]; inReview: string[]; denials: string[] } {
+  const statements = [
     ...listGroups(section).map((group) => ({
-      name: formatFactName(findSubject(group)),
+      item: findSubject(group),
       isInReview: group.every(({ disputed, negated }) => disputed || negated),
     })),
     ...findings
       .filter(({ observation: { type, negated } }) => type === "allergy" && !negated)
-      .map(({ observation, isInReview }) => ({ name: formatFactName(observation), isInReview })),
+      .map(({ observation, isInReview }) => ({ item: observation, isInReview })),
   ];
-  const certain = new Set(allergens.filter((item) => !item.isInReview).map(({ name }) => name));
-  const inReview = new Set(allergens.map(({ name }) => name).filter((name) => !certain.has(name)));
-  return { certain: [...certain], inReview: [...inReview] };
+  const listNames = (isDenial: boolean, isInReview: boolean) => [
+    ...new Set(
+      statements
+        .filter(
+          (entry) => statesNoAllergy(entry.item) === isDenial && entry.isInReview === isInReview,
+        )
+        .map(({ item }) => formatFactName(item)),
+    ),
+  ];
+  const certain = listNames(false, false);
+  const inReview = listNames(false, true).filter((name) => !certain.includes(name));
+  return { certain, inReview, denials: listNames(true, false) };
 }

@@ -26,6 +26,7 @@ function expandKey(label: string, key: Uint8Array, context: Uint8Array, length: 
 
 /** Keys and the result are base64. Without `authorKey`, the pre-shared key, the mode is base. */
 export function sealToCluster(
+  purpose: "action" | "packages",
   content: object,
   deviceId: string,
   sealingKey: string,
@@ -42,7 +43,7 @@ export function sealToCluster(
   const context = concatBytes(
     Uint8Array.of(authorKey ? 1 : 0),
     extractKey(`${SUITE_PREFIX}psk_id_hash`, authorKey ? utf8.decode("author") : EMPTY),
-    extractKey(`${SUITE_PREFIX}info_hash`, utf8.decode(`action:${deviceId}`)),
+    extractKey(`${SUITE_PREFIX}info_hash`, utf8.decode(`${purpose}:${deviceId}`)),
   );
   const secret = extractKey(`${SUITE_PREFIX}secret`, base64.decode(authorKey), sharedSecret);
   const cipher = chacha20poly1305(

@@ -1,13 +1,23 @@
-// What a tablet sends while it has no token: when it is locked, or its token has expired.
+// What a tablet does while it has no token: when it is locked, or its access has ended. It uploads
+// sealed actions, and learns of a restore, of the end of its access and of recalls.
 import { ApiError, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { BatchLimit } from "./batches";
-import { findLastVerdict, listUnsent, type Outbox } from "./outbox";
+import {
+  findLastVerdict,
+  listUnsent,
+  type Outbox,
+  type OutboxEntry,
+  resolveReuse,
+  rewindLostVerdicts,
+  rewindOutbox,
+} from "./outbox";
+import { recordRecalls } from "./recalls";
 import { getOutbox, type TabletState } from "./state";
-import { updateState } from "./storage";
+import { loadState, updateState } from "./storage";
 import { closeSession } from "./transitions";
 import { isTokenRefused, postBytes } from "./transport";
-import { toSealedAction } from "./upload";
+import { maySucceedIfSmaller, toSealedAction } from "./upload";
 
 const JSON_HEADERS = { "Content-Type": "application/json", Accept: "application/json" };
 
@@ -16,7 +26,7 @@ export async function syncWithoutToken({
   outboxes,
   sealingKey,
 }: TabletState): Promise<void> {
-  if ("worksOffline" in session && session.worksOffline) {
+  if (session.status === "active") {
     return;
   }
   if (!sealingKey && outboxes.length > 0) {
@@ -24,49 +34,137 @@ export async function syncWithoutToken({
     const reply = await sendRequest<Schemas["SealingKey"]>("/v1/sealing-key", null);
     await updateState((state) => Object.assign(state, reply));
   }
-  const outbox = outboxes.find(({ deviceId }) => deviceId === session.deviceId);
-  // A locked tablet also asks without actions, so that a revocation erases it.
-  if (outbox?.uploadGrant && (session.status === "locked" || listUnsent(outbox).length > 0)) {
-    await uploadSealedActions(outbox).catch((failure) => handleFailure(outbox.deviceId, failure));
+  // The session's own device id goes first, because its reply may end the session.
+  const isOwn = ({ deviceId }: Outbox) => deviceId === session.deviceId;
+  for (const { deviceId } of [...outboxes.filter(isOwn), ...outboxes.filter((o) => !isOwn(o))]) {
+    await drainWithGrant(deviceId);
   }
 }
 
-/** The actions stay pending, so that their author gets the verdicts together with new packages. */
-async function uploadSealedActions(outbox: Outbox): Promise<void> {
-  const unsent = listUnsent(outbox);
-  do {
-    const { entries } = new BatchLimit().selectBatch(unsent);
-    const request = {
-      uploadGrant: outbox.uploadGrant,
-      lastVerdictTime: findLastVerdict(outbox)?.systemTime,
-      actions: unsent.splice(0, entries.length).map(toSealedAction),
-    };
-    await postBytes(
-      "/v1/sealed-actions",
-      JSON_HEADERS,
-      new TextEncoder().encode(JSON.stringify(request)),
-    );
-    if (entries.length > 0) {
-      await updateState((state) => {
-        getOutbox(state, outbox.deviceId).lastUploaded = request.actions.at(-1)?.sealed;
-      });
-    }
-  } while (unsent.length > 0);
+function findGrant({ session, outboxes }: TabletState, outbox: Outbox) {
+  // As a token does, the grant of a locked session relays for a revoked earlier device id.
+  const carrier = outbox.uploadGrant
+    ? outbox
+    : outboxes.find(({ deviceId }) => session.status === "locked" && deviceId === session.deviceId);
+  const relay = { originDeviceId: outbox.deviceId, relayGrant: outbox.relayGrant };
+  return carrier?.uploadGrant && (carrier === outbox || outbox.relayGrant)
+    ? {
+        carrierId: carrier.deviceId,
+        fields: { uploadGrant: carrier.uploadGrant, ...(carrier !== outbox && relay) },
+      }
+    : undefined;
 }
 
-async function handleFailure(deviceId: string, failure: unknown): Promise<void> {
-  if (isTokenRefused(failure)) {
-    await updateState((state) => {
-      Object.assign(getOutbox(state, deviceId), {
-        uploadGrant: undefined,
-        lastUploaded: undefined,
+/** Lists the unsent entries before the first one that only a session can send. */
+export function listUploadable({ session }: TabletState, outbox: Outbox): OutboxEntry[] {
+  const unsent = "worksOffline" in session && session.worksOffline ? [] : listUnsent(outbox);
+  const endIndex = unsent.findIndex(({ sealedAction }) => !sealedAction?.provesAuthor);
+  return endIndex < 0 ? unsent : unsent.slice(0, endIndex);
+}
+
+/** The actions stay pending, so that their author gets the verdicts together with new packages. */
+async function drainWithGrant(deviceId: string): Promise<void> {
+  const limit = new BatchLimit();
+  let sendsSingly = false;
+  // The first request has no actions, so that no refused action can hide the state of the session.
+  for (let isChecked = false; ;) {
+    const state = await loadState();
+    const outbox = getOutbox(state, deviceId);
+    const grant = findGrant(state, outbox);
+    const uploadable: OutboxEntry[] = isChecked ? listUploadable(state, outbox) : [];
+    const batch = limit.selectBatch(sendsSingly ? uploadable.slice(0, 1) : uploadable);
+    const { entries } = batch;
+    const { session } = state;
+    const isLocked = session.status === "locked" && session.deviceId === deviceId;
+    if (!grant || (entries.length === 0 && (isChecked || !(isLocked || outbox.entries[0])))) {
+      return;
+    }
+    const updateOutbox = (mutate: (current: Outbox) => void) =>
+      updateState((current) => mutate(getOutbox(current, deviceId)));
+    const startMs = performance.now();
+    try {
+      const reply = await postUpload({
+        ...grant.fields,
+        lastVerdictTime: findUploadTime(outbox) ?? findLastVerdict(outbox)?.systemTime,
+        actions: entries.map(toSealedAction),
+        sealedPackages: isLocked && !isChecked ? session.sealedPackages : undefined,
       });
-      if (state.session.status === "locked") {
-        closeSession(state, { status: "revoked", deviceId, wasReassigned: false });
+      limit.recordSuccess(batch, performance.now() - startMs);
+      isChecked = true;
+      await recordReply(outbox, entries, reply);
+    } catch (failure) {
+      const { code, acknowledgedThrough = 0 } = failure instanceof ApiError ? failure.problem : {};
+      if (isTokenRefused(failure)) {
+        await updateState((current) => {
+          getOutbox(current, grant.carrierId).uploadGrant = undefined;
+          endSession(current, grant.carrierId, false);
+        });
+      } else if (entries.length > 1 && maySucceedIfSmaller(failure)) {
+        limit.recordFailure(batch);
+      } else if (code === "lostSystemTime" && findUploadTime(outbox)) {
+        // The next request shows whether earlier verdicts are lost too.
+        await updateOutbox((current) => Object.assign(current, { lastUploaded: undefined }));
+      } else if (code === "lostSystemTime") {
+        await updateOutbox((current) => rewindLostVerdicts(current, acknowledgedThrough, ""));
+      } else if (code === "sequenceGap") {
+        await updateOutbox((current) => rewindOutbox(current, acknowledgedThrough, ""));
+      } else if (code === "sequenceReused" && entries.length > 1) {
+        sendsSingly = true;
+      } else if (code === "sequenceReused") {
+        await updateOutbox((current) =>
+          resolveReuse(current, acknowledgedThrough, listUnsent(current)),
+        );
+        sendsSingly = (entries[0]?.action.sequence ?? 0) < acknowledgedThrough;
+      } else if (code === "forbidden" || code === "notFound") {
+        // Only a session can send these actions, which stay counted as unsent.
+        return;
+      } else {
+        throw failure;
+      }
+    }
+  }
+}
+
+function findUploadTime({ entries, lastUploaded, lastUploadTime }: Outbox): string | undefined {
+  const last = entries.find(({ sealedAction }) => sealedAction?.ciphertext === lastUploaded);
+  return lastUploaded && last && !last.result ? lastUploadTime : undefined;
+}
+
+async function postUpload(request: Schemas["SealedUpload"]): Promise<Schemas["SealedUploadReply"]> {
+  const encoded = new TextEncoder().encode(JSON.stringify(request));
+  const { body } = await postBytes("/v1/sealed-actions", JSON_HEADERS, encoded);
+  return JSON.parse(new TextDecoder().decode(body));
+}
+
+async function recordReply(
+  outbox: Outbox,
+  entries: OutboxEntry[],
+  { systemTime, acknowledgedThrough, accessEnded, recalls }: Schemas["SealedUploadReply"],
+): Promise<void> {
+  const last = entries.at(-1);
+  const firstUnsent = listUnsent(outbox)[0]?.action.sequence ?? outbox.lastSequence + 1;
+  const isBehind = !last && acknowledgedThrough < firstUnsent - 1;
+  if (last || isBehind || accessEnded || recalls.length > 0) {
+    await updateState((state) => {
+      const current = getOutbox(state, outbox.deviceId);
+      if (last) {
+        current.lastUploaded = last.sealedAction?.ciphertext;
+        current.lastUploadTime = systemTime;
+      } else if (isBehind) {
+        rewindOutbox(current, acknowledgedThrough, "");
+      }
+      recordRecalls(state, recalls);
+      if (accessEnded) {
+        endSession(state, outbox.deviceId, accessEnded === "reassigned");
       }
     });
-  } else if (!(failure instanceof ApiError && [403, 409, 410].includes(failure.status))) {
-    // Those statuses need a repair of the outbox, which the next session makes.
-    throw failure;
+  }
+}
+
+/** The tab may have been unlocked during the request. */
+function endSession(state: TabletState, deviceId: string, wasReassigned: boolean): void {
+  const { session } = state;
+  if (session.deviceId === deviceId && ["locked", "active"].includes(session.status)) {
+    closeSession(state, { status: "revoked", deviceId, wasReassigned });
   }
 }

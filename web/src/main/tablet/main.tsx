@@ -5,6 +5,7 @@ import { retryRequest } from "../shared/http";
 import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { takeProviderRedirect } from "../shared/singleSignOn";
 import { watchIdleTime } from "./idleLock";
+import { listUploadable } from "./lockedSync";
 import { NewsListener } from "./news";
 import { prepareOfflineStart } from "./offline";
 import { NewPassphraseForm } from "./PassphraseForms";
@@ -89,6 +90,7 @@ function App() {
     <SignInPage
       session={session}
       unsentCount={countUnsent(state)}
+      uploadableCount={state.outboxes.flatMap((outbox) => listUploadable(state, outbox)).length}
       warnings={notices}
       unlocking={{
         passkey: state.vaults[0]?.passkey,
@@ -113,6 +115,9 @@ function setWarning(...[topic, text]: Parameters<typeof warnings.set>): void {
 /** Shows states in the order of their writes, however long each verification takes. */
 function showState(state?: TabletState, storageWarning?: string): Promise<void> {
   const updateView = async () => {
+    if (view && isActive(view.state) && state?.session.status === "locked") {
+      scheduler.requestSync();
+    }
     view = state && {
       state,
       packages: isActive(state) ? await verifyStoredPackages(state.session) : [],

@@ -14,6 +14,8 @@ export interface OutboxEntry extends Details {
   clinicianId: string;
   /** While the entry is sealed, it has only `sequence` and `wasConflict`, which a restore changes. */
   action: Schemas["Action"];
+  /** The drafts that it saved, so that no other tab saves them again. */
+  draftIds?: string[];
   /** Whether the clinician has confirmed reading a conflict or a rejection. */
   isRead?: boolean;
   /** The action's other fields under the cluster's public key, for an upload without its author. */
@@ -33,6 +35,8 @@ export interface Outbox {
   uploadGrant?: string;
   /** The ciphertext of the last action that `uploadGrant` has uploaded. */
   lastUploaded?: string;
+  /** The system time of that upload, by which the cluster detects that a restore has lost it. */
+  lastUploadTime?: string;
   lastSequence: number;
   entries: OutboxEntry[];
 }
@@ -111,6 +115,7 @@ export function rewindOutbox(
   acknowledgedThrough: number,
   clinicianId: string,
 ): void {
+  outbox.lastUploaded = undefined;
   const retained = new Map(outbox.entries.map((entry) => [entry.action.sequence, entry]));
   outbox.entries = outbox.entries.filter(({ action }) => action.sequence <= acknowledgedThrough);
   for (let sequence = acknowledgedThrough + 1; sequence <= outbox.lastSequence; sequence++) {
@@ -147,18 +152,24 @@ export function rewindLostVerdicts(
 }
 
 /**
- * Handles the cluster's holding other content under the first pending sequence. A placeholder is
- * then no longer needed. A decision moves on by one, with those behind it: an earlier
+ * Handles the cluster's holding other content under the first sequence of `pending`. A placeholder
+ * is then no longer needed. A decision moves on by one, with those behind it: an earlier
  * renumbering may have saved it under any number through `acknowledgedThrough`.
  */
-export function resolveReuse(outbox: Outbox, acknowledgedThrough: number): void {
-  const pending = listPending(outbox);
+export function resolveReuse(
+  outbox: Outbox,
+  acknowledgedThrough: number,
+  pending = listPending(outbox),
+): void {
+  if (pending[0] === listPending(outbox)[0]) {
+    outbox.lastUploaded = undefined;
+  }
   const [first] = pending;
   if (first && isPlaceholder(first)) {
     outbox.entries = outbox.entries.filter((entry) => entry !== first);
     return;
   }
-  outbox.entries = outbox.entries.filter((entry) => entry.result);
+  outbox.entries = outbox.entries.filter((entry) => !pending.includes(entry));
   outbox.lastSequence = Math.min(first?.action.sequence ?? Infinity, acknowledgedThrough);
   for (const entry of pending.filter((entry) => !isPlaceholder(entry))) {
     appendEntry(outbox, entry);

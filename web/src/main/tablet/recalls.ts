@@ -1,6 +1,13 @@
 import type { Schemas } from "../shared/schemas";
+import { hasContent } from "./findingDrafts";
 import { removeExplanation } from "./outbox";
-import { type ActiveState, listOwnEntries, type StoredNotice } from "./state";
+import {
+  type ActiveState,
+  isActive,
+  listOwnEntries,
+  type StoredNotice,
+  type TabletState,
+} from "./state";
 
 const MAX_LISTED_COUNT = 10_000;
 export const ERASED_SUMMARY = "Advice from before an identity correction.";
@@ -10,7 +17,9 @@ export function listCited(state: ActiveState): Schemas["HeldPackage"][] {
   const { notices, drafts, findingDrafts = [] } = state.session.data;
   const decisions = listOwnEntries(state).map(({ action, summary }) => ({ ...action, summary }));
   const cited = new Map(
-    findingDrafts.map(({ memberId, packageId }) => [packageId, { memberId, packageId }]),
+    findingDrafts
+      .filter(({ isErased }) => !isErased)
+      .map(({ memberId, packageId }) => [packageId, { memberId, packageId }]),
   );
   for (const { memberId, packageId, summary } of [...decisions, ...notices, ...drafts]) {
     if (memberId && packageId && summary !== ERASED_SUMMARY) {
@@ -18,6 +27,34 @@ export function listCited(state: ActiveState): Schemas["HeldPackage"][] {
     }
   }
   return [...cited.values()].slice(-MAX_LISTED_COUNT);
+}
+
+export function listRecallable(state: ActiveState) {
+  const packages = state.session.download?.packages ?? [];
+  return {
+    held: packages.map(({ memberId, packageId }) => ({ memberId, packageId })),
+    cited: listCited(state),
+  };
+}
+
+/** Applies recalls that name no member, or keeps them until the session is unlocked. */
+export function recordRecalls(
+  state: TabletState,
+  recalls: Schemas["SealedUploadReply"]["recalls"],
+): void {
+  if (state.session.status === "locked") {
+    const all = [...(state.session.recalls ?? []), ...recalls];
+    state.session.recalls = [
+      ...new Map(all.map((item) => [item.packageId + item.reason, item])).values(),
+    ];
+  } else if (isActive(state) && recalls.length > 0) {
+    const { held, cited } = listRecallable(state);
+    const memberIds = new Map([...held, ...cited].map((item) => [item.packageId, item.memberId]));
+    applyRecalls(
+      state,
+      recalls.map((recall) => ({ ...recall, memberId: memberIds.get(recall.packageId) ?? "" })),
+    );
+  }
 }
 
 export function applyRecalls(state: ActiveState, recalls: Schemas["Recall"][]): void {
@@ -80,7 +117,12 @@ export function eraseMember(state: ActiveState, recalled: Schemas["Recall"]): vo
   }
   if (erasesSummaries) {
     const { data } = state.session;
-    data.findingDrafts = data.findingDrafts?.filter((draft) => !isAffected(draft));
+    data.findingDrafts = data.findingDrafts?.flatMap((draft) => {
+      if (draft.isErased || !isAffected(draft)) {
+        return draft;
+      }
+      return hasContent(draft) ? { ...draft, values: {}, edits: {}, isErased: true } : [];
+    });
   }
   for (const draft of erasesSummaries ? drafts.filter(isAffected) : []) {
     Object.assign(draft, { summary: ERASED_SUMMARY, version: 0 });

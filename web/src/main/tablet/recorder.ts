@@ -1,10 +1,20 @@
 import { useState } from "preact/hooks";
 import { formatFinding } from "../shared/format";
-import { saveInBackground } from "./drafts";
+import { collectSavedDraftIds, requireUnsavedDrafts, saveInBackground } from "./drafts";
+import {
+  editFindingDrafts,
+  getFieldDraftId,
+  isDraftOf,
+  listFilledNames,
+  listOutdatedNames,
+  removeFields,
+  removeSavedFields,
+  UNIT_SUFFIX,
+} from "./findingDrafts";
 import { listOwnFindings, type Observation, type Recorder } from "./findings";
 import { appendEntry, type OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
-import { type ActiveSession, type ActiveState, type ClinicianData, getOutbox } from "./state";
+import { type ActiveSession, type ActiveState, type FindingDraft, getOutbox } from "./state";
 import { updateSession } from "./storage";
 
 /** Without an end, "taking" would outlast the drug's order for ever. A fill counts as long. */
@@ -19,23 +29,22 @@ export function useRecorder(
   onQueued: () => void,
 ): Recorder {
   const { memberId, identityVersion } = payload;
-  const [draft, setDraft] = useState(
-    session.data.findingDrafts?.find(
-      (stored) => stored.memberId === memberId && stored.identityVersion === identityVersion,
-    )?.values ?? {},
+  const memberName = payload.member.name || memberId;
+  const owner = { memberId, memberName, packageId: payload.packageId, identityVersion };
+  const [typed, setTyped] = useState<FindingDraft>(
+    session.data.findingDrafts?.find((stored) => isDraftOf(stored, owner)) ?? {
+      ...owner,
+      values: {},
+    },
   );
-
-  function replaceDraft({ findingDrafts = [] }: ClinicianData, values: Record<string, string>) {
-    const others = findingDrafts.filter((stored) => stored.memberId !== memberId);
-    const own = { memberId, packageId: payload.packageId, identityVersion, values };
-    return { findingDrafts: Object.values(values).some(Boolean) ? [...others, own] : others };
-  }
+  const draft = removeSavedFields(typed, collectSavedDraftIds(ownEntries));
 
   function appendFinding(
     state: ActiveState,
     kind: "observe" | "retract",
     packageId: string,
     observation: Observation,
+    draftIds?: string[],
   ): void {
     const { deviceId, clinicianId } = state.session;
     appendEntry(getOutbox(state, deviceId), {
@@ -48,7 +57,8 @@ export function useRecorder(
         observation,
         occurredAt: new Date(getTimeMs()).toISOString(),
       },
-      memberName: payload.member.name || memberId,
+      memberName,
+      draftIds,
       summary: formatFinding(observation),
     });
   }
@@ -56,28 +66,52 @@ export function useRecorder(
   return {
     findings: listOwnFindings(payload, ownEntries, session.clinicianId),
     draft,
-    saveDraft(changed) {
-      const values = { ...draft, ...changed };
-      setDraft(values);
-      saveInBackground(session, (data) => replaceDraft(data, values));
+    units: session.data.units ?? {},
+    listOutdatedNames: (names) => listOutdatedNames(draft, names, getTimeMs()),
+    saveDraft(values) {
+      const timeMs = getTimeMs();
+      const edits = Object.fromEntries(
+        Object.keys(values).map((name) => [name, { draftId: crypto.randomUUID(), timeMs }]),
+      );
+      const edit = (current: FindingDraft) => ({
+        ...current,
+        values: { ...current.values, ...values },
+        edits: { ...current.edits, ...edits },
+      });
+      setTyped(edit);
+      saveInBackground(session, (data) => ({
+        findingDrafts: editFindingDrafts(data.findingDrafts, owner, edit),
+      }));
     },
     async recordFindings(observations, draftNames = []) {
       const timeMs = getTimeMs();
-      const values = Object.fromEntries(
-        Object.entries(draft).filter(([name]) => !draftNames.includes(name)),
+      if (listOutdatedNames(draft, draftNames, timeMs).length > 0) {
+        throw new Error("Confirm or discard the values that were typed earlier.");
+      }
+      const draftIds = listFilledNames(draft)
+        .filter((name) => draftNames.includes(name))
+        .map((name) => getFieldDraftId(draft, name));
+      const clearForm = (current: FindingDraft) =>
+        removeFields(current, (name) => draftNames.includes(name));
+      const units = Object.entries(draft.values).filter(
+        ([name]) => draftNames.includes(name) && name.endsWith(UNIT_SUFFIX),
       );
       await updateSession(session, (state) => {
+        requireUnsavedDrafts(state, draftIds);
         for (const observation of observations) {
           const isTaking = observation.type === "medicationStatement" && !observation.negated;
-          appendFinding(state, "observe", payload.packageId, {
+          const dated = {
             ...observation,
             validFrom: new Date(timeMs).toISOString(),
             validTo: isTaking ? new Date(timeMs + STATEMENT_VALIDITY_MS).toISOString() : undefined,
-          });
+          };
+          appendFinding(state, "observe", payload.packageId, dated, draftIds);
         }
-        Object.assign(state.session.data, replaceDraft(state.session.data, values));
+        const { data } = state.session;
+        data.findingDrafts = editFindingDrafts(data.findingDrafts, owner, clearForm);
+        data.units = { ...data.units, ...Object.fromEntries(units) };
       });
-      setDraft(values);
+      setTyped(clearForm);
       onQueued();
     },
     async retractFinding({ packageId, observation }) {

@@ -19,7 +19,7 @@ export function addSealedAction(entry: OutboxEntry, sealingKey: string, authorKe
     content.kind &&
     (existing?.sealingKey !== sealingKey || (authorKey && !existing.provesAuthor))
   ) {
-    const ciphertext = sealToCluster(content, entry.deviceId, sealingKey, authorKey);
+    const ciphertext = sealToCluster("action", content, entry.deviceId, sealingKey, authorKey);
     entry.sealedAction = { ciphertext, sealingKey, provesAuthor: !!authorKey };
   }
 }

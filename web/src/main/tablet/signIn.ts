@@ -2,9 +2,11 @@ import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { derivePassphraseKey } from "../shared/sealing";
 import { replaceTabletToken } from "../shared/signInLinks";
+import { syncWithoutToken } from "./lockedSync";
+import { listUnsent } from "./outbox";
 import { createPasskey, openPasskey, type Passkey } from "./passkey";
 import { type Credentials, fetchStorageKey } from "./protocol";
-import { type ActiveSession, isActive, listOwnEntries } from "./state";
+import { type ActiveSession, getOutbox, isActive } from "./state";
 import {
   loadState,
   lockAllTabs,
@@ -21,6 +23,8 @@ import {
   renewSession,
   unlockState,
 } from "./transitions";
+
+const UNLOCK_SYNC_TIMEOUT_MS = 3000;
 
 /** Credentials that the cluster has accepted. They are stored only under a passphrase. */
 export interface AcceptedCredentials extends Credentials {
@@ -74,10 +78,21 @@ export async function choosePassphrase(
   }
 }
 
+/** Gives a reachable cluster the time to end the session or to recall packages before they show. */
+function syncBeforeUnlock(): Promise<unknown> {
+  return Promise.race([
+    runExclusively(async () => syncWithoutToken(await loadState())).catch(() => {}),
+    new Promise((resolve) => setTimeout(resolve, UNLOCK_SYNC_TIMEOUT_MS)),
+  ]);
+}
+
 /** Needs no connection. Only the passphrase adds a passkey, so that an unattended tablet cannot get one. */
 export async function unlockSession(passphrase: string, addsPasskey = false): Promise<void> {
   const state = await loadState();
-  const key = await derivePassphraseKey(passphrase, state.passphraseSalt);
+  const [key] = await Promise.all([
+    derivePassphraseKey(passphrase, state.passphraseSalt),
+    syncBeforeUnlock(),
+  ]);
   const { session } = unlockState(state, key);
   if (session.status !== "active") {
     throw new Error("The passphrase is wrong.");
@@ -97,7 +112,7 @@ export async function unlockSession(passphrase: string, addsPasskey = false): Pr
 }
 
 export async function unlockWithPasskey(passkey: Passkey): Promise<void> {
-  const key = await openPasskey(passkey);
+  const [key] = await Promise.all([openPasskey(passkey), syncBeforeUnlock()]);
   if (!isActive(unlockState(await loadState(), key))) {
     throw new Error("This passkey no longer unlocks the tablet. Enter the passphrase.");
   }
@@ -106,10 +121,12 @@ export async function unlockWithPasskey(passkey: Passkey): Promise<void> {
 
 /** Refuses while the session has unsent decisions, which would wait for the next sign-in. */
 export async function signOut(session: ActiveSession): Promise<void> {
-  const { deviceId } = session;
+  const { deviceId, clinicianId } = session;
   await runExclusively(() =>
     updateSession(session, (state) => {
-      if (listOwnEntries(state).some((entry) => entry.deviceId === deviceId && !entry.result)) {
+      if (
+        listUnsent(getOutbox(state, deviceId)).some((entry) => entry.clinicianId === clinicianId)
+      ) {
         throw new Error("This tablet has unsent decisions. Sync it first.");
       }
       closeSession(state, { status: "signedOut", deviceId });

@@ -8,7 +8,7 @@ import type { Schemas } from "../shared/schemas";
 import type { Sealed } from "../shared/sealing";
 import type { BundleEntry, BundleHeader, SignedRenewal } from "./bundles";
 import type { ClockReference } from "./clock";
-import { listPending, listUnsent, type Outbox, type OutboxEntry } from "./outbox";
+import { listUnsent, type Outbox, type OutboxEntry } from "./outbox";
 import type { Passkey } from "./passkey";
 import type { Credentials } from "./protocol";
 
@@ -43,6 +43,8 @@ export type StoredNotice = Schemas["Notice"] & { isRead?: boolean };
 
 /** An unconfirmed decision. It is kept outside its form, which a sync may replace or remove. */
 export interface Draft {
+  /** See `OutboxEntry.draftIds`. A draft of an earlier release has none. */
+  draftId?: string;
   memberId: string;
   packageId: string;
   memberName: string;
@@ -56,6 +58,19 @@ export interface Draft {
   deferDays: string;
 }
 
+/** The unsaved fields of the forms for findings, for one identity version of a member. */
+export interface FindingDraft {
+  memberId: string;
+  memberName?: string;
+  packageId: string;
+  identityVersion: number;
+  values: Record<string, string>;
+  /** The last edit of each of `values`. A draft of an earlier release has none. */
+  edits?: Record<string, { draftId: string; timeMs: number }>;
+  /** A change of identity has erased `values`, which the clinician has yet to read. */
+  isErased?: boolean;
+}
+
 /** What belongs to one clinician, apart from their entries in the outboxes. */
 export interface ClinicianData {
   /** Recalls that the clinician has not yet confirmed reading. */
@@ -65,13 +80,9 @@ export interface ClinicianData {
   /** Read notices of which the cluster has not been told. */
   unsentReads: Schemas["NoticeKey"][];
   drafts: Draft[];
-  /** The unsaved fields of the forms for findings, by member. */
-  findingDrafts?: {
-    memberId: string;
-    packageId: string;
-    identityVersion: number;
-    values: Record<string, string>;
-  }[];
+  findingDrafts?: FindingDraft[];
+  /** The units of the last saved vital signs, by the name of their field. */
+  units?: Record<string, string>;
   /** The screen that was last opened, and on which local day. Without a member, it is the history. */
   selection?: { day: string; memberId?: string; visitId?: string };
 }
@@ -95,6 +106,10 @@ export type InactiveSession = { deviceId?: string } & (
       clinicianId: string;
       worksOffline: boolean;
       content: Sealed<Omit<ActiveSession, "data">>;
+      /** The held and cited packages under the cluster's public key, so that a recall finds them. */
+      sealedPackages?: Schemas["SealedUpload"]["sealedPackages"];
+      /** Applied at the unlock, before anything is shown. */
+      recalls?: Schemas["SealedUploadReply"]["recalls"];
     }
   | {
       status: "revoked";
@@ -156,8 +171,8 @@ export function getOutbox({ outboxes }: TabletState, deviceId: string): Outbox {
   return outbox;
 }
 
-export function countUnsent({ outboxes, session }: TabletState): number {
-  return outboxes.flatMap(session.status === "active" ? listPending : listUnsent).length;
+export function countUnsent({ outboxes }: TabletState): number {
+  return outboxes.flatMap(listUnsent).length;
 }
 
 /** Returns the active clinician's decisions, which are the only ones that a screen may show. */

@@ -1,8 +1,10 @@
 // The transitions of the state machine in state.ts.
 import type { Schemas } from "../shared/schemas";
 import { generateKey, sealValue, unsealValue } from "../shared/sealing";
+import { sealToCluster } from "./hpke";
 import { appendEntry, isSealed, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
+import { listRecallable, recordRecalls } from "./recalls";
 import { addSealedAction, sealEntry, unsealEntry } from "./sealedEntries";
 import {
   type ActiveState,
@@ -74,19 +76,21 @@ export function closeSession(state: TabletState, next: InactiveSession): void {
 
 /** Returns what the database stores for `state`. */
 export function lockState(state: TabletState): TabletState {
-  const { session } = state;
   const locked = { ...state };
-  if (session.status !== "active") {
-    closeSession(locked, session);
-  } else if (session.dataKey) {
-    const { data: _, ...content } = session;
-    const { deviceId, clinicianId, worksOffline } = session;
+  if (!isActive(state)) {
+    closeSession(locked, state.session as InactiveSession);
+  } else if (state.session.dataKey) {
+    const { data: _, ...content } = state.session;
+    const { deviceId, clinicianId, worksOffline, dataKey, keys } = state.session;
     closeSession(locked, {
       status: "locked",
       deviceId,
       clinicianId,
       worksOffline,
-      content: sealValue(content, session.dataKey, SESSION_PURPOSE),
+      content: sealValue(content, dataKey, SESSION_PURPOSE),
+      sealedPackages:
+        keys &&
+        sealToCluster("packages", listRecallable(state), deviceId, keys.sealingKey, keys.authorKey),
     });
   }
   return locked;
@@ -100,8 +104,10 @@ export function unlockState(state: TabletState, passphraseKey?: string): TabletS
     const content = unsealValue(state.session.content, dataKey, SESSION_PURPOSE);
     const data = unsealValue(vault.data, dataKey, DATA_PURPOSE);
     if (dataKey && content && data) {
+      const { recalls = [] } = state.session;
       state.session = { ...content, data };
       unsealEntries(state, content.clinicianId, [dataKey]);
+      recordRecalls(state, recalls);
     }
   }
   return state;
@@ -169,6 +175,7 @@ export function openSession(
       data.unsentReads.push(...stored.unsentReads);
       data.drafts.push(...stored.drafts);
       data.findingDrafts = [...(data.findingDrafts ?? []), ...(stored.findingDrafts ?? [])];
+      data.units ??= stored.units;
       dataKeys.push(dataKey);
       state.vaults = state.vaults.filter((other) => other !== vault);
     }

@@ -94,14 +94,16 @@ export async function drainOutbox(
         // saved without a reply, so single actions are sent to find the first reused number.
         sendsSingly = true;
       } else {
-        await repairOutbox(upload, resolveReuse, acknowledgedThrough);
+        await updateState((current) =>
+          resolveReuse(getOutbox(current, deviceId), acknowledgedThrough),
+        );
         sendsSingly = (entries[0]?.action.sequence ?? 0) < acknowledgedThrough;
       }
     }
   }
 }
 
-function maySucceedIfSmaller(error: unknown): boolean {
+export function maySucceedIfSmaller(error: unknown): boolean {
   return (
     error instanceof LinkError || (error instanceof ApiError && [408, 413].includes(error.status))
   );

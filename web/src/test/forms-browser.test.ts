@@ -1,0 +1,251 @@
+// Started by TabletAppFormTest in the cli module.
+import assert from "node:assert/strict";
+import { after, describe, type TestContext, test } from "node:test";
+import type { Page } from "playwright-core";
+import type { Schemas } from "../main/shared/schemas";
+import { HOUR_MS, openCaseload } from "./caseload";
+import { checkLayout, launchBrowser } from "./demo";
+import { expectKnownIssue } from "./knownIssue";
+import { clearSiteData, clickButton, waitForSync, waitForText } from "./pages";
+import { editState } from "./passphrase";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+const system = "http://www.nlm.nih.gov/research/umls/rxnorm";
+
+function openTab(tablet: Page, name: string): Promise<void> {
+  return tablet.getByRole("tab", { name }).click();
+}
+
+function getField(tablet: Page, label: string) {
+  return tablet.getByRole("textbox", { name: label, exact: true });
+}
+
+async function openVisit(context: TestContext) {
+  const caseload = await openCaseload(context, browser);
+  const { tablet, callApi, id } = caseload;
+  return {
+    ...caseload,
+    syncTablet: () => waitForSync(tablet, () => clickButton(tablet, "Sync now")),
+    saveForm: (name: string) => waitForSync(tablet, () => clickButton(tablet, name)),
+    async listFindings() {
+      const { facts } = await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`);
+      return facts
+        .filter(({ author }) => author)
+        .map(({ negated, code, value, unit, qualifiers = [] }) =>
+          [negated && "not", code, value, unit, ...qualifiers].filter(Boolean).join(" "),
+        );
+    },
+  };
+}
+
+describe("the forms of a visit", { concurrency: 3 }, () => {
+  test("“Not a drug” clears with its allergen", async (context) => {
+    const { tablet, saveForm, listFindings } = await openVisit(context);
+    await openTab(tablet, "Allergies");
+    await tablet.getByLabel("Allergic to").fill("Penicillin");
+    await tablet.getByLabel("Not a drug").check();
+    await tablet.getByLabel("Allergic to").fill("Shellfish");
+    await saveForm("Save allergy");
+    await tablet.getByLabel("Allergic to").fill("Bactrim");
+    await saveForm("Save allergy");
+    assert.deepEqual(await listFindings(), ["shellfish nonDrug", "bactrim"]);
+  });
+
+  test("each ordered strength has its own answer", async (context) => {
+    const { tablet, sendFacts, syncTablet, listFindings } = await openVisit(context);
+    await sendFacts(
+      "clinic",
+      { type: "medicationOrder", system, code: "855332", display: "Warfarin 5 mg" },
+      { type: "medicationOrder", system, code: "855318", display: "Warfarin 3 mg" },
+    );
+    await syncTablet();
+    await openTab(tablet, "Medications");
+    await tablet.getByRole("heading", { name: /Warfarin . mg and Warfarin . mg/ }).waitFor();
+    for (const [strength, name] of [
+      ["3 mg", "Taking"],
+      ["5 mg", "Stopped"],
+    ] as const) {
+      const answer = tablet.getByRole("group", { name: `Warfarin ${strength}` });
+      await waitForSync(tablet, () => clickButton(answer, name));
+      await answer.getByRole("button", { name, pressed: true }).waitFor();
+    }
+    await checkLayout(tablet, "tablet-strengths");
+    assert.deepEqual(await listFindings(), ["855318", "not 855332"]);
+  });
+
+  for (const origin of ["three days ago", "an earlier release"]) {
+    test(`a draft of ${origin} is saved only after a confirmation`, async (context) => {
+      const { tablet, saveForm, listFindings } = await openVisit(context);
+      await openTab(tablet, "Vitals");
+      await tablet.getByLabel("Systolic").fill("190");
+      await tablet.getByLabel("Diastolic").fill("110");
+      await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+      if (origin === "an earlier release") {
+        await editState(tablet, ({ session }) => delete session.data.findingDrafts?.[0]?.edits);
+      } else {
+        await tablet.clock.setSystemTime(Date.now() + 72 * HOUR_MS);
+        await tablet.route("**/sync", (route) => route.abort());
+      }
+      await tablet.reload();
+      await openTab(tablet, "Vitals");
+      await getField(tablet, "Weight").fill("160");
+      await clickButton(tablet, "Save vitals");
+      await waitForText(tablet, "Confirm or discard the values that were typed earlier");
+      await waitForText(
+        tablet,
+        origin === "an earlier release" ? /Typed at an unknown time: .*190/ : /Typed .*20\d\d.*190/,
+      );
+      await checkLayout(tablet, "tablet-outdated-draft");
+      await clickButton(tablet, origin === "an earlier release" ? "These are true now" : "Discard");
+      await tablet.unroute("**/sync");
+      await saveForm("Save vitals");
+      assert.deepEqual(
+        (await listFindings()).map((finding) => finding.split(" ")[1]).sort(),
+        origin === "an earlier release" ? ["110", "160", "190"] : ["160"],
+      );
+    });
+  }
+
+  for (const cause of ["an ended visit", "a split"]) {
+    test(`a draft that ${cause} drops is reported`, async (context) => {
+      const { tablet, syncTablet, endVisit, splitMember } = await openVisit(context);
+      await openTab(tablet, "Vitals");
+      await getField(tablet, "Weight").fill("163.25");
+      await syncTablet();
+      await (cause === "a split" ? splitMember("pharmacy") : endVisit());
+      await syncTablet();
+      await waitForText(tablet, "Not saved: your findings for Ruth Berger");
+      assert.equal((await tablet.content()).includes("163.25"), cause !== "a split");
+      await clickButton(tablet, "Discard");
+      await tablet.getByText("Not saved").waitFor({ state: "detached" });
+    });
+  }
+
+  test("a statement of no known allergy is no allergy", async (context) => {
+    const { tablet, sendFacts, syncTablet } = await openVisit(context);
+    const allergy = { type: "allergy", system: "http://snomed.info/sct" } as const;
+    await sendFacts("clinic", { ...allergy, code: "409137002", display: "No known drug allergy" });
+    await syncTablet();
+    assert.equal(
+      await tablet.locator(".allergy-line.neutral").innerText(),
+      "No known drug allergy",
+    );
+    await sendFacts("clinic", { ...allergy, code: "91935009", display: "Peanut" });
+    await syncTablet();
+    assert.equal(await tablet.locator(".allergy-line.critical").innerText(), "Allergic to Peanut");
+  });
+
+  test("a unit stays after a save and a reload", async (context) => {
+    const { tablet, saveForm, listFindings } = await openVisit(context);
+    await openTab(tablet, "Vitals");
+    await tablet.getByLabel("Unit of weight").selectOption("kg");
+    await getField(tablet, "Weight").fill("47.6");
+    await saveForm("Save vitals");
+    assert.equal(await tablet.getByLabel("Unit of weight").inputValue(), "kg");
+    await tablet.reload();
+    await openTab(tablet, "Vitals");
+    await getField(tablet, "Weight").fill("74.6");
+    await saveForm("Save vitals");
+    assert.deepEqual(await listFindings(), ["29463-7 47.6 kg", "29463-7 74.6 kg"]);
+  });
+
+  test("“Stopped” on a drug that the clinician added can be undone", async (context) => {
+    const { tablet, saveForm, listFindings } = await openVisit(context);
+    await openTab(tablet, "Medications");
+    await tablet.getByLabel("Drug name").fill("Naproxen");
+    await tablet.getByLabel("How it is taken").fill("twice a day");
+    await saveForm("Save drug");
+    const row = tablet.getByRole("region", { name: "Naproxen" });
+    await waitForSync(tablet, () => clickButton(row, "Stopped"));
+    assert.deepEqual(await listFindings(), ["7258", "not 7258"]);
+    await row.getByRole("button", { name: "Stopped", pressed: true }).waitFor();
+    tablet.once("dialog", (dialog) => dialog.accept());
+    const stop = tablet.getByRole("listitem").filter({ hasText: "Not taking Naproxen" });
+    await waitForSync(tablet, () => clickButton(stop, "Retract"));
+    await waitForText(row, "twice a day");
+    assert.deepEqual(await listFindings(), ["7258"]);
+  });
+
+  test("a draft that is open in two tabs is saved once", async (context) => {
+    const { tablet, card, saveForm, syncTablet, listFindings } = await openVisit(context);
+    await clickButton(card, "Accept");
+    await openTab(tablet, "Vitals");
+    await tablet.getByLabel("Heart rate").fill("72");
+    await syncTablet();
+    const second = await tablet.context().newPage();
+    await second.goto(tablet.url());
+    await second.getByRole("button", { name: "Confirm accept" }).waitFor();
+    await saveForm("Save vitals");
+    await openTab(tablet, "Advice");
+    await saveForm("Confirm accept");
+    await waitForText(second, "Last accepted");
+    assert.equal(await second.getByRole("button", { name: "Confirm accept" }).count(), 0);
+    await openTab(second, "Vitals");
+    assert.equal(await getField(second, "Heart rate").inputValue(), "");
+    assert.equal((await listFindings()).length, 1);
+  });
+
+  test("new critical advice shows in the bar until it is opened", async (context) => {
+    const { tablet, card, sendEgfr, syncTablet } = await openVisit(context);
+    const alert = tablet.getByRole("banner").getByRole("alert");
+    await openTab(tablet, "History");
+    await syncTablet();
+    assert.equal(await alert.count(), 0);
+    await sendEgfr(2, 18);
+    await syncTablet();
+    await checkLayout(tablet, "tablet-new-alert");
+    await clickButton(alert, "New critical advice: Ruth Berger");
+    await card.waitFor();
+    assert.equal(await alert.count(), 0);
+  });
+
+  test(
+    "an unsent finding is not called a decision",
+    expectKnownIssue("TAB13", "the count's noun", async (context) => {
+      const { tablet, link } = await openVisit(context);
+      link.setConnected(false);
+      await openTab(tablet, "Vitals");
+      await getField(tablet, "Weight").fill("160");
+      await clickButton(tablet, "Save vitals");
+      assert.doesNotMatch(
+        await tablet.getByText(/^1 .* to send/).innerText(),
+        /decision/,
+        "the count's noun",
+      );
+    }),
+  );
+
+  test(
+    "storage that was deleted while the app was closed is reported",
+    expectKnownIssue("RD4", "the report of the loss", async (context) => {
+      const { tablet, card } = await openVisit(context);
+      const url = tablet.url();
+      await clickButton(tablet, "Work offline");
+      await clickButton(card, "Accept");
+      await clickButton(card, "Confirm");
+      await waitForText(tablet, "1 decision to send");
+      await tablet.goto(new URL("/health", url).href);
+      await clearSiteData(tablet);
+      await tablet.goto(url);
+      await waitForText(tablet, "Cireda Ledger tablet");
+      assert.match(
+        await tablet.locator("main").innerText(),
+        /was cleared/,
+        "the report of the loss",
+      );
+    }),
+  );
+
+  test("a member who is opened below the notices comes into view", async (context) => {
+    const { tablet, syncTablet, splitMember } = await openVisit(context);
+    await splitMember("pharmacy");
+    await syncTablet();
+    await waitForText(tablet, "Package recalled");
+    await tablet.setViewportSize({ width: 1180, height: 200 });
+    await clickButton(tablet.getByRole("navigation"), "Ruth Berger");
+    const box = await tablet.getByRole("heading", { level: 1 }).boundingBox();
+    assert(box && box.y >= 0 && box.y < 200, `the heading is at y = ${box?.y}`);
+  });
+});
