@@ -160,8 +160,11 @@ public final class RuleService {
   /** Lists the recommendations that {@code text} would issue, reissue or withdraw. */
   public Page<RuleChange> previewBundle(Principal admin, String text, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(admin, page.asOf(), "previewRules", "", "");
+    // Release 0.4.0 previewed any earlier time with its own version, 4.
+    int engineVersion = Math.max(4, snapshot.getEnvironment().engineVersion());
     Page<RuleChange> changes =
-        new RulePreview(snapshot, compileBundle(snapshot, text)).readPage(page);
+        new RulePreview(snapshot, compileBundle(snapshot, text).withEngineVersion(engineVersion))
+            .readPage(page);
     transactions.auditMembers(
         admin, "previewRules", changes.items().stream().map(RuleChange::memberId));
     return changes;
