@@ -17,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import org.opentest4j.AssertionFailedError;
 
 /**
@@ -59,8 +61,15 @@ record FixtureAnswer(
     assertThat(answers).isNotEmpty();
     try (HttpClient http = createHttpClient(cluster)) {
       List<FixtureAnswer> changed =
-          answers.parallelStream()
-              .filter(answer -> !answer.fetchActual(http, cluster).equals(answer.expected()))
+          answers.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      8,
+                      answer ->
+                          Optional.of(answer)
+                              .filter(_ ->
+                                  !answer.fetchActual(http, cluster).equals(answer.expected()))))
+              .flatMap(Optional::stream)
               .toList();
       if (!changed.isEmpty()) {
         FixtureAnswer first = changed.getFirst();

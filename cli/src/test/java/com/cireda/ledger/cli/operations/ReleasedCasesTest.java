@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
@@ -12,14 +13,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Named;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Replays the logs of killed nodes of earlier releases. Their inputs are those that these releases
@@ -28,45 +32,57 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 class ReleasedCasesTest {
-  @TempDir static Path casesDirectory;
-  @TempDir Path directory;
+  /** A node's start and stop mostly wait. */
+  private final ExecutorService executor = Executors.newFixedThreadPool(4);
 
-  static Stream<Named<ReleasedCase>> extractLogCases() throws IOException {
-    return extractCases(ReleasedCase.LOG_ARCHIVE);
+  @TempDir Path parentDirectory;
+
+  @AfterEach
+  void closeExecutor() {
+    executor.close();
   }
 
-  static Stream<Named<ReleasedCase>> extractKilledCases() throws IOException {
-    Stream.Builder<Named<ReleasedCase>> cases = Stream.builder();
+  @TestFactory
+  List<DynamicTest> logReplaysToTheRecordedAnswers() throws IOException {
+    return startCases(ReleasedCase.LOG_ARCHIVE);
+  }
+
+  @TestFactory
+  List<DynamicTest> dataKilledUnderLoadGivesTheRecordedAnswers() throws IOException {
+    var tests = new ArrayList<DynamicTest>();
     try (var archiveFiles =
         Files.newDirectoryStream(Fixture.ROOT, ReleasedCase.KILLED_PREFIX + "*")) {
       for (Path archiveFile : archiveFiles) {
-        extractCases(archiveFile).forEach(cases);
+        tests.addAll(startCases(archiveFile));
       }
     }
-    return cases.build();
+    assertThat(tests).isNotEmpty();
+    return tests;
   }
 
-  private static Stream<Named<ReleasedCase>> extractCases(Path archiveFile) throws IOException {
-    return ReleasedCase.extractAll(archiveFile, casesDirectory.resolve(archiveFile.getFileName()))
-        .stream()
-        .filter(released -> released.getName().matches(System.getProperty("released.cases", ".*")))
-        .map(released -> Named.of(released.getName(), released));
+  private List<DynamicTest> startCases(Path archiveFile) throws IOException {
+    var tests = new ArrayList<DynamicTest>();
+    for (ReleasedCase released :
+        ReleasedCase.extractAll(archiveFile, parentDirectory.resolve(archiveFile.getFileName()))) {
+      if (released.getName().matches(System.getProperty("released.cases", ".*"))) {
+        Future<?> result =
+            executor.submit(() -> {
+              checkAnswers(released);
+              return null;
+            });
+        tests.add(
+            DynamicTest.dynamicTest(
+                released.getName(),
+                () ->
+                    assertThatCode(result::get).as(released.getName()).doesNotThrowAnyException()));
+      }
+    }
+    return tests;
   }
 
-  @ParameterizedTest
-  @MethodSource("extractLogCases")
-  void logReplaysToTheRecordedAnswers(ReleasedCase released) throws IOException {
-    checkAnswers(released);
-  }
-
-  @ParameterizedTest
-  @MethodSource("extractKilledCases")
-  void dataKilledUnderLoadGivesTheRecordedAnswers(ReleasedCase released) throws IOException {
-    checkAnswers(released);
-  }
-
-  private void checkAnswers(ReleasedCase released) throws IOException {
+  private static void checkAnswers(ReleasedCase released) throws IOException {
     List<FixtureAnswer> answers = FixtureAnswer.readAll(released.getAnswerFile());
+    Path directory = released.directory().resolve("cluster");
     try (var cluster = new EmbeddedCluster(directory)) {
       released.configureNode(cluster);
       cluster.startNodes(Fixture.NODE_ID);
