@@ -107,6 +107,10 @@ final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException, GeneralSecurityException {
     AccessJournal journal =
         keepsTokens ? AccessJournals.findLaterChanges(backup).orElse(null) : null;
+    if (journal != null && oldDefinitionFile != null) {
+      AccessJournals.requireCurrentSecret(
+          journal, ClusterDirectory.readDefinition(oldDefinitionFile).clusterSecret());
+    }
     if (journal == null || journal.getChangesCount() == 0) {
       restoreBackup(backup);
     } else {

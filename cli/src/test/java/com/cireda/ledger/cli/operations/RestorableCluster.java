@@ -12,6 +12,7 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -91,6 +92,16 @@ public final class RestorableCluster implements AutoCloseable {
             targetId,
             "reason",
             "Another person"));
+  }
+
+  /** Restarts the node with {@code clusterSecret}, and leaves the definition unchanged. */
+  void replaceSecret(String clusterSecret) throws IOException {
+    Path file = getDirectory().resolve("n1/node.json");
+    Files.writeString(
+        file,
+        Files.readString(file).replace(cluster.readConfig("n1").clusterSecret(), clusterSecret));
+    cluster.restartNodes("n1");
+    cluster.waitUntilHealthy();
   }
 
   /** Returns its directory. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.Facts;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
@@ -86,6 +87,33 @@ class RestoreSetupTest {
                   .required("maxCount")
                   .asInt())
           .isEqualTo(3);
+    }
+  }
+
+  @Test
+  void theTokensOfASecretThatWasReplacedAfterTheBackupAreNotKept() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      cluster.getAdmin().registerDevice("first", "nurse");
+      cluster.getAdmin().registerDevice("second", "nurse");
+      String backup = cluster.createBackup();
+      revokeDevice(cluster, "first", backup);
+      cluster.replaceSecret("replaced".repeat(8));
+      revokeDevice(cluster, "second", backup);
+
+      CommandResult result =
+          runCommand(
+              "cluster",
+              "restore",
+              "--backup",
+              backup,
+              "--definition",
+              cluster.getDirectory().resolve("definition.json"),
+              "--keep-tokens",
+              "--nodes=1",
+              "--dir",
+              directory.resolve("restored"));
+
+      assertThatThrownBy(result::requireSuccess).hasMessageContaining("clusterSecret was replaced");
     }
   }
 

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.archive.wire.AccessChangeLink;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,6 +21,15 @@ import java.util.stream.Stream;
  */
 final class AccessChanges {
   private AccessChanges() {}
+
+  /** Refuses to keep the tokens of a {@code clusterSecret} that the cluster has replaced. */
+  static void requireCurrentSecret(List<Long> replacedFingerprints, String clusterSecret)
+      throws IOException {
+    if (replacedFingerprints.contains(new ClusterSecret(clusterSecret).computeFingerprint())) {
+      throw new IOException(
+          "the definition's clusterSecret was replaced, and would make ended tokens valid again; use the current definition, or omit --keep-tokens");
+    }
+  }
 
   /** Reads those after {@code systemTime}. */
   static SortedMap<Long, CatalogChange> readChangesAfter(

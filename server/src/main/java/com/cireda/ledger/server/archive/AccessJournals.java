@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
@@ -38,6 +39,7 @@ public final class AccessJournals {
   private final Path file;
   private @Nullable Credentials savedCredentials;
   private long savedChangeCount;
+  private List<Long> savedFingerprints = List.of();
 
   public AccessJournals(NodeConfig config) {
     historyId = config.resolveHistoryId().getOriginal().value();
@@ -49,16 +51,20 @@ public final class AccessJournals {
       throws IOException, InterruptedException {
     Credentials credentials = replica.getCatalog().getCredentials();
     long changeCount = credentials.getChangeCount();
-    if ((credentials.equals(savedCredentials) && changeCount == savedChangeCount)
+    long systemTime = replica.getCatalog().getPosition().systemTime();
+    List<Long> replacedFingerprints = replica.getTopology().replacedFingerprints();
+    if ((credentials.equals(savedCredentials)
+            && changeCount == savedChangeCount
+            && replacedFingerprints.equals(savedFingerprints))
         || !(hasNewBackup || Files.exists(file))) {
       return;
     }
     long startNanos = System.nanoTime();
-    long systemTime = replica.getCatalog().getPosition().systemTime();
     AccessJournal journal =
         AccessJournal.newBuilder()
             .setHistoryId(historyId)
             .setSystemTime(systemTime)
+            .addAllReplacedFingerprints(replacedFingerprints)
             .addAllChanges(AccessChanges.readStoredChanges(replica.getStore(), 0, systemTime))
             .build();
     var compressed = new ByteArrayOutputStream();
@@ -78,6 +84,7 @@ public final class AccessJournals {
     DurableFiles.syncPath(file.resolveSibling("."));
     savedCredentials = credentials;
     savedChangeCount = changeCount;
+    savedFingerprints = replacedFingerprints;
     TimeUnit.NANOSECONDS.sleep(REST_FACTOR * scanNanos);
   }
 
@@ -105,6 +112,12 @@ public final class AccessJournals {
                     Iterables.filter(
                         journal.getChangesList(), change -> change.getSystemTime() > backupTime))
                 .build());
+  }
+
+  /** Refuses to keep the tokens of a {@code clusterSecret} that {@code journal} has as replaced. */
+  public static void requireCurrentSecret(AccessJournal journal, String clusterSecret)
+      throws IOException {
+    AccessChanges.requireCurrentSecret(journal.getReplacedFingerprintsList(), clusterSecret);
   }
 
   private static AccessJournal readJournal(Path file) throws IOException {

@@ -72,7 +72,7 @@ public final class ArchiveRestore {
               Map.of(),
               null),
           tail,
-          plan.latestTopology(),
+          plan.decodeLatestTopology(),
           engine,
           directory);
       return download.warnings();
@@ -153,8 +153,9 @@ public final class ArchiveRestore {
   private static List<AccessChange> listAccessChanges(
       Archive archive, RestorePlan plan, StorageEngine engine, Path directory)
       throws IOException, InterruptedException {
-    var changes = new ArrayList<>(AccessChanges.encodeChanges(plan.laterAccessChanges()));
-    ArchiveCheckpoint later = plan.checkpointAfterGap();
+    RestorePlan.LaterAccess access = plan.readLaterAccess(archive);
+    var changes = new ArrayList<>(AccessChanges.encodeChanges(access.changesByTime()));
+    ArchiveCheckpoint later = access.checkpointAfterGap();
     if (later != null) {
       Path laterDirectory = Files.createTempDirectory(directory, "later-");
       var _ =

@@ -6,7 +6,6 @@ import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
-import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.Topology;
@@ -26,23 +25,22 @@ import org.jspecify.annotations.Nullable;
  * What a restore to one system time reads from an archive.
  *
  * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
- * @param laterAccessChanges the archived changes of credentials, signing keys and access limits
- *     after {@code systemTime}, by their time
- * @param checkpointAfterGap if a gap follows {@code systemTime}, the latest checkpoint, which has
- *     the access changes of the gaps before it
- * @param gapEndTime the end of a later gap that no checkpoint follows, or zero
- * @param latestTopology the last one in the archived entries, also after that time, or {@link
- *     Topology#NONE}
+ * @param head the archive's newest
  */
 public record RestorePlan(
-    String historyId,
-    ArchiveCheckpoint checkpoint,
-    List<String> segmentNames,
-    long systemTime,
-    SortedMap<Long, CatalogChange> laterAccessChanges,
-    @Nullable ArchiveCheckpoint checkpointAfterGap,
-    long gapEndTime,
-    Topology latestTopology) {
+    ArchiveHead head, ArchiveCheckpoint checkpoint, List<String> segmentNames, long systemTime) {
+  /**
+   * What a restore that keeps the tokens also reads.
+   *
+   * @param changesByTime the archived changes of credentials, signing keys and access limits after
+   *     the plan's time
+   * @param checkpointAfterGap if a gap follows that time, the latest checkpoint, which has the
+   *     access changes of the gaps before it
+   */
+  record LaterAccess(
+      SortedMap<Long, CatalogChange> changesByTime,
+      @Nullable ArchiveCheckpoint checkpointAfterGap) {}
+
   /**
    * Reads and so verifies the segments between the checkpoints around {@code until}, which defaults
    * to the latest restorable time.
@@ -101,22 +99,7 @@ public record RestorePlan(
                   .formatted(
                       Transactions.formatTime(systemTime), Transactions.formatTime(endTime)));
         }
-        ArchiveHead.Checkpoint latest = head.getCheckpointsList().getLast();
-        return new RestorePlan(
-            head.getHistoryId(),
-            checkpoint,
-            List.copyOf(names),
-            systemTime,
-            AccessChanges.readChangesAfter(archive, head, systemTime),
-            Math.min(head.getGapEndTime(), latest.getSystemTime()) > systemTime
-                ? archive.readSegment(latest.getSegmentName()).getCheckpoint()
-                : null,
-            head.getGapEndTime() > Math.max(systemTime, latest.getSystemTime())
-                ? head.getGapEndTime()
-                : 0,
-            head.getTopology().isEmpty()
-                ? Topology.NONE
-                : Topology.decode(head.getTopology().toByteArray()));
+        return new RestorePlan(head, checkpoint, List.copyOf(names), systemTime);
       }
       name = segment.getPreviousName();
     }
@@ -143,20 +126,49 @@ public record RestorePlan(
         .orElse(head.getSegmentName());
   }
 
+  public String historyId() {
+    return head.getHistoryId();
+  }
+
+  /** Returns the end of a later gap that no checkpoint follows, or zero. */
+  public long gapEndTime() {
+    return head.getGapEndTime()
+            > Math.max(systemTime, head.getCheckpointsList().getLast().getSystemTime())
+        ? head.getGapEndTime()
+        : 0;
+  }
+
+  /** Returns the last one in the archived entries, also after {@link #systemTime}. */
+  Topology decodeLatestTopology() {
+    return head.getTopology().isEmpty()
+        ? Topology.NONE
+        : Topology.decode(head.getTopology().toByteArray());
+  }
+
+  LaterAccess readLaterAccess(Archive archive) throws IOException {
+    ArchiveHead.Checkpoint latest = head.getCheckpointsList().getLast();
+    try {
+      return new LaterAccess(
+          AccessChanges.readChangesAfter(archive, head, systemTime),
+          Math.min(head.getGapEndTime(), latest.getSystemTime()) > systemTime
+              ? archive.readSegment(latest.getSegmentName()).getCheckpoint()
+              : null);
+    } catch (DamagedObjectException e) {
+      throw new IOException(
+          e.getMessage() + "; without its access changes, a restore must omit --keep-tokens", e);
+    }
+  }
+
   /** Refuses to keep the tokens of a {@code clusterSecret} that the cluster has replaced. */
   public void requireCurrentSecret(String clusterSecret) throws IOException {
-    if (latestTopology
-        .replacedFingerprints()
-        .contains(new ClusterSecret(clusterSecret).computeFingerprint())) {
-      throw new IOException(
-          "the definition's clusterSecret was replaced, and would make ended tokens valid again; use the current definition, or omit --keep-tokens");
-    }
+    AccessChanges.requireCurrentSecret(
+        decodeLatestTopology().replacedFingerprints(), clusterSecret);
   }
 
   /**
    * The plan whose checkpoint was downloaded.
    *
-   * @param warnings why each later checkpoint was skipped
+   * @param warnings why each later checkpoint was skipped, or why the tokens cannot be kept
    */
   public record Download(RestorePlan plan, long byteCount, List<String> warnings) {}
 
@@ -164,7 +176,14 @@ public record RestorePlan(
   public Download verifyFiles(Archive archive) throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("cireda-verify-");
     try {
-      return downloadFiles(archive, directory, /* keepsTables= */ false);
+      Download download = downloadFiles(archive, directory, /* keepsTables= */ false);
+      var warnings = new ArrayList<>(download.warnings());
+      try {
+        var _ = readLaterAccess(archive);
+      } catch (IOException e) {
+        warnings.add(String.valueOf(e.getMessage()));
+      }
+      return new Download(download.plan(), download.byteCount(), warnings);
     } finally {
       StoreDirectory.deleteRecursively(directory);
     }

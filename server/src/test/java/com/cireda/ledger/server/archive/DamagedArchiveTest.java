@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -105,6 +107,36 @@ class DamagedArchiveTest {
         .hasMessageContaining(Transactions.formatTime(intactTime));
     assertThatThrownBy(() -> ArchiveAudit.auditObjects(archive, head))
         .hasMessageContaining(damagedName);
+  }
+
+  @Test
+  void onlyKeptTokensNeedALaterSegmentWithAnAccessChange() throws Exception {
+    appendEntries(2);
+    long intactTime = head.getLastSystemTime();
+    CatalogChange change =
+        CatalogChange.newBuilder().setCredential(Credential.newBuilder().setId("tablet")).build();
+    head =
+        new SegmentWriter(archive, 2)
+            .writeSegment(
+                head,
+                List.of(
+                    createEntry(head.getLastIndex()),
+                    createEntry(head.getLastIndex() + 1).toBuilder()
+                        .setBroadcast(change.toByteString())
+                        .build()),
+                ArchiveCheckpoint.getDefaultInstance());
+    String damagedName = head.getSegmentName();
+    appendEntries(2);
+    Files.delete(root.resolve(damagedName));
+
+    RestorePlan plan = RestorePlan.read(archive, OptionalLong.of(intactTime));
+
+    assertThat(plan.segmentNames()).hasSize(3);
+    assertThat(plan.verifyFiles(archive).warnings())
+        .singleElement()
+        .asString()
+        .contains(damagedName, "omit --keep-tokens");
+    assertThatThrownBy(() -> plan.readLaterAccess(archive)).hasMessageContaining(damagedName);
   }
 
   @Test

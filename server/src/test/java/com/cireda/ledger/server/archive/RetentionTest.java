@@ -178,7 +178,7 @@ class RetentionTest {
       archive.readSegment(name).getEntriesList().forEach(read -> indexes.add(read.getIndex()));
     }
     assertThat(indexes).contains(plan.checkpoint().getMinIndex(), entry.getIndex());
-    assertThat(plan.laterAccessChanges().values())
+    assertThat(plan.readLaterAccess(archive).changesByTime().values())
         .map(CatalogChange::toByteString)
         .isEqualTo(
             entries.stream()
