@@ -319,7 +319,21 @@ class ReportDecisionsTest {
 
     assertThat(
             findTruncationIndex(
-                LogTruncation.raiseUsageForReplicas(1, BUDGET_BYTES, freeMiB << 20)))
+                LogTruncation.raiseUsageForReplicas(400 << 20, BUDGET_BYTES, freeMiB << 20)))
+        .isEqualTo(expectedIndex);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"511, 1, 100", "200, 1, 100", "200, 71, 100", "200, 72, 200", "128, 1, 200"})
+  void smallLogOnAFillingDiskIsKeptForAReplicaThatCouldNotBeCopied(
+      long freeMiB, long usedMiB, long expectedIndex) {
+    reports.recordReport(createReport("n1", 300).build());
+    reports.recordReport(createReport("n2", 200).build());
+    reports.recordReport(createReport("n3", 100).build());
+
+    assertThat(
+            findTruncationIndex(
+                LogTruncation.raiseUsageForReplicas(usedMiB << 20, BUDGET_BYTES, freeMiB << 20)))
         .isEqualTo(expectedIndex);
   }
 
