@@ -17,10 +17,15 @@ final class Submission {
   private int attemptCount;
   private int unrefusedAttemptCount;
   private long afterIndex;
+  private long knownIndex;
+  private long maxAfterIndex = Long.MAX_VALUE;
   private String lastFailure = "the entry was never sent";
 
-  /** No attempt of the submission can have committed at or before {@code afterIndex}. */
-  record Attempt(int number, long term, long afterIndex) {}
+  /**
+   * No attempt of the submission can have committed at or before {@code afterIndex}. Nor at or
+   * before {@code knownIndex}, unless the log has lost that index.
+   */
+  record Attempt(int number, long term, long afterIndex, long knownIndex) {}
 
   Submission(byte[] entry, Claims claims, long deadlineNanos) {
     this.claims = claims;
@@ -54,10 +59,11 @@ final class Submission {
       return null;
     }
     if (unrefusedAttemptCount++ == 0) {
-      afterIndex = committedIndex;
+      knownIndex = committedIndex;
+      afterIndex = Math.min(committedIndex, maxAfterIndex);
     }
     lastFailure = "the leader has not replied";
-    outstanding = new Attempt(++attemptCount, term, afterIndex);
+    outstanding = new Attempt(++attemptCount, term, afterIndex, knownIndex);
     return outstanding;
   }
 
@@ -65,6 +71,9 @@ final class Submission {
     if (reply.getResult() == SubmitReply.Result.REFUSED
         || reply.getResult() == SubmitReply.Result.TOO_OLD) {
       unrefusedAttemptCount--;
+    }
+    if (reply.getIndex() > 0) {
+      maxAfterIndex = reply.getIndex();
     }
     if (attempt.equals(outstanding)) {
       outstanding = null;

@@ -225,7 +225,7 @@ final class Submitter {
       view.pollSoon();
     } else if (deactivateSubmission(submission)) {
       pendingBytes.addAndGet(-countBytes(submission));
-      if (reply.getIndex() > attempt.afterIndex()) {
+      if (reply.getIndex() > attempt.knownIndex()) {
         view.raiseCommittedIndex(reply.getIndex());
       } else {
         view.resetCommittedIndex(reply.getIndex());

@@ -88,6 +88,14 @@ public final class Sequencer {
       return CompletableFuture.completedFuture(
           createRefusal(division.getId() + " is not the leader"));
     }
+    // After a vouch the entry could land at or before afterIndex, where no retry searches for it.
+    long committedIndex = division.getRaftLog().getLastCommittedIndex();
+    if (afterIndex > committedIndex) {
+      return CompletableFuture.completedFuture(
+          createRefusal(division.getId() + " has not committed index " + afterIndex).toBuilder()
+              .setIndex(committedIndex)
+              .build());
+    }
     long submissionId = EntryFormat.getSubmissionId(entry);
     CompletableFuture<SubmitReply> result = new CompletableFuture<>();
     CompletableFuture<SubmitReply> earlier = pendingReplies.putIfAbsent(submissionId, result);

@@ -5,13 +5,19 @@ import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.Receipt;
+import com.cireda.ledger.log.format.EntryFormat;
+import com.cireda.ledger.log.format.SubmitRequest;
+import com.cireda.ledger.log.voter.Voter;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +57,23 @@ class ForkedLogTest {
       assertThat(cluster.getLog(1).getStatus().committedIndex())
           .isLessThan(cluster.getLog(0).submitBarrier().join().index());
       assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void retryFromANodeThatKnowsALostIndexCommitsAtMostOnce() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
+      long lostIndex = cluster.getLog(0).submitBarrier().join().index() + LOST_ENTRY_COUNT;
+      var voter = (Voter) TestCluster.readField(cluster.getLog(0), "voter");
+      LogEntry entry = Entries.createEntry("retried");
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        ByteBuffer encoded = ByteBuffer.wrap(EntryFormat.encode(entry, 1));
+        var request = new SubmitRequest(lostIndex, entry.claims(), encoded);
+        var _ = RequestDispatcher.submitLocally(voter, request).join();
+      }
+
+      assertThat(readTexts(cluster.getLog(0), 1)).hasSizeLessThanOrEqualTo(1);
     }
   }
 }

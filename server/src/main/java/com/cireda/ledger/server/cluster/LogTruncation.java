@@ -60,8 +60,8 @@ public final class LogTruncation {
 
   /**
    * Returns the {@code usedBytes} that decide what is kept for replicas. With less than the reserve
-   * in {@code freeBytes}, the log counts as over {@code budgetBytes}, unless it could double and not be
-   * full: a replica that falls behind the log needs a copy, which the reserve would refuse.
+   * in {@code freeBytes}, the log counts as over {@code budgetBytes}, unless it could double and
+   * not be full: a replica that falls behind the log needs a copy, which the reserve would refuse.
    */
   public static long raiseUsageForReplicas(long usedBytes, long budgetBytes, long freeBytes) {
     if (usedBytes < freeBytes - FULL_DISK_FREE_BYTES) {
