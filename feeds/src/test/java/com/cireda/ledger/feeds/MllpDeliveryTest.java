@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ca.uhn.hl7v2.llp.MinLLPReader;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.hl7.MllpServer;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -245,6 +246,23 @@ class MllpDeliveryTest {
     }
     awaitWatermark();
     assertThat(saved).contains(delayed);
+  }
+
+  /** A tunnel keeps its connection to the listener open while its own link is stalled. */
+  @Test
+  @KnownIssue(value = "TM1", failure = "watermark before the stalled message")
+  void aWatermarkFollowsAMessageThatIsStalledPastTheTransitTimeout() throws Exception {
+    String stalled = createMessage("2", "NE|NE");
+    MllpServer server = startServer(new AtomicBoolean(true));
+    Socket tunnel = openConnection(server);
+    exchangeText(tunnel, toFrame(createMessage("1", "NE|NE")) + toFrame(ANSWERED));
+
+    exchangeText(openConnection(server), toFrame(ANSWERED + "ZWM|20260305\r"));
+    boolean wasEffective = registry.isEffective(WATERMARK);
+    exchangeText(tunnel, toFrame(stalled) + toFrame(ANSWERED));
+
+    assertThat(saved).contains(stalled);
+    assertThat(wasEffective).as("watermark before the stalled message").isFalse();
   }
 
   @Test

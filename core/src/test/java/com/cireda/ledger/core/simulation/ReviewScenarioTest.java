@@ -17,6 +17,7 @@ import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -313,6 +314,19 @@ class ReviewScenarioTest {
     }
 
     assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isEqualTo(100);
+  }
+
+  /** The rule reads no result that is older than a year. */
+  @Test
+  @KnownIssue(value = "RD45", failure = "records that explain the withdrawal")
+  void withdrawalIsNotExplainedByAnOldResultOfItsBatch() {
+    List<Action> outdated = scenario.createAcceptances("tablet");
+    scenario.ingestFacts("m", "f lab loinc:33914-3 1 value=80; o lab loinc:33914-3 900 value=70");
+
+    assertThat(scenario.syncDevice("tablet", outdated, 0).explanations().get(1L).changes())
+        .as("records that explain the withdrawal")
+        .map(change -> change.after().getRecordId())
+        .containsExactly("f");
   }
 
   @Test

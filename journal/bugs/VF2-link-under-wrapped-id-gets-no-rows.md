@@ -1,0 +1,12 @@
+# VF2: A patient who is linked under a wrapped id gets no further rows
+
+**Who found it:** a model tester, who compared 0.4.0 with the fix of [CA13](CA12-spreadsheet-texts-as-ids.md).
+
+**How it showed:** A source writes `'0123`, and its patient is linked under that id, as 0.4.0 required. A new fill went to the unlinked patient `0123`, and the rule was clear without a flag.
+Importing a file of 0.4.0 again disputed its records, because they then had one revision for two patients.
+
+**Cause:** `Cell.requirePatientId` removes the wrapper without knowing which id is linked.
+
+**Fix:** Open. Keep the wrapped id if it is linked and the bare one is not. Until then, link the bare ids before upgrading the importer.
+
+**Test:** `OpenRecordIssuesTest`, as a known issue.
