@@ -1,4 +1,4 @@
-// Started by TabletAppSequenceTest in the cli module.
+// Started by TabletAppLockSequenceTest in the cli module.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";

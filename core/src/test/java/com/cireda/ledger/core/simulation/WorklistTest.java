@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -186,6 +187,20 @@ class WorklistTest {
     pruneKeys();
     assertThat(listUndelivered(OptionalLong.of(asOf))).isEqualTo(items);
     assertThat(listUndelivered(OptionalLong.of(earlierTime))).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "ADV10", failure = "the order after two upgrades")
+  void twoUpgradesKeepTheOrder() {
+    scenario = new ScenarioLedger(3, RuleBundles.readBundledSource());
+    enrollWithAlert("z");
+    enrollWithAlert("a");
+    for (int engineVersion : List.of(4, 5)) {
+      scenario.cluster.getLog().raiseEngineVersion(engineVersion);
+      scenario.createAcceptances("evaluator");
+    }
+
+    assertThat(listUndeliveredIds()).as("the order after two upgrades").containsExactly("z", "a");
   }
 
   @ParameterizedTest
