@@ -108,7 +108,9 @@ class DeviceSequence {
   async #signIn(tablet: Page): Promise<void> {
     await cluster.signIn(tablet, this.#deviceId, this.#assignedId);
     this.#holders.set(tablet, this.#assignedId);
-    await tablet.route("**/sync", (route) => route.abort());
+    for (const path of ["**/sync", "**/sealed-actions"]) {
+      await tablet.route(path, (route) => route.abort());
+    }
   }
 
   async #recordDecision(tablet: Page): Promise<void> {
