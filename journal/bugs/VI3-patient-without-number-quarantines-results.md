@@ -7,6 +7,7 @@ member was `cannotAssess` and had no critical alert. A death in such a Patient i
 
 **Cause:** Since MATCH17's fix, `PatientResources` takes every Patient that is not `SUBSETTED` for a removal of the numbers that it omits, and `DoubtedLinks.checkStatement` refuses it.
 
-**Fix:** None yet. A Patient that accompanies other resources should remove no number.
+**Fix:** Only a Patient with `meta.lastUpdated` or `meta.versionId` is a version that can remove a number. Whether it stood in a Bundle with results would be a better test, but a quarantined
+record is replayed without its Bundle. So an unversioned Patient keeps an omitted number, as in 0.4.0.
 
-**Test:** `CurrentDemographicsTest.thePatientOfAResultRemovesNoNumber`, a known issue.
+**Test:** `CurrentDemographicsTest.aPatientWithoutVersionMetadataRemovesNoNumber`.

@@ -6,7 +6,6 @@ import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
@@ -54,33 +53,20 @@ class CurrentDemographicsTest {
 
   @Test
   void onlyAWholeVersionRemovesANumber() throws IOException {
-    assertThat(readResource("'gender': 'female'").removeNumbers())
+    assertThat(readResource("'meta': {'versionId': '2'}").removeNumbers())
         .containsExactly("medicareNumber", "socialSecurityNumber");
-    assertThat(readResource("'meta': {'tag': [{'code': 'SUBSETTED'}]}").removeNumbers()).isNull();
+    assertThat(
+            readResource("'meta': {'versionId': '2', 'tag': [{'code': 'SUBSETTED'}]}")
+                .removeNumbers())
+        .isNull();
     assertThat(readMessage("p||Marsh^Odile").removeNumbers()).isNull();
     assertThat(readMessage("p||Marsh^Odile" + "|".repeat(14) + "\"\"").removeNumbers())
         .containsExactly("socialSecurityNumber");
   }
 
   @Test
-  @KnownIssue(value = "VI3", failure = "numbers that a result removes")
-  void thePatientOfAResultRemovesNoNumber() throws IOException {
-    String bundle =
-        """
-        {"resourceType": "Bundle", "type": "collection", "entry": [
-          {"resource": {"resourceType": "Patient", "id": "p", "gender": "female"}},
-          {"resource": {"resourceType": "Observation", "id": "o", "status": "final",
-            "subject": {"reference": "Patient/p"}, "effectiveDateTime": "2026-03-05T12:00:00Z",
-            "code": {"coding": [{"system": "http://loinc.org", "code": "33914-3"}]},
-            "valueQuantity": {"value": 24, "unit": "mL/min/{1.73_m2}"}}}]}
-        """;
-
-    assertThat(
-            Translated.translateText(new FhirReader(new References(), true, false, null), bundle)
-                .getSinglePatient()
-                .removeNumbers())
-        .as("numbers that a result removes")
-        .isNull();
+  void aPatientWithoutVersionMetadataRemovesNoNumber() throws IOException {
+    assertThat(readResource("'gender': 'female'").removeNumbers()).isNull();
   }
 
   @Test

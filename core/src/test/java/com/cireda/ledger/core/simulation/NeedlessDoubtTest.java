@@ -48,7 +48,8 @@ class NeedlessDoubtTest {
   @KnownIssue(value = "VI2", failure = "alert of the deceased member")
   void aDoubtedLinkWithoutADeathDisputesNone() {
     match.scenario.enrollMember("m");
-    match.scenario.ingestFacts("m", "d order rx:860975 9; r lab loinc:33914-3 1 value=24 source=lab");
+    match.scenario.ingestFacts(
+        "m", "d order rx:860975 9; r lab loinc:33914-3 1 value=24 source=lab");
     linkPatient(MARGARET);
     Member.Builder deceased = MatchLedger.parseMember("m", MARGARET).toBuilder();
     deceased.getDemographicsBuilder().setDeceasedAt(FactNotation.NOW - FactNotation.DAY / 2);
@@ -88,6 +89,8 @@ class NeedlessDoubtTest {
         .ingestBatch(
             ROOT,
             "lab",
-            _ -> new IngestionService.Batch("lab", List.of(), OptionalLong.empty(), opened, resolvedIds));
+            _ ->
+                new IngestionService.Batch(
+                    "lab", List.of(), OptionalLong.empty(), opened, resolvedIds));
   }
 }

@@ -46,8 +46,11 @@ final class PatientResources {
         listNumbers(patient, "SS", ".*/us-ssn|urn:oid:2.16.840.1.113883.4.1");
     List<PatientStatement.Alias> aliases =
         PatientStatement.Alias.listAll(names, medicareNumbers, socialSecurityNumbers);
-    boolean isSubset =
-        patient.getMeta().getTag().stream().anyMatch(tag -> "SUBSETTED".equals(tag.getCode()));
+    // A Patient without version metadata may be an excerpt that only accompanies a result.
+    boolean isWholeVersion =
+        (patient.getMeta().hasLastUpdated() || patient.getMeta().hasVersionId())
+            && patient.getMeta().getTag().stream()
+                .noneMatch(tag -> "SUBSETTED".equals(tag.getCode()));
     String deceasedAt = ResourceFacts.findTime(patient.getDeceased());
     // A resource is a whole version, so one without a death withdraws an earlier version's.
     String vitalStatus = deceasedAt == null ? "unknown" : "deceased";
@@ -73,10 +76,10 @@ final class PatientResources {
                 ResourceFacts.readCounter(patient),
                 null,
                 isMultipleBirth(patient) ? true : null,
-                isSubset
-                    ? null
-                    : List.of(
-                        PatientStatement.MEDICARE_NUMBER, PatientStatement.SOCIAL_SECURITY_NUMBER),
+                isWholeVersion
+                    ? List.of(
+                        PatientStatement.MEDICARE_NUMBER, PatientStatement.SOCIAL_SECURITY_NUMBER)
+                    : null,
                 aliases.isEmpty() ? null : aliases)));
     for (Patient.PatientLinkComponent link : patient.getLink()) {
       boolean survives = link.getType() == Patient.LinkType.REPLACES;
