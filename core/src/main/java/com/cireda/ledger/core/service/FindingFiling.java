@@ -149,9 +149,7 @@ final class FindingFiling {
             .filter(id -> !id.equals(disputeId))
             .collect(Collectors.toCollection(LinkedHashSet::new));
     Fact.Builder finding = isCharted ? findChartedFinding(effective) : findPossibleFinding();
-    if (targetId.isEmpty()
-        || finding == null
-        || retractionIds.stream().anyMatch(id -> listMarkedIds(id).size() == 1)) {
+    if (targetId.isEmpty() || finding == null) {
       withdrawFinding(recordId);
     } else if (charts.listEffective(targetId).stream()
         .anyMatch(fact -> fact.getRecordId().equals(recordId))) {

@@ -228,8 +228,16 @@ class FindingPropertiesTest {
       visits.fileReview(review, memberId);
       assertThat(isCharted(finding, memberId))
           .as("%s after its filing", finding.getRecordId())
-          .isEqualTo(!finding.isRetracted());
+          .isEqualTo(!finding.isRetracted() || isRetractionInReview(finding));
       return true;
+    }
+
+    private boolean isRetractionInReview(Recorded finding) {
+      return visits.listFindingReviews().stream()
+          .map(ReviewView::action)
+          .anyMatch(view ->
+              view.deviceId().equals(finding.device.deviceId)
+                  && view.action().getSequence() == finding.retraction.getSequence());
     }
 
     private void checkCharts() {

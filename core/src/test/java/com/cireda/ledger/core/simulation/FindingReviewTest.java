@@ -23,6 +23,7 @@ import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -181,26 +182,60 @@ class FindingReviewTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void aRetractedFindingIsNeverFiled(boolean isCharted, boolean filesRetractionFirst) {
-    mergeAndDownload();
-    Action finding = tablet.recordFinding("a", ALLERGY);
-    if (isCharted) {
-      var _ = tablet.syncActions();
-    }
-    visits.splitMember("a", "b");
-    if (isCharted) {
-      var _ = tablet.syncActions();
-    }
-    tablet.retractFinding("a", finding.getObservation());
-    assertThat(tablet.syncActions()).containsOnly("IDENTITY_CHANGED");
-
-    List<ReviewView> reviews = visits.listFindingReviews();
-    assertThat(reviews).hasSize(2);
+  void aFiledRetractionWithdrawsItsFindingInEitherOrder(
+      boolean isCharted, boolean filesRetractionFirst) {
+    List<ReviewView> reviews = retractAcrossSplit(isCharted);
     for (ReviewView review : filesRetractionFirst ? reviews.reversed() : reviews) {
       visits.fileReview(review, "b");
-      assertThat(listFindings()).isEmpty();
+      if (filesRetractionFirst || review.equals(reviews.getLast())) {
+        assertThat(listFindings()).isEmpty();
+      } else {
+        var _ = tablet.syncActions();
+        assertThat(tablet.listIncompleteSections("b")).containsExactly(ChartSection.ALLERGIES);
+      }
     }
     assertNoFlags();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, a",
+    "true, false, a",
+    "true, false, b",
+    "false, true, b",
+    "false, false, b"
+  })
+  void aDiscardedRetractionLeavesItsFindingInEitherOrder(
+      boolean isCharted, boolean discardsFirst, String targetId) {
+    List<ReviewView> reviews = retractAcrossSplit(isCharted);
+    for (ReviewView review : discardsFirst ? reviews.reversed() : reviews) {
+      if (review.equals(reviews.getFirst())) {
+        visits.fileReview(review, targetId);
+      } else {
+        visits.resolveReview(review, ReviewResolution.newBuilder().setDiscard(true));
+      }
+    }
+    assertThat(listFindings()).containsExactly(targetId + " tablet/1");
+    assertNoFlags();
+    assertThat(tablet.findAlert(targetId, "drug-allergy")).isPresent();
+  }
+
+  @Test
+  @KnownIssue(value = "VS2", failure = "the verdict of the retraction")
+  void aRetractionReachesAFindingThatWasFiledUnderAnotherMember() {
+    mergeAndDownload();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    var _ = tablet.syncActions();
+    visits.splitMember("a", "b");
+    var _ = tablet.syncActions();
+    tablet.retractFinding("a", finding.getObservation());
+    visits.fileReview(visits.listFindingReviews().getFirst(), "b");
+
+    assertThat(tablet.syncActions())
+        .as("the verdict of the retraction")
+        .doesNotContain("UNKNOWN_OBSERVATION");
+    visits.listFindingReviews().forEach(review -> visits.fileReview(review, "b"));
+    assertThat(listFindings()).isEmpty();
   }
 
   @Test
@@ -387,6 +422,25 @@ class FindingReviewTest {
     assertThat(visits.listFindings("a"))
         .map(Fact::getValidFromDate)
         .containsExactlyInAnyOrder("", "2001");
+  }
+
+  /** Returns the reviews of an allergy and of its retraction. */
+  private List<ReviewView> retractAcrossSplit(boolean isCharted) {
+    mergeAndDownload();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    if (isCharted) {
+      var _ = tablet.syncActions();
+    }
+    visits.splitMember("a", "b");
+    if (isCharted) {
+      var _ = tablet.syncActions();
+    }
+    tablet.retractFinding("a", finding.getObservation());
+    assertThat(tablet.syncActions()).containsOnly("IDENTITY_CHANGED");
+
+    List<ReviewView> reviews = visits.listFindingReviews();
+    assertThat(reviews).hasSize(2);
+    return reviews;
   }
 
   private void mergeAndDownload() {
