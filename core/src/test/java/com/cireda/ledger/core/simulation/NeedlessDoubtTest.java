@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
@@ -25,8 +27,24 @@ class NeedlessDoubtTest {
   void theUpgradeReopensNoResolvedItem() throws IOException {
     match = new MatchLedger(new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")));
     linkPatient(MARGARET);
-    match.putMember("m", "Margaret Okafor; 1941-11-23; female; 7TR4NA2CD58");
-    // Release 0.4.0 gave the item this prefix and cause.
+    // An enrolment would open this release's item, so the edit and 0.4.0's item are stored
+    // directly.
+    var _ =
+        new Transactions(match.scenario.cluster.connectGateway(_ -> {}), null)
+            .commitPlan(
+                ROOT,
+                snapshot -> {
+                  var proposal = new Proposal();
+                  proposal
+                      .editCatalog()
+                      .addMembers(
+                          snapshot.getMember("m").toBuilder()
+                              .clearStrongIds()
+                              .addAllStrongIds(
+                                  MatchLedger.parseMember("m", ";;; 7TR4NA2CD58")
+                                      .getStrongIdsList()));
+                  return proposal;
+                });
     var item =
         QuarantineItem.newBuilder()
             .setQuarantineId("evidence-1")
