@@ -6,7 +6,7 @@
 
 **Cause.** The locked upload ignored those statuses, read only the current outbox, and kept no time of its upload. The count depended on the session's state.
 
-**Fix.** It drains every outbox with the repairs of an unlocked one. It keeps the time of its last upload, the reply has the cursor, and its grant relays for a revoked earlier device id. There is one count. A restore that ends the tokens also ends the grants, so the tablet then says to sign in before its data is cleared.
+**Fix.** It drains every outbox with the repairs of an unlocked one. It keeps the time of its last upload, the reply has the cursor, and its grant relays for a revoked earlier device id. There is one count. The first version of this fix renumbered a reused sequence behind uploaded actions, and the next unlocked batch then spanned that gap and was refused without end; `sequence-faults.test.ts` showed it, and a batch now ends at a gap. A restore that ends the tokens also ends the grants, so the tablet then says to sign in before its data is cleared.
 
 **Cost.** One request without actions per outbox and locked sync.
 

@@ -24,7 +24,10 @@ export class BatchLimit {
       const actionBytes = new TextEncoder().encode(
         entry.sealedAction?.ciphertext ?? JSON.stringify(entry.action),
       ).length;
-      if (batch.entries.length > 0 && batch.byteCount + actionBytes > this.#limitBytes) {
+      const previous = batch.entries.at(-1);
+      // A renumbering while locked leaves a gap behind the actions that still await their verdicts.
+      const followsGap = previous && entry.action.sequence > previous.action.sequence + 1;
+      if (followsGap || (previous && batch.byteCount + actionBytes > this.#limitBytes)) {
         break;
       }
       batch.entries.push(entry);
