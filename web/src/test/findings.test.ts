@@ -67,11 +67,12 @@ for (const verdict of [
       const { allergies, payload } = createPackage(items, incomplete);
       return listAllergens(allergies, listOwnFindings(payload, entries, "nurse"));
     };
-    assert.deepEqual(listNames([], true), { certain: [], inReview: ["Penicillin"] });
-    assert.deepEqual(listNames([], false), { certain: [], inReview: [] });
+    assert.deepEqual(listNames([], true), { certain: [], inReview: ["Penicillin"], denials: [] });
+    assert.deepEqual(listNames([], false), { certain: [], inReview: [], denials: [] });
     assert.deepEqual(listNames([createItem("Penicillin", 9)], true), {
       certain: ["Penicillin"],
       inReview: [],
+      denials: [],
     });
   });
 }
@@ -83,6 +84,7 @@ test("a disputed finding is marked in the banner, the own findings and the evide
   assert.deepEqual(listAllergens(allergies, findings), {
     certain: ["Latex"],
     inReview: ["Penicillin"],
+    denials: [],
   });
   assert.deepEqual(items.map(createDisputeTest(payload)), [false, true]);
 });
