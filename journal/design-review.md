@@ -46,7 +46,7 @@ The modules and the direction of dependencies were as drawn. Searches for uncall
 ## Not done
 
 - The checker puts no lower bound on pinned watermarks, passes extra sources in a reply, and does not model record groups.
-- A batch may touch any number of retracted groups, each of up to 10,000 records.
+- A batch may touch any number of retracted groups, each of up to 10,000 records (RC48). Since then, over 200,000 such records get status 413: `BoundedReadTest#aBatchEndsByTheRecordsOfItsRetractedGroups`.
 - An MLLP message that asks for no acknowledgement is retried without limit, and holds one of the 64 connections meanwhile.
 - `cluster nodes remove` leaves the node in `definition.json`.
 - The rules omit some secondary evidence: a diuretic gap, anticoagulant reversal, new fills after a discharge, and allergy criticality. Their codes were not checked against a terminology server.

@@ -27,4 +27,4 @@ The conditions were later tried again on 99a21e11: 1 GiB heaps, with the three n
 We expected the last row to fail, since its cooldown exceeds what was served, and it did not. An idle machine at `scale` 0.2 recovered within 3 s.
 So it is no longer listed as a known issue, although no cause was found and no change is known to have fixed it. Scenario `overload` still fails a recovery of over 10 s.
 
-**Test.** None: it would be a timed test.
+**Test.** None: it would be a timed test. One source of extra work under overload (RD29) is the expected failure `BoundedReadTest#lateRowsDeriveNoUnchangedChart`. It is not known to cause the late recovery.

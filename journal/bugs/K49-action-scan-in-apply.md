@@ -47,3 +47,4 @@ a merge reads every summary; a split, and the check after a change of rules, als
 
 **Test.** `LargeRowTest#findingAMembersActionsReadsLittleMoreThanItSelects`. The two `retraction…` cases there check that the shortcuts lose no action.
 `SliceQueueTest` covers the passing. `LargeRowTest#scanDoesNotGrowWithTheActionsThatItOnlyCounts`. `ActionSummaryTest` compares the reviews with and without summaries, also for events of engine version 3.
+The remaining wait is the expected failure `SliceQueueTest#noOtherMembersSyncWaitsForARunningIdentityChange`.

@@ -11,3 +11,5 @@
 **Test:** `ListenerTest.aRevokedSourceEnrolsNobody`.
 
 **Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).
+
+**Open.** An operation on a node that is not ready has no audit record: `WriteAuditTest#aVouchIsAuditedOnceItsNodeIsReady`, an expected failure. The start just after a revocation has no test.

@@ -37,6 +37,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,24 @@ class RestoreSetupTest {
     }
   }
 
+  /** A provider's user signs in without a registration, so the new secret does not stop them. */
+  @Test
+  @KnownIssue(value = "VX4", failure = "the revocation after the restore")
+  void aRestoreWithoutTokensKeepsAProviderUserRevoked() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      cluster.getAdmin().registerUser("sso:dismissed", "admin");
+      String backup = cluster.createBackup();
+      revokeCredential(cluster, "user", "sso:dismissed", backup);
+      BooleanSupplier isRevoked =
+          () -> cluster.getAdmin().get("/v1/users?prefix=sso").at("/users/0/revoked").asBoolean();
+      assertThat(isRevoked.getAsBoolean()).isTrue();
+
+      cluster.restoreBackup();
+
+      assertThat(isRevoked.getAsBoolean()).as("the revocation after the restore").isTrue();
+    }
+  }
+
   @Test
   @KnownIssue(value = "RC11", failure = "a backup without backupDir")
   void aBackupIsNotInTheDirectoryThatItProtects() throws IOException {
@@ -146,10 +165,13 @@ class RestoreSetupTest {
 
   /** Returns once the file beside {@code backup} has the revocation. */
   private static void revokeDevice(RestorableCluster cluster, String deviceId, String backup) {
+    revokeCredential(cluster, "device", deviceId, backup);
+  }
+
+  private static void revokeCredential(
+      RestorableCluster cluster, String kind, String id, String backup) {
     JsonNode reply =
-        cluster
-            .getAdmin()
-            .post("/v1/credentials/revocations", Map.of("kind", "device", "id", deviceId));
+        cluster.getAdmin().post("/v1/credentials/revocations", Map.of("kind", kind, "id", id));
     long revokedAt =
         ChronoUnit.MICROS.between(
             Instant.EPOCH, Instant.parse(reply.required("systemTime").asText()));

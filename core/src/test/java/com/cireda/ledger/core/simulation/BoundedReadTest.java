@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.AuditRecord;
@@ -9,16 +10,24 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.TimeRange;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.matching.CandidateFilter;
 import com.cireda.ledger.core.service.reads.AuditTrail;
+import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.versions.RecordGroups;
 import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.summary.CheckpointRead;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.RecordKey;
@@ -29,6 +38,7 @@ import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -46,6 +56,8 @@ class BoundedReadTest {
   /** The free bytes of {@link ChartMemory#READS} at each read of a large chart. */
   private final List<Integer> freeChartBytes = new ArrayList<>();
 
+  private boolean areRowsLate;
+
   private final Ledger measured =
       new Ledger(
           Reflection.newProxy(
@@ -58,6 +70,10 @@ class BoundedReadTest {
                   var field = ChartMemory.class.getDeclaredField("freeBytes");
                   field.setAccessible(true);
                   freeChartBytes.add(((Semaphore) field.get(ChartMemory.READS)).availablePermits());
+                } else if (method.getName().equals("submitSync") && areRowsLate) {
+                  return gateway
+                      .submitSync((Proposal) arguments[0])
+                      .thenApply(sync -> new SyncCommit(sync.commit(), Map.of(), (_, _) -> null));
                 }
                 return method.invoke(gateway, arguments);
               }));
@@ -206,6 +222,54 @@ class BoundedReadTest {
     assertThat(reads.stream().filter(ChartRead.class::isInstance).count())
         .as("the page's reads of one chart")
         .isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aBatchEndsByTheRecordsOfItsRetractedGroups() {
+    Snapshot snapshot = new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+    var entries = new RecordEntries(snapshot, "lab", new Proposal());
+    List<String> prefixes = IntStream.range(0, 21).mapToObj(index -> index + "/").toList();
+    entries.loadEntries(prefixes);
+    var retractions = new ArrayList<Fact>();
+    for (String prefix : prefixes) {
+      var group = RecordHolders.newBuilder();
+      IntStream.range(0, 10_000).forEach(index -> group.addGroupedRecordIds(prefix + index));
+      entries.putEntry(prefix, group.build());
+      retractions.add(
+          Fact.newBuilder()
+              .setRecordId(prefix)
+              .setRevision(2)
+              .setPrefix(true)
+              .setStatus(Fact.Status.RETRACTED)
+              .build());
+    }
+    int readCount = scenario.cluster.getReadCount();
+
+    assertThatThrownBy(() -> RecordGroups.trackGroups(retractions, entries))
+        .hasMessageContaining("more than 200000 stored rows");
+    assertThat(scenario.cluster.getReadCount()).isEqualTo(readCount);
+  }
+
+  /** Rows are late under overload, so these derivations deepen it. */
+  @Test
+  @KnownIssue(value = "RD29", failure = "the derivations after late rows")
+  void lateRowsDeriveNoUnchangedChart() {
+    scenario.enrollMember("member");
+    scenario.ingestFacts("member", "d order rx:860975 30");
+    Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    var charts = new InMemoryCharts();
+
+    assertThat(countDerivations(device, charts)).isEqualTo(1);
+    assertThat(countDerivations(device, charts)).isZero();
+    areRowsLate = true;
+    assertThat(countDerivations(device, charts)).as("the derivations after late rows").isZero();
+  }
+
+  private long countDerivations(Principal device, InMemoryCharts charts) {
+    reads.clear();
+    var request = new SyncService.Request(List.of(), List.of(), true).withCharts(true);
+    assertThat(measured.getSync().syncDevice(device, request, charts).packages()).hasSize(1);
+    return reads.stream().filter(CheckpointRead.class::isInstance).count();
   }
 
   private Page<MatchCandidate> readFirstPage(long asOf) {

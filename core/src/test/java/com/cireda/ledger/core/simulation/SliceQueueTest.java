@@ -13,9 +13,13 @@ import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,13 +31,7 @@ class SliceQueueTest {
   void onlySyncsOfItsMembersWaitForAnIdentityChange(String memberId, int expectedCount) {
     var store = new InMemoryStore();
     var partition = new Partition(0, 1 << 20, new ChartCache(1 << 20), store);
-    var catalog =
-        new Catalog(
-            new InMemoryStore(),
-            new Position(0, 0),
-            1,
-            RuleBundles::compile,
-            new CacheSizes(1L << 30));
+    Catalog catalog = createCatalog();
     var queue = new SliceQueue(partition, catalog, createHostWithoutWorkers());
     var change = Slice.newBuilder();
     change.addMemberUpdatesBuilder().getMemberBuilder().setMemberId("updated");
@@ -49,6 +47,63 @@ class SliceQueueTest {
     queue.addSlice(createTask(3, sync));
 
     assertThat(answeredTasks).hasSize(expectedCount);
+  }
+
+  @Test
+  @KnownIssue(value = "K49", failure = "the answers with an uncached member")
+  void noOtherMembersSyncWaitsForARunningIdentityChange() {
+    assertThat(countAnswersDuringChange(/* isCached= */ true)).isEqualTo(1);
+    assertThat(countAnswersDuringChange(/* isCached= */ false))
+        .as("the answers with an uncached member")
+        .isEqualTo(1);
+  }
+
+  /** A sync arrives just after a worker has begun the change. Any further worker runs at once. */
+  private int countAnswersDuringChange(boolean isCached) {
+    var store = new InMemoryStore();
+    var partition = new Partition(0, 1 << 20, new ChartCache(1 << 20), store);
+    Catalog catalog = createCatalog();
+    var change = Slice.newBuilder();
+    change.addMemberUpdatesBuilder().getMemberBuilder().setMemberId("updated");
+    var sync = Slice.newBuilder().setDeviceId("tablet");
+    sync.addMemberSyncsBuilder().setMemberId("other");
+    if (isCached) {
+      var _ = partition.applySlice(catalog, 1, sync.build(), List.of(), store);
+      store.commit();
+    }
+    var interruptions = new ArrayDeque<Runnable>();
+    ReplicaHost host = createHostWithoutWorkers();
+    var queue =
+        new SliceQueue(
+            partition,
+            catalog,
+            Reflection.newProxy(
+                ReplicaHost.class,
+                (_, method, arguments) -> {
+                  if (method.getName().equals("runOnWorker")) {
+                    ((Runnable) arguments[1]).run();
+                  } else if (method.getName().equals("beginTransaction")
+                      && !interruptions.isEmpty()) {
+                    interruptions.remove().run();
+                  }
+                  return method.invoke(host, arguments);
+                }));
+    var answerCount = new AtomicInteger(-1);
+    interruptions.add(() -> {
+      queue.addSlice(createTask(3, sync));
+      answerCount.set(answeredTasks.size());
+    });
+    answeredTasks.clear();
+
+    queue.addSlice(createTask(2, change));
+
+    assertThat(answeredTasks).as("the answers after the change").hasSize(1);
+    return answerCount.get();
+  }
+
+  private static Catalog createCatalog() {
+    return new Catalog(
+        new InMemoryStore(), new Position(0, 0), 1, RuleBundles::compile, new CacheSizes(1L << 30));
   }
 
   private static SliceTask createTask(long index, Slice.Builder slice) {

@@ -5,13 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.OpenApi.Operation;
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.http.TestRequests;
+import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.ReservedPort;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +72,40 @@ class WriteAuditTest {
         .map(WriteAuditTest::getId)
         .containsExactlyInAnyOrderElementsOf(
             Iterables.concat(calledIds, READS, UNCALLED_WRITES, WRITES_WITHOUT_LOG));
+  }
+
+  @Test
+  @KnownIssue(value = "L14", failure = "the records of a vouch on a node that was not ready")
+  void aVouchIsAuditedOnceItsNodeIsReady() throws ReflectiveOperationException {
+    assertThat(countVouchRecords(/* isReadyAtCall= */ true)).isEqualTo(1);
+    assertThat(countVouchRecords(/* isReadyAtCall= */ false))
+        .as("the records of a vouch on a node that was not ready")
+        .isEqualTo(1);
+  }
+
+  /** The node is ready after the call. */
+  private long countVouchRecords(boolean isReadyAtCall) throws ReflectiveOperationException {
+    Object runtime =
+        TestNode.readField(node.findComponent(Gateway.class), "versionLoader", "runtime");
+    var isReady = new AtomicBoolean(isReadyAtCall);
+    var auditing =
+        new WriteAuditing(
+            Reflection.newProxy(
+                NodeRuntime.class,
+                (_, method, arguments) ->
+                    method.getName().equals("isReady")
+                        ? isReady.get()
+                        : method.invoke(runtime, arguments)));
+    Route route =
+        auditing.wrapRoute(Route.post("/v1/admin/vouch", Access.ADMIN, _ -> Reply.ofJson(_ -> {})));
+    String since = node.getSystemTime();
+
+    var _ = route.handler().handle(TestRequests.createRequest(route));
+    isReady.set(true);
+
+    return Collections.frequency(
+        node.get("/v1/audit?since=" + since, ADMIN).listTexts("/records", "operation"),
+        "vouchForDisk");
   }
 
   private void checkMemberWrites(String id) {

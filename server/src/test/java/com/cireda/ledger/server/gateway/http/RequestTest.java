@@ -2,12 +2,8 @@ package com.cireda.ledger.server.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.auth.Access;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestTest {
@@ -20,11 +16,7 @@ class RequestTest {
   }
 
   private static String computeRequestId(HttpMethod method) {
-    String path = "/v1/terminology";
-    Route route = Route.of(method, path, Access.ADMIN, _ -> Reply.ofJson(_ -> {}));
-    Router.Match match =
-        new Router(List.of(route), new SimpleMeterRegistry()).findRoute(method, path);
-    var headers = new DefaultHttpHeaders().set("Idempotency-Key", "same");
-    return new Request(match, headers, Principal.ROOT, new byte[] {1}).computeRequestId();
+    Route route = Route.of(method, "/v1/terminology", Access.ADMIN, _ -> Reply.ofJson(_ -> {}));
+    return TestRequests.createRequest(route).computeRequestId();
   }
 }
