@@ -11,6 +11,7 @@ import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.load.ExportWatermark;
 import com.cireda.ledger.feeds.load.ImportPlan;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -419,5 +420,52 @@ class FhirReaderTest {
                 .getSingleEffective()
                 .qualifiers())
         .containsExactly("ongoing");
+  }
+
+  @Test
+  @KnownIssue(value = "VC1", failure = "the directions have the schedule")
+  void keepsTheScheduleThatADosageTextLacks() throws IOException {
+    String fields =
+        "'status': 'active', 'authoredOn': '2026-01-01', 'dosageInstruction': [{'text': 'Inject 10 units', 'timing': {'code': {'text': 'QHS'}}}], 'medicationCodeableConcept': "
+            + DRUG;
+    assertThat(
+            readLines(createResource("MedicationRequest", fields))
+                .getSingleEffective()
+                .directions())
+        .as("the directions have the schedule")
+        .contains("QHS");
+  }
+
+  @Test
+  @KnownIssue(value = "VC3", failure = "the unit is the UCUM code")
+  void readsTheUnitCodeUnderTheOidOfUcum() throws IOException {
+    String fields =
+        RESULT
+            + "'status': 'final', 'valueQuantity': {'value': 6.8, 'unit': 'millimole per liter', 'system': 'urn:oid:2.16.840.1.113883.6.8', 'code': 'mmol/L'}";
+    assertThat(readLines(createResource("Observation", fields)).getSingleEffective().unit())
+        .as("the unit is the UCUM code")
+        .isEqualTo("mmol/L");
+  }
+
+  @Test
+  @KnownIssue(value = "VC7", failure = "the allergy has its reaction")
+  void keepsTheReactionOfAnAllergy() throws IOException {
+    String fields =
+        "'code': {'text': 'Latex'}, 'reaction': [{'manifestation': [{'text': 'Anaphylaxis'}]}]";
+    assertThat(
+            readLines(createResource("AllergyIntolerance", fields)).getSingleEffective().toString())
+        .as("the allergy has its reaction")
+        .contains("Anaphylaxis");
+  }
+
+  @Test
+  @KnownIssue(value = "VC8", failure = "lastUpdated is not stored as a stated end")
+  void theLastUpdateOfAResolvedConditionIsNotItsStatedEnd() throws IOException {
+    String fields =
+        "'code': {'text': 'Hospice'}, 'clinicalStatus': {'coding': [{'code': 'resolved'}]}, 'onsetDateTime': '2021-01-01', 'meta': {'lastUpdated': '2026-01-01T00:00:00Z'}";
+    Observation condition = readLines(createResource("Condition", fields)).getSingleEffective();
+    assertThat(condition.qualifiers() == null && "2026-01-01T00:00:00Z".equals(condition.validTo()))
+        .as("lastUpdated is not stored as a stated end")
+        .isFalse();
   }
 }

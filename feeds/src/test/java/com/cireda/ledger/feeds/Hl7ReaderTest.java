@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -426,5 +427,47 @@ class Hl7ReaderTest {
                   .qualifiers())
           .isEqualTo(expected ? List.of("hemolyzed") : null);
     }
+  }
+
+  @Test
+  @KnownIssue(value = "VC1", failure = "the directions have the schedule")
+  void keepsTheScheduleThatAnOrderTextLacks() throws IOException {
+    String order = "ORC|NW|p1\rRXE||105585^^RXNORM|||||^Take with food\rTQ1|1|6^TAB|Q1W";
+    assertThat(
+            translateMessages(createMessage("RDE^O11", 1, order)).getSingleEffective().directions())
+        .as("the directions have the schedule")
+        .contains("Q1W");
+  }
+
+  @Test
+  @KnownIssue(value = "VC4", failure = "the qualifiers after a denial")
+  void aMinusSignDeniesHemolysis() throws IOException {
+    assertThat(readQualifiers("Hemolysis (-)")).as("the qualifiers after a denial").isNull();
+  }
+
+  @Test
+  @KnownIssue(value = "VC5", failure = "the qualifiers after an affirmation")
+  void aLaterClauseDoesNotDenyHemolysis() throws IOException {
+    assertThat(readQualifiers("Specimen grossly hemolyzed, potassium not reliable"))
+        .as("the qualifiers after an affirmation")
+        .containsExactly("hemolyzed");
+  }
+
+  @Test
+  @KnownIssue(value = "VC7", failure = "the fill has its directions")
+  void keepsTheDirectionsOfAFill() throws IOException {
+    String fill =
+        "ORC|RE|p1\rRXE||855332^^RXNORM|||||^Half a tablet\rRXD|1|855332^^RXNORM|20260304|30|||rx1";
+    assertThat(
+            translateMessages(createMessage("RDS^O13", 1, fill)).getSingleEffective().directions())
+        .as("the fill has its directions")
+        .contains("Half a tablet");
+  }
+
+  private static List<String> readQualifiers(String comment) throws IOException {
+    String segments = "OBR|1||o||||20260304\rOBX|1|NM|2823-3^^LN||6.8||||||F\rNTE|1||" + comment;
+    return translateMessages(createMessage("ORU^R01", 1, segments))
+        .getSingleEffective()
+        .qualifiers();
   }
 }

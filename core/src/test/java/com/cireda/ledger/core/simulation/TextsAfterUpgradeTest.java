@@ -10,10 +10,13 @@ import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.legacy.EarlierTexts;
 import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,5 +64,16 @@ class TextsAfterUpgradeTest {
                 .items())
         .map(view -> view.fact().getDirections())
         .containsExactlyInAnyOrder(expectedDirections.split("/", -1));
+  }
+
+  @Test
+  @KnownIssue(value = "VC6", failure = "the text completes the number")
+  void completesATextThatWasStoredAsItsLeadingNumber() {
+    assertThat(
+            EarlierTexts.mayHaveSameInput(
+                FactNotation.parseFact("r lab loinc:5821-4 1 value=3"),
+                FactNotation.parseFact("r lab loinc:5821-4 1 text=3&clumps")))
+        .as("the text completes the number")
+        .isTrue();
   }
 }

@@ -19,6 +19,7 @@ import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.testing.KnownIssue;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -183,6 +184,22 @@ class ChartCompletenessTest {
                 .toList());
 
     assertThat(listFacts(chart, ChartSection.RESULTS)).map(Fact::getRecordId).isEqualTo(recordIds);
+  }
+
+  @Test
+  @KnownIssue(value = "VC2", failure = "the allergy and its refutation")
+  void showsARefutationWhoseDisplayIsASynonym() {
+    ChartSummary chart =
+        summarizeFacts(
+            List.of(
+                FactNotation.parseFact("a allergy sct:300916003 50 display=Latex_allergy"),
+                FactNotation.parseFact(
+                    "b allergy sct:300916003 5 display=Allergy_to_latex negated source=west")));
+
+    assertThat(listFacts(chart, ChartSection.ALLERGIES))
+        .map(Fact::getRecordId)
+        .as("the allergy and its refutation")
+        .containsExactly("b", "a");
   }
 
   private static boolean mayBeCurrent(Fact fact, Concept concept) {
