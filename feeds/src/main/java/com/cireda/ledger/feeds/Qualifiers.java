@@ -30,6 +30,9 @@ public final class Qualifiers {
   /** The procedure, such as hospice care, has not ended. */
   public static final String ONGOING = "ongoing";
 
+  /** The condition ended at an unstated time, for which {@code validTo} is an upper bound. */
+  public static final String UNKNOWN_END = "unknownEnd";
+
   /** The stay ended in death. */
   public static final String DIED = "died";
 

@@ -404,6 +404,17 @@ class FhirReaderTest {
     assertThat(readLines(allergy).getSingleEffective().display()).isEqualTo(expectedDisplay);
   }
 
+  @ParameterizedTest
+  @CsvSource({"onsetDateTime, unknownEnd", "abatementDateTime,"})
+  void marksTheEndOfAConditionThatIsOnlyItsLastUpdate(String element, String expectedQualifier)
+      throws IOException {
+    String fields =
+        "'code': {'text': 'Hospice'}, 'clinicalStatus': {'coding': [{'code': 'resolved'}]}, '%s': '2021-01-01', 'meta': {'lastUpdated': '2026-01-01T00:00:00Z'}"
+            .formatted(element);
+    assertThat(readLines(createResource("Condition", fields)).getSingleEffective().qualifiers())
+        .isEqualTo(expectedQualifier == null ? null : List.of(expectedQualifier));
+  }
+
   @Test
   void readsThePeriodOfAProcedure() throws IOException {
     String fields =

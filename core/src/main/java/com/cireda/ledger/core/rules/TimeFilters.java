@@ -53,15 +53,17 @@ final class TimeFilters {
     EvaluationContext context = list.context();
     return list.filter(fact ->
         isOngoing(fact)
-            || (fact.fact().hasValidTo() && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
+            || (fact.fact().hasValidTo()
+                && !fact.hasQualifier("unknownEnd")
+                && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
             || context.isUnexpired(FactTime.ofStart(fact).plus(window)));
   }
 
-  /** Without an end, a state continues, whereas a service or a measurement is an instant. */
+  /** Without an end, a state continues, whereas a visit, service or measurement is an instant. */
   private static boolean isOngoing(IndexedFact fact) {
     return !fact.fact().hasValidTo()
         && switch (fact.fact().getType()) {
-          case CONDITION, ALLERGY, ENCOUNTER, MEDICATION_ORDER, MEDICATION_STATEMENT -> true;
+          case CONDITION, ALLERGY, MEDICATION_ORDER, MEDICATION_STATEMENT -> true;
           default -> fact.hasQualifier("ongoing");
         };
   }

@@ -231,6 +231,11 @@ final class ClinicalResources {
     qualifiers.forEach(fact::qualifier);
     if (ended && !refuted) {
       String end = facts.findEnd(start, getEnd(abatement), abatement);
+      if (type.equals("condition")
+          && end != null
+          && findTime(getEnd(abatement), abatement) == null) {
+        fact.qualifier(Qualifiers.UNKNOWN_END);
+      }
       // It was true once and is not now; with no end on record, only its start is asserted.
       fact.validTo(
           end != null

@@ -12,7 +12,7 @@ import java.util.Set;
  * stored fact, and does not contradict it.
  */
 public final class EarlierTexts {
-  private static final Set<String> REREAD_QUALIFIERS = Set.of("hemolyzed", "ongoing");
+  private static final Set<String> REREAD_QUALIFIERS = Set.of("hemolyzed", "ongoing", "unknownEnd");
 
   private EarlierTexts() {}
 

@@ -326,9 +326,9 @@ final class Terms {
   boolean overlaps(int days, Fact event) {
     boolean isRecent =
         event.validTo() == Micros.NEVER
-            ? List.of("condition", "encounter").contains(event.type())
-                || event.qualifiers().contains("ongoing")
-            : isUnexpired(event, event.validTo() + days * DAY);
+            ? event.type().equals("condition") || event.qualifiers().contains("ongoing")
+            : !event.qualifiers().contains("unknownEnd")
+                && isUnexpired(event, event.validTo() + days * DAY);
     return isRecent || isWithin(days, event);
   }
 
