@@ -378,6 +378,10 @@ class FhirReaderTest {
           'valueRange': {'low': {'value': 50}, 'high': {'value': 100, 'unit': '/HPF'}} | 50 to 100 /HPF null
           'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'urn:iso:std:iso:11073:10101', 'code': '263904'} | 112 lb
           'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'http://unitsofmeasure.org', 'code': '[lb_av]'} | 112 [lb_av]
+          'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'https://unitsofmeasure.org', 'code': '[lb_av]'} | 112 [lb_av]
+          'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'urn:oid:2.16.840.1.113883.6.8', 'code': '[lb_av]'} | 112 [lb_av]
+          'valueQuantity': {'value': 112, 'unit': 'lb', 'system': '2.16.840.1.113883.6.8', 'code': '[lb_av]'} | 112 [lb_av]
+          'valueQuantity': {'value': 112, 'unit': 'lb', 'system': 'UCUM', 'code': '[lb_av]'} | 112 [lb_av]
           'valueCodeableConcept': {'coding': [{'code': 'OTH', 'display': 'other'}], 'text': 'E. coli'} | E. coli; other null
           """)
   void readsEveryTypeOfValue(String value, String expectedValueAndUnit) throws IOException {

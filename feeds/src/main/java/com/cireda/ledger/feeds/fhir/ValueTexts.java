@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.fhir;
 import static com.cireda.ledger.feeds.Directions.joinWords;
 
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Coding;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes FHIR's data types for people to read. */
 final class ValueTexts {
-  private static final String UCUM = "http://unitsofmeasure.org";
+  /** Matches UCUM's name, OID or URL within {@code Quantity.system}. */
+  private static final Pattern UCUM_SYSTEM =
+      Pattern.compile("(?i)ucum|unitsofmeasure|2\\.16\\.840\\.1\\.113883\\.6\\.8$");
 
   private ValueTexts() {}
 
@@ -53,7 +56,8 @@ final class ValueTexts {
 
   /** Rules compare UCUM's codes, whereas another system's code means nothing to a reader. */
   static @Nullable String findUnit(Quantity quantity) {
-    boolean isUcum = quantity.getSystem() == null || quantity.getSystem().startsWith(UCUM);
+    boolean isUcum =
+        quantity.getSystem() == null || UCUM_SYSTEM.matcher(quantity.getSystem()).find();
     return quantity.getCode() != null && (isUcum || quantity.getUnit() == null)
         ? quantity.getCode()
         : quantity.getUnit();
