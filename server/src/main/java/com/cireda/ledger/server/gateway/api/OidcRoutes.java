@@ -58,12 +58,16 @@ public final class OidcRoutes {
   }
 
   public List<Route> getRoutes() {
-    return Stream.of(
-            Route.get("/v1/oidc", Access.PUBLIC, _ -> describeProvider()),
-            Route.post("/v1/oidc/sessions", Access.PUBLIC, this::signIn),
-            Route.post("/v1/oidc/refreshes", Access.PUBLIC, this::refreshSession),
-            Route.post("/v1/oidc/releases", Access.ADMIN, this::releaseAccount))
-        .map(route -> route.withPriority(Priority.INTERACTIVE).withMaxBodyBytes(MAX_BODY_BYTES))
+    Stream<Route> publicRoutes =
+        Stream.of(
+                Route.get("/v1/oidc", Access.PUBLIC, _ -> describeProvider()),
+                Route.post("/v1/oidc/sessions", Access.PUBLIC, this::signIn),
+                Route.post("/v1/oidc/refreshes", Access.PUBLIC, this::refreshSession))
+            .map(route -> route.withMaxBodyBytes(MAX_BODY_BYTES));
+    return Stream.concat(
+            publicRoutes,
+            Stream.of(Route.post("/v1/oidc/releases", Access.ADMIN, this::releaseAccount)))
+        .map(route -> route.withPriority(Priority.INTERACTIVE))
         .toList();
   }
 
