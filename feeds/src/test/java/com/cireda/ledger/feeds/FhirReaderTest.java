@@ -452,7 +452,6 @@ class FhirReaderTest {
   }
 
   @Test
-  @KnownIssue(value = "VC3", failure = "the unit is the UCUM code")
   void readsTheUnitCodeUnderTheOidOfUcum() throws IOException {
     String fields =
         RESULT
@@ -474,7 +473,6 @@ class FhirReaderTest {
   }
 
   @Test
-  @KnownIssue(value = "VC8", failure = "lastUpdated is not stored as a stated end")
   void theLastUpdateOfAResolvedConditionIsNotItsStatedEnd() throws IOException {
     String fields =
         "'code': {'text': 'Hospice'}, 'clinicalStatus': {'coding': [{'code': 'resolved'}]}, 'onsetDateTime': '2021-01-01', 'meta': {'lastUpdated': '2026-01-01T00:00:00Z'}";
