@@ -95,10 +95,18 @@ class CompatibilityTest {
     }
   }
 
-  /** A later release may add fields to a reply that is not as of an earlier time. */
+  /**
+   * A later release may add fields to a reply that is not as of an earlier time. Since 0.5.0, the
+   * cause of a doubted link or death also ends with the id of the item that the ledger has opened.
+   */
   private static void removeAddedFields(JsonNode actual, JsonNode expected) {
     if (actual instanceof ObjectNode object) {
       object.properties().removeIf(field -> !expected.has(field.getKey()));
+      if (object.path("cause").isTextual()) {
+        object.put(
+            "cause",
+            object.get("cause").asText().replaceFirst(" \\(see item (link|death)-\\w+\\)$", ""));
+      }
       object.forEachEntry((name, value) -> removeAddedFields(value, expected.get(name)));
     } else {
       for (int index = 0; index < actual.size(); index++) {
