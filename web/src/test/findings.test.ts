@@ -3,7 +3,12 @@ import { test } from "node:test";
 import { type ChartGroup, hasDisagreement } from "../main/shared/chart";
 import { createDisputeTest } from "../main/shared/recommendations";
 import type { Schemas } from "../main/shared/schemas";
-import { listAllergens, listOwnFindings, type Observation } from "../main/tablet/findings";
+import {
+  findDrugAnswer,
+  listAllergens,
+  listOwnFindings,
+  type Observation,
+} from "../main/tablet/findings";
 import type { OutboxEntry } from "../main/tablet/outbox";
 import type { MemberPackage } from "../main/tablet/packages";
 
@@ -88,6 +93,36 @@ test("a disputed finding is marked in the banner, the own findings and the evide
   });
   assert.deepEqual(items.map(createDisputeTest(payload)), [false, true]);
 });
+
+for (const [orderStart, isCharted, isExpected] of [
+  ["09:00", true, true],
+  // The chart would show the stop, so another tablet has retracted it.
+  ["09:00", false, false],
+  ["11:00", true, false],
+  ["11:00", false, false],
+  ["13:00", false, true],
+] as const) {
+  test(`a stop at 10:00 beside an order from ${orderStart}, charted: ${isCharted}`, () => {
+    const drug = { system: "rxnorm", code: "855332" };
+    const stop: Observation = {
+      ...drug,
+      type: "medicationStatement",
+      negated: true,
+      validFrom: EARLIER_TIME,
+    };
+    const items = [
+      { ...drug, type: "medicationOrder", validFrom: `2027-01-06T${orderStart}:00Z` },
+      ...(isCharted ? [{ ...stop, recordId: "d/9", author: "nurse" }] : []),
+    ] as ChartGroup;
+    const payload = { ...createPackage([]).payload, chart: { medications: { items } } };
+    const entries = [createEntry("observe", stop, { outcome: "applied" })];
+    const findings = listOwnFindings(payload as unknown as MemberPackage, entries, "nurse");
+
+    const answer = findDrugAnswer(items, findings, "nurse", Date.parse(payload.systemTime));
+
+    assert.equal(!!answer, isExpected);
+  });
+}
 
 test("a clinician's later answer disagrees only with other sources", () => {
   const taking = createItem("Ibuprofen", 1);

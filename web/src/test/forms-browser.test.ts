@@ -1,6 +1,7 @@
 // Started by TabletAppFormTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { HOUR_MS, openCaseload } from "./caseload";
@@ -167,6 +168,36 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
     await waitForText(row, "twice a day");
     assert.deepEqual(await listFindings(), ["7258"]);
   });
+
+  for (const name of ["Stopped", "Taking"]) {
+    test(`“${name}” after a stop and a later order is a further finding`, async (context) => {
+      const { tablet, sendFacts, syncTablet, listFindings } = await openVisit(context);
+      const order = {
+        type: "medicationOrder",
+        system,
+        code: "855332",
+        display: "Warfarin",
+      } as const;
+      await sendFacts("clinic", order);
+      await syncTablet();
+      await openTab(tablet, "Medications");
+      const row = tablet.getByRole("region", { name: "Warfarin" });
+      await waitForSync(tablet, () => clickButton(row, "Stopped"));
+      // The tablet's estimate of system time is ahead by the duration of its last sync.
+      await sleep(3000);
+      const validFrom = new Date().toISOString();
+      await sendFacts("clinic", { ...order, recordId: "restart", validFrom });
+      await syncTablet();
+
+      assert.equal(await row.getByRole("button", { pressed: true }).count(), 0);
+      await waitForSync(tablet, () => clickButton(row, name));
+      await row.getByRole("button", { name, pressed: true }).waitFor();
+      assert.deepEqual(await listFindings(), [
+        "not 855332",
+        name === "Stopped" ? "not 855332" : "855332",
+      ]);
+    });
+  }
 
   test("a draft that is open in two tabs is saved once", async (context) => {
     const { tablet, card, saveForm, syncTablet, listFindings } = await openVisit(context);

@@ -8,6 +8,7 @@ import {
   encodeSubstance,
   INGREDIENTS,
   type Observation,
+  type OwnFinding,
   parseVitals,
   type Recorder,
   VITAL_SIGNS,
@@ -199,14 +200,17 @@ export function DrugForm({ recorder }: { recorder: Recorder }) {
   );
 }
 
-/** Records whether the member takes the drug. The other button replaces that answer. */
-export function DrugAnswer({ group, recorder }: { group: ChartGroup; recorder: Recorder }) {
+/** Records whether the member takes the drug. The other button replaces `answer`. */
+export function DrugAnswer({
+  group,
+  answer,
+  recorder,
+}: {
+  group: ChartGroup;
+  answer?: OwnFinding;
+  recorder: Recorder;
+}) {
   const subject = findSubject(group);
-  const answer = recorder.findings.findLast(
-    ({ observation: { type, system, code } }) =>
-      type === "medicationStatement" &&
-      group.some((item) => item.system === system && item.code === code),
-  );
   const isAnswer = (negated: boolean) => !!answer && !!answer.observation.negated === negated;
 
   async function saveAnswer(negated: boolean) {

@@ -5,16 +5,13 @@ import { Notice } from "../shared/components";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
 import { AllergyForm, DrugAnswer, DrugForm, OwnFindings, VitalsForm } from "./FindingForms";
-import { listAllergens, type OwnFinding } from "./findings";
+import { findDrugAnswer, listAllergens, type OwnFinding } from "./findings";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 import { useRecorder } from "./recorder";
 import type { ActiveSession } from "./state";
 
 const TAB_NAMES = ["Advice", "Medications", "Vitals", "Allergies", "History"] as const;
-
-/** An older answer about a drug is that of an earlier visit, and is no mistake if it has changed. */
-const VISIT_DURATION_MS = 4 * 3_600_000;
 
 interface Props {
   payload: MemberPackage;
@@ -81,11 +78,6 @@ export function VisitTabs({
     section: chart[name],
     aging: explainAging(chart[name], payload, clock),
   });
-  const answers = recorder.findings.filter(
-    ({ observation, isInReview }) =>
-      !isInReview &&
-      Date.parse(observation.validFrom ?? "") > clock.systemTimeMs - VISIT_DURATION_MS,
-  );
   return (
     <>
       <AllergyLine {...getPanelProps("allergies")} findings={recorder.findings} />
@@ -115,7 +107,16 @@ export function VisitTabs({
             <ChartPanel
               {...getPanelProps("medications")}
               renderControls={(group) => (
-                <DrugAnswer group={group} recorder={{ ...recorder, findings: answers }} />
+                <DrugAnswer
+                  group={group}
+                  answer={findDrugAnswer(
+                    group,
+                    recorder.findings,
+                    session.clinicianId,
+                    clock.systemTimeMs,
+                  )}
+                  recorder={recorder}
+                />
               )}
             />
             <DrugForm recorder={recorder} />

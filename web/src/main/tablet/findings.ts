@@ -1,5 +1,5 @@
 import VITAL_SIGNS from "../../../../protocol/src/main/resources/vital-signs.json";
-import { findSubject, listGroups } from "../shared/chart";
+import { type ChartGroup, findSubject, listGroups } from "../shared/chart";
 import { formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
@@ -70,6 +70,9 @@ const NO_ALLERGY_CODES = new Set([
   "716220001",
 ]);
 const NO_ALLERGY_TEXT = /^(NK[DF]?A|no known ([a-z]+ )?allerg(y|ies))( \(situation\))?$/i;
+
+/** An older answer about a drug is that of an earlier visit, and is no mistake if it has changed. */
+const VISIT_DURATION_MS = 4 * 3_600_000;
 
 const SYSTOLIC_CODE = "8480-6";
 const DIASTOLIC_CODE = "8462-4";
@@ -160,6 +163,24 @@ function isSameFinding(first: Observation, second: Observation): boolean {
     : formatKey(first) === formatKey(second);
 }
 
+function parseStartMs({ validFrom = "" }: { validFrom?: string }): number {
+  return Date.parse(validFrom);
+}
+
+/** A chart omits a negation unless it contradicts an earlier statement. */
+function isOmittedNegation(observation: Observation, { chart }: MemberPackage): boolean {
+  return (
+    !!observation.negated &&
+    !chart?.[SECTIONS_BY_TYPE[observation.type]].items.some(
+      (item) =>
+        !item.negated &&
+        item.system === observation.system &&
+        item.code === observation.code &&
+        parseStartMs(item) < parseStartMs(observation),
+    )
+  );
+}
+
 /** Joins the chart with the actions that the package does not reflect. Oldest first. */
 export function listOwnFindings(
   payload: MemberPackage,
@@ -185,9 +206,11 @@ export function listOwnFindings(
     const isInReview =
       (result?.outcome === "conflict" || result?.reason === "unknownPackage") &&
       (isLater || !!payload.chart?.[SECTIONS_BY_TYPE[observation.type]].incomplete);
-    // A chart omits a negation that contradicts nothing, but its author may still retract it.
+    // Its author may still retract it.
     const isOmitted =
-      observation.negated && result?.outcome === "applied" && summary !== ERASED_SUMMARY;
+      result?.outcome === "applied" &&
+      summary !== ERASED_SUMMARY &&
+      isOmittedNegation(observation, payload);
     if (!isInReview && !isOmitted && !(isLater && result?.outcome !== "rejected")) {
       continue;
     }
@@ -202,8 +225,32 @@ export function listOwnFindings(
       findings.splice(index, 1);
     }
   }
-  return findings.sort(
-    (a, b) => Date.parse(a.observation.validFrom ?? "") - Date.parse(b.observation.validFrom ?? ""),
+  return findings.sort((a, b) => parseStartMs(a.observation) - parseStartMs(b.observation));
+}
+
+/**
+ * Returns the clinician's answer about a drug that still holds at `nowMs`: the last one of this
+ * visit, unless another source's or clinician's record of the drug has started since.
+ */
+export function findDrugAnswer(
+  group: ChartGroup,
+  findings: OwnFinding[],
+  clinicianId: string,
+  nowMs: number,
+): OwnFinding | undefined {
+  const earliestMs = Math.max(
+    nowMs - VISIT_DURATION_MS,
+    ...group
+      .filter(({ author }) => author !== clinicianId)
+      .map(parseStartMs)
+      .filter((startMs) => startMs <= nowMs),
+  );
+  return findings.findLast(
+    ({ observation, isInReview }) =>
+      !isInReview &&
+      observation.type === "medicationStatement" &&
+      parseStartMs(observation) >= earliestMs &&
+      group.some(({ system, code }) => system === observation.system && code === observation.code),
   );
 }
 
