@@ -112,7 +112,7 @@ public final class IndexBuilder {
             addKeys(snapshot, Table.AUDIT, IndexBuilder::encodeAuditKeys, build, proposal);
         case ACTIONS ->
             addKeys(snapshot, Table.EVENTS, IndexBuilder::encodeActionKeys, build, proposal);
-        case UNRECOGNIZED -> throw new AssertionError();
+        case EARLIER_MEMBERS, EARLIER_MERGES, UNRECOGNIZED -> throw new AssertionError();
       }
     }
     proposal.editCatalog().setIndexBuild(build);
