@@ -6,6 +6,10 @@
 
 **Cause.** `CodedLayout.formatGroupKey` adds the display and the other codings to the group of every allergen that the rules do not list. A negation alone in its group is not shown.
 
-**Fix.** Open. Suggested: Keep names in the group only for generic codes, or show a negation beside each statement with its code.
+**Fix.** A negation is shown if any statement with its code is not newer, whatever the texts. That also covers a condition or a stopped drug under a local code. It keeps its own group: under a generic code, "Peanut, ruled out" inside the group of Latex would argue against a true allergy.
 
-**Test.** Known issue: `ChartCompletenessTest#showsARefutationWhoseDisplayIsASynonym`.
+**Failed attempt.** Grouping by code, except for a list of generic codes, was rejected: an omission from that list would hide an allergen.
+
+**Cost and stored data.** Eight bytes for each cached item. Charts of engine version 4 are unchanged.
+
+**Test.** `ChartCompletenessTest#showsARefutationWhoseDisplayIsASynonym` and `#groupsFacts`.

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.model.Fact;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,10 +54,28 @@ final class TimeFilters {
     EvaluationContext context = list.context();
     return list.filter(fact ->
         isOngoing(fact)
-            || (fact.fact().hasValidTo()
-                && !fact.hasQualifier("unknownEnd")
+            || (hasStatedEnd(fact)
                 && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
             || context.isUnexpired(FactTime.ofStart(fact).plus(window)));
+  }
+
+  /** Removes the periods without an end that started at least {@code days} days ago. */
+  static FactList removeOpenOlderThan(FactList list, long days) {
+    long maxAge = convertDaysToMicros(days);
+    return list.filter(fact ->
+        !isOngoing(fact) || list.context().isUnexpired(FactTime.ofStart(fact).plus(maxAge)));
+  }
+
+  /**
+   * Importers up to 0.4.0 ended a resolved FHIR Condition at its last update, without {@code
+   * unknownEnd}. Its revision is four times that time in milliseconds, plus its status.
+   */
+  private static boolean hasStatedEnd(IndexedFact indexed) {
+    Fact fact = indexed.fact();
+    boolean endsAtLastUpdate =
+        fact.getRevision() / 4 == TimeUnit.MICROSECONDS.toMillis(fact.getValidTo())
+            && fact.getRecordId().contains("Condition/");
+    return fact.hasValidTo() && !endsAtLastUpdate && !indexed.hasQualifier("unknownEnd");
   }
 
   /** Without an end, a state continues, whereas a visit, service or measurement is an instant. */

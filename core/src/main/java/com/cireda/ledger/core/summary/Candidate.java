@@ -19,14 +19,17 @@ final class Candidate {
   /** The group's number, the flags and the content's length, which are all that a reply reads. */
   private static final int PREFIX_BYTES = 2 + Integer.BYTES;
 
-  /** The three hashes, the time, the position, the day count and {@link #plainBytes}. */
-  private static final int SUFFIX_BYTES = 4 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
+  /** The four hashes, the time, the position, the day count and {@link #plainBytes}. */
+  private static final int SUFFIX_BYTES = 5 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
 
   private static final int ROLE_MASK = 3;
   private static final int FILL_FLAG = 4;
   private static final int DISPUTED_FLAG = 8;
   private static final int MAX_TEXT_LENGTH = 500;
   private static final List<Role> ROLES = List.of(Role.values());
+
+  /** Equal for the groups that differ only in their texts. */
+  final long codeHash;
 
   final long groupHash;
 
@@ -55,13 +58,14 @@ final class Candidate {
   Candidate(
       Fact fact,
       Placement placement,
-      long groupHash,
+      ChartLayout.GroupKey groupKey,
       long seriesHash,
       long position,
       int variantIndex,
       boolean isContradicted) {
     this.fact = fact;
-    this.groupHash = groupHash;
+    codeHash = groupKey.code();
+    groupHash = groupKey.group();
     this.seriesHash = seriesHash;
     time = placement.time();
     dayCount = placement.dayCount();
@@ -78,6 +82,7 @@ final class Candidate {
     input.get();
     flags = input.get();
     content = readContent(input);
+    codeHash = input.getLong();
     groupHash = input.getLong();
     seriesHash = input.getLong();
     time = input.getLong();
@@ -113,6 +118,7 @@ final class Candidate {
         .put((byte) flags)
         .putInt(content.getLength())
         .put(content.data(), content.start(), content.getLength())
+        .putLong(codeHash)
         .putLong(groupHash)
         .putLong(seriesHash)
         .putLong(time)

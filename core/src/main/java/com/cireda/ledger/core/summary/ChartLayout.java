@@ -21,8 +21,19 @@ sealed interface ChartLayout permits CodedLayout, LegacyLayout {
   /** Lists the types of the unread records that may belong in {@code section}. */
   List<Fact.Type> listPossibleTypes(ChartSection section);
 
-  /** The facts with one key are about one drug, allergen, condition or test. */
-  String formatGroupKey(Fact fact, ChartSection section);
+  /**
+   * The facts with one {@code group} are about one drug, allergen, condition or test. Those with
+   * one {@code code} may be, since their texts can be synonyms.
+   */
+  record GroupKey(long code, long group) {
+    /** {@code names} is empty if {@code code} identifies the subject. */
+    static GroupKey of(String code, String names) {
+      long codeHash = ChartKeys.hashKey(code);
+      return new GroupKey(codeHash, names.isEmpty() ? codeHash : ChartKeys.hashKey(code + names));
+    }
+  }
+
+  GroupKey createGroupKey(Fact fact, ChartSection section);
 
   /** Within a group, a fact hides only older ones with its key. */
   long hashSeries(Fact fact, Role role, boolean isFuture);

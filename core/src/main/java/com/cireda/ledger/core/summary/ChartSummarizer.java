@@ -203,7 +203,7 @@ public final class ChartSummarizer {
               new Candidate(
                   fact,
                   placement,
-                  ChartKeys.hashKey(layout.formatGroupKey(fact, placement.section())),
+                  layout.createGroupKey(fact, placement.section()),
                   layout.hashSeries(fact, placement.role(), placement.time() > asOf),
                   layout.computePosition(fact),
                   variantIndex,

@@ -84,10 +84,10 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
   }
 
   @Override
-  public String formatGroupKey(Fact fact, ChartSection section) {
+  public GroupKey createGroupKey(Fact fact, ChartSection section) {
     String ingredients = ChartKeys.formatIngredients(fact, section, rules);
     if (!ingredients.isEmpty()) {
-      return ingredients;
+      return GroupKey.of(ingredients, "");
     }
     List<Code> codes = listCodes(fact);
     Code code =
@@ -102,14 +102,18 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
     if (isLocal && (section == ChartSection.RESULTS || section == ChartSection.VITALS)) {
       appendText(key, fact.getSourceId());
     }
+    var names = new StringBuilder();
+    if (ChartKeys.hasPlaceholderCode(fact)) {
+      appendText(key, fact.getDisplay().toLowerCase(Locale.ROOT));
+    }
     if (section == ChartSection.ALLERGIES
         && !isAllergyStatus(code)
         && !rules.describeFact(fact).isListed()) {
-      appendNames(key, fact);
-    } else if (isLocal || ChartKeys.hasPlaceholderCode(fact)) {
-      appendText(key, fact.getDisplay().toLowerCase(Locale.ROOT));
+      appendNames(names, fact);
+    } else if (isLocal) {
+      appendText(names, fact.getDisplay().toLowerCase(Locale.ROOT));
     }
-    return key.toString();
+    return GroupKey.of(key.toString(), names.toString());
   }
 
   @Override

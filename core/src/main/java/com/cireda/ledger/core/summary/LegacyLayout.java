@@ -31,7 +31,11 @@ record LegacyLayout(RuleBundle rules) implements ChartLayout {
   }
 
   @Override
-  public String formatGroupKey(Fact fact, ChartSection section) {
+  public GroupKey createGroupKey(Fact fact, ChartSection section) {
+    return GroupKey.of(formatGroupKey(fact, section), "");
+  }
+
+  private String formatGroupKey(Fact fact, ChartSection section) {
     String ingredients = ChartKeys.formatIngredients(fact, section, rules);
     if (!ingredients.isEmpty()) {
       return ingredients;

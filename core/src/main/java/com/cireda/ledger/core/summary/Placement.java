@@ -18,7 +18,7 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
   enum Role {
     MEASUREMENT,
     STATEMENT,
-    /** Shown only beside a statement that is not newer. */
+    /** Shown only if a statement with its code is not newer. */
     NEGATION,
     /** Shown only beside statements of which none is a fill. */
     EXPIRED_FILL;

@@ -1,5 +1,9 @@
 package com.cireda.ledger.core.summary;
 
+import com.google.common.base.Suppliers;
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.Map;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.summary.Placement.Role;
 import com.cireda.ledger.core.view.ChartSummary;
@@ -226,8 +230,9 @@ final class SectionBuilder {
    */
   private List<List<Candidate>> listGroups(List<Candidate> unshown) {
     var groups = new ArrayList<List<Candidate>>();
+    Supplier<Map<Long, Long>> statementTimes = Suppliers.memoize(this::indexOldestStatementTimes);
     for (int start = 0, end = 0; start < candidates.size(); start = end) {
-      long oldestStatementTime = Long.MAX_VALUE;
+      boolean hasStatement = false;
       boolean hasFill = false;
       for (;
           end < candidates.size()
@@ -235,18 +240,17 @@ final class SectionBuilder {
           end++) {
         Candidate candidate = candidates.get(end);
         if (candidate.getRole() == Role.STATEMENT) {
-          oldestStatementTime = Math.min(oldestStatementTime, candidate.time);
+          hasStatement = true;
           hasFill |= candidate.isFill();
         }
       }
-      boolean hasStatement = oldestStatementTime != Long.MAX_VALUE;
       var shown = new ArrayList<Candidate>(end - start);
       for (int index = start; index < end; index++) {
         Candidate candidate = candidates.get(index);
         boolean isShown =
             switch (candidate.getRole()) {
               case MEASUREMENT, STATEMENT -> true;
-              case NEGATION -> hasStatement && candidate.getLastTime() >= oldestStatementTime;
+              case NEGATION -> candidate.getLastTime() >= statementTimes.get().getOrDefault(candidate.codeHash, Long.MAX_VALUE);
               case EXPIRED_FILL -> hasStatement && !hasFill;
             };
         (isShown ? shown : unshown).add(candidate);
@@ -258,5 +262,12 @@ final class SectionBuilder {
     }
     groups.sort((first, second) -> NEWEST_FIRST.compare(first.getFirst(), second.getFirst()));
     return groups;
+  }
+
+  /** Returns the time of the oldest statement by {@link Candidate#codeHash}. */
+  private Map<Long, Long> indexOldestStatementTimes() {
+    return candidates.stream()
+        .filter(candidate -> candidate.getRole() == Role.STATEMENT)
+        .collect(Collectors.toMap(candidate -> candidate.codeHash, candidate -> candidate.time, Math::min));
   }
 }

@@ -601,7 +601,7 @@ rules:
       benzodiazepines: benzodiazepine.taking(30)
     when: >-
       opioids.exists() && benzodiazepines.exists() && age >= 18
-      && hospice.events().overlapping(90).isEmpty()
+      && hospice.events().overlapping(90).exceptOpenOlderThan(365).isEmpty()
     findings:
       - severity: critical
         summary: Opioid and benzodiazepine together can depress breathing. Review both and offer naloxone.
@@ -626,13 +626,14 @@ rules:
       lastFall: fall.events().latest().within(365)
     when: >-
       lastFall.exists() && drugs.exists() && age >= 65
-      && palliativeCare.events().overlapping(365).isEmpty()
+      && palliativeCare.events().overlapping(365).exceptOpenOlderThan(365).isEmpty()
     findings:
       - severity: warning
         summary: Fell within a year and takes a drug that raises the risk of falls. Review the drug.
     supporting: [lastFall, drugs]
     contradicting:
       - seizureOrPsychosis.diagnoses()
+      - palliativeCare.events().overlapping(365).latest()
       - fallRiskDrug.negatedMedications().since(drugs)
 
   - id: hba1c-overdue
@@ -666,7 +667,7 @@ rules:
       diagnoses: diabetes.diagnoses()
     when: >-
       diagnoses.exists() && !statin.taking(30).exists() && age >= 40 && age <= 75
-      && palliativeCare.events().overlapping(365).isEmpty()
+      && palliativeCare.events().overlapping(365).exceptOpenOlderThan(365).isEmpty()
       && statinAllergy.allergies().isEmpty() && dialysis.events().overlapping(365).isEmpty()
     findings:
       - severity: info
@@ -676,6 +677,7 @@ rules:
       - ldl.results().latest().within(365).atLeast(70.0)
     contradicting:
       - diabetes.negated()
+      - palliativeCare.events().overlapping(365).latest()
 
   - id: refill-gap
     version: 2

@@ -19,7 +19,6 @@ import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.ChartSummary;
-import com.cireda.ledger.testing.KnownIssue;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -148,6 +147,11 @@ class ChartCompletenessTest {
           a allergy sct:419199007 9 also=sct:111088007; b allergy sct:419199007 5 also=sct:256349002 | ALLERGIES | b0 a1
           a lab local:1001 9 value=6.8; b lab loinc:2823-3 5 value=4; c lab local:1001 1 value=9 source=west | RESULTS | c0 b1 a1
           a claim icd:B2111ZZ 9 also=I10P:B2111ZZ; b claim icd:I25.10 9; c claim cpt:90935 9 | CONDITIONS | b0
+          a condition local:7 9 display=CHF; b condition local:7 5 display=Heart_failure negated | CONDITIONS | b0 a1
+          a order local:7 9 display=Lasix; b order local:7 8 to=5 display=Furosemide qualifier=stopped | MEDICATIONS | b0 a1
+          a allergy sct:419199007 9 display=Latex; b allergy sct:419199007 5 display=Peanut negated | ALLERGIES | b0 a1
+          a allergy sct:300916003 5 display=Latex; b allergy sct:300916003 9 display=Rubber negated | ALLERGIES | a0
+          a allergy local:UNK 9 display=Latex; b allergy local:UNK 5 display=Peanut negated | ALLERGIES | a0
           a claim rx:308191 9 | ALLERGIES | ''
           a order rx:860975 1; b statement rx:860975 @2027-01-06 negated | MEDICATIONS | a0 b0
           a fill rx:860975 60 supply=90 to=45 qualifier=stopped | MEDICATIONS | ''
@@ -187,7 +191,6 @@ class ChartCompletenessTest {
   }
 
   @Test
-  @KnownIssue(value = "VC2", failure = "the allergy and its refutation")
   void showsARefutationWhoseDisplayIsASynonym() {
     ChartSummary chart =
         summarizeFacts(

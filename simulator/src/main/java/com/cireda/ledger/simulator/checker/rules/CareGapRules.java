@@ -78,7 +78,7 @@ final class CareGapRules {
     boolean isEligible =
         terms.hasReachedAge(40)
             && !terms.hasReachedAge(76)
-            && terms.selectPalliativeCare().isEmpty()
+            && !terms.hasRecentPalliativeCare()
             && terms.selectAllergies(terms.getFacts(ValueSet.STATIN)).isEmpty()
             && terms.selectOverlapping(365, ValueSet.DIALYSIS).isEmpty();
     return new Outcome(
@@ -94,7 +94,7 @@ final class CareGapRules {
                         terms.selectWithinDays(
                             365, selectLatest(terms.selectResults(ValueSet.LDL))),
                         value -> value >= 70)),
-                List.of(terms.selectNegated(ValueSet.DIABETES))));
+                List.of(terms.selectNegated(ValueSet.DIABETES), terms.selectPalliativeCare())));
   }
 
   static Outcome evaluateRefillGap(Terms terms) {

@@ -114,7 +114,7 @@ final class SafetyRules {
         fact -> List.of("procedure", "claim").contains(fact.type()) && terms.overlaps(90, fact));
     List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
     return new Outcome(
-        Truth.of(terms.hasReachedAge(18) && terms.selectOverlapping(90, ValueSet.HOSPICE).isEmpty())
+        Truth.of(terms.hasReachedAge(18) && !terms.hasRecentCare(90, ValueSet.HOSPICE))
             .and(terms.isTaking(ValueSet.OPIOID))
             .and(terms.isTaking(ValueSet.BENZODIAZEPINE)),
         () ->
@@ -135,7 +135,7 @@ final class SafetyRules {
     List<Fact> falls = terms.selectWithinDays(365, terms.selectEvents(ValueSet.FALL));
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.FALL_RISK_DRUG);
     return new Outcome(
-        Truth.of(terms.hasReachedAge(65) && terms.selectPalliativeCare().isEmpty())
+        Truth.of(terms.hasReachedAge(65) && !terms.hasRecentPalliativeCare())
             .and(terms.containsDiagnosis(falls, fact -> terms.isWithin(365, fact)))
             .and(terms.isTaking(ValueSet.FALL_RISK_DRUG)),
         () ->
@@ -144,6 +144,7 @@ final class SafetyRules {
                 List.of(drugs, selectLatest(falls)),
                 List.of(
                     terms.selectDiagnoses(ValueSet.SEIZURE_OR_PSYCHOSIS),
+ terms.selectPalliativeCare(),
                     terms.selectNegatedSince(ValueSet.FALL_RISK_DRUG, drugs))));
   }
 

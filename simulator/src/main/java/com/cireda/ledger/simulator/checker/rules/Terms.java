@@ -313,9 +313,26 @@ final class Terms {
 
   List<Fact> selectPalliativeCare() {
     List<Fact> care = selectOverlapping(365, ValueSet.PALLIATIVE_CARE);
-    markPossible(
-        care, fact -> fact.isEvent() && !fact.type().equals("encounter") && overlaps(365, fact));
+    markPossible(care, this::mayBePalliativeCare);
     return selectLatest(care);
+  }
+
+  /** Whether the member had the care of {@code set} within {@code days} days. */
+  boolean hasRecentCare(int days, ValueSet set) {
+    return selectOverlapping(days, set).stream()
+        .anyMatch(event -> event.validTo() != Micros.NEVER || isWithin(365, event));
+  }
+
+  boolean hasRecentPalliativeCare() {
+    boolean hasCare = hasRecentCare(365, ValueSet.PALLIATIVE_CARE);
+    if (!hasCare) {
+      markPossible(List.of(), this::mayBePalliativeCare);
+    }
+    return hasCare;
+  }
+
+  private boolean mayBePalliativeCare(Fact fact) {
+    return fact.isEvent() && !fact.type().equals("encounter") && overlaps(365, fact);
   }
 
   List<Fact> selectOverlapping(int days, ValueSet set) {
