@@ -6,6 +6,8 @@
 
 **Cause.** `DosageTexts.formatStep` and `OrderDirections.formatDirections` take a text that contains the dose's number, or any text if there is no dose field, as the wording of the whole schedule. "Inject at 8 pm" thus also drops a dose of 8 units.
 
-**Fix.** Open. Suggested: Remove `statesDose`, and let `Directions.completeStep` add each part that the text lacks. The cases that expect a bare "Take 2 daily" and "1 every 4 hours (as needed)" then change.
+**Fix.** Both readers pass every structured part to `Directions.completeStep`, which omits only a part that the text has word for word. A dose without a unit is labelled, so no other number can stand for it. HL7 directions also gained what the leads named: TQ1-5, TQ1-6 without TQ1-3, TQ1-13, TQ1-14, the rate, RXR and RXE-21.
 
-**Test.** Known issue: `FhirReaderTest#keepsTheScheduleThatADosageTextLacks`, `Hl7ReaderTest#keepsTheScheduleThatAnOrderTextLacks`.
+**Cost and stored data.** Directions can say a thing twice, as in "Take 2 daily (dose 2, once)". No release stored the dropped parts; see REP2.
+
+**Test.** `FhirReaderTest#readsEveryPartOfADosage` and `#keepsTheScheduleThatADosageTextLacks`, `Hl7ReaderTest#readsEveryPartOfTheDirections` and `#keepsTheScheduleThatAnOrderTextLacks`. Two cases that expected the bare text now expect the schedule too.

@@ -6,6 +6,6 @@
 
 **Cause.** `Hemolysis.hasAffirmation` lets "not" or "if" anywhere in a sentence deny all of it.
 
-**Fix.** Open. Suggested: A later clause denies only if it has nothing but the denial.
+**Fix.** A later clause denies only if it is nothing but an answer. See VC4.
 
-**Test.** Known issue: `Hl7ReaderTest#aLaterClauseDoesNotDenyHemolysis`.
+**Test.** `HemolysisTest`, `Hl7ReaderTest#onlyAnAffirmationMarksAResultAsHemolyzed`.

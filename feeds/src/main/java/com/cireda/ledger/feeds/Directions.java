@@ -26,9 +26,9 @@ public final class Directions {
             .filter(part ->
                 !part.isEmpty()
                     && !Pattern.compile(
-                            "(?<![\\w.])"
+                            "(?<![\\w.,/-])"
                                 + Pattern.quote(part.toLowerCase(Locale.ROOT))
-                                + "(?!\\w)")
+                                + "(?![\\w/-]|[.,]\\d)")
                         .matcher(lowerCaseText)
                         .find())
             .distinct()
@@ -46,10 +46,16 @@ public final class Directions {
     return reason.isEmpty() ? "as needed" : "as needed for " + reason;
   }
 
-  public static boolean containsNumber(String text, String number) {
-    return Pattern.compile("(?<![\\d.,])" + Pattern.quote(number) + "(?![.,]?\\d)")
-        .matcher(text)
-        .find();
+  /** Labels an {@code amount} without a unit, since another number in a text may equal it. */
+  public static String formatDose(String amount) {
+    return amount.isEmpty() || amount.replace(" to ", "").chars().anyMatch(Character::isLetter)
+        ? amount
+        : "dose " + amount;
+  }
+
+  /** Returns empty text if {@code value} is empty. */
+  public static String addLabel(String label, String value) {
+    return value.isEmpty() ? "" : label + " " + value;
   }
 
   /** Joins the {@code words} that are not empty. */

@@ -348,14 +348,17 @@ class FhirReaderTest {
       textBlock =
           """
           {'doseAndRate': [{'doseQuantity': {'value': 24, 'unit': 'units'}}], 'timing': {'repeat': {'frequency': 1, 'period': 1, 'periodUnit': 'd', 'when': ['MORN']}}} | 24 units, once every 1 d, when: MORN
-          {'text': 'Take 2 daily', 'doseAndRate': [{'doseQuantity': {'value': 2.0}}], 'timing': {'repeat': {'frequency': 1}}} | Take 2 daily
+          {'text': 'Take 2 daily', 'doseAndRate': [{'doseQuantity': {'value': 2.0}}], 'timing': {'repeat': {'frequency': 1}}} | Take 2 daily (dose 2, once)
+          {'text': 'Inject at 8 pm', 'doseAndRate': [{'doseQuantity': {'value': 8, 'unit': 'units'}}]} | Inject at 8 pm (8 units)
+          {'text': 'Inject 10 units', 'doseAndRate': [{'doseQuantity': {'value': 10, 'unit': 'units'}}], 'timing': {'code': {'text': 'QAM'}}} | Inject 10 units (QAM)
+          {'text': '5 mg oral BID', 'doseAndRate': [{'doseQuantity': {'value': 5, 'unit': 'mg'}}], 'route': {'text': 'Oral'}, 'timing': {'code': {'text': 'BID'}}} | 5 mg oral BID
           {'text': 'Inject 28 units', 'doseAndRate': [{'doseQuantity': {'value': 8, 'unit': 'units'}}]} | Inject 28 units (8 units)
           {'text': '1 every 4 hours', 'asNeededCodeableConcept': {'text': 'pain'}} | 1 every 4 hours (as needed for pain)
           {'text': '1 PRN pain', 'asNeededCodeableConcept': {'text': 'Pain'}} | 1 PRN pain
           {'text': 'Daily', 'asNeededBoolean': false} | Daily
           {'text': 'Hourly', 'maxDosePerPeriod': {'numerator': {'value': 3, 'unit': 'g'}, 'denominator': {'value': 24, 'unit': 'h'}}} | Hourly (at most 3 g per 24 h)
           {'text': 'One', 'timing': {'repeat': {'dayOfWeek': ['mon', 'thu']}}, 'additionalInstruction': [{'text': 'With food'}]} | One (on mon and thu, With food)
-          {'sequence': 2, 'doseAndRate': [{'doseRange': {'low': {'value': 1}, 'high': {'value': 3}}}]}, {'sequence': 1, 'text': '6 daily'} | 6 daily; 1 to 3
+          {'sequence': 2, 'doseAndRate': [{'doseRange': {'low': {'value': 1}, 'high': {'value': 3}}}]}, {'sequence': 1, 'text': '6 daily'} | 6 daily; dose 1 to 3
           """)
   void readsEveryPartOfADosage(String dosages, String expectedDirections) throws IOException {
     String fields =
@@ -438,7 +441,6 @@ class FhirReaderTest {
   }
 
   @Test
-  @KnownIssue(value = "VC1", failure = "the directions have the schedule")
   void keepsTheScheduleThatADosageTextLacks() throws IOException {
     String fields =
         "'status': 'active', 'authoredOn': '2026-01-01', 'dosageInstruction': [{'text': 'Inject 10 units', 'timing': {'code': {'text': 'QHS'}}}], 'medicationCodeableConcept': "

@@ -78,7 +78,8 @@ final class RuleFunctions {
           defineFunction(CODES, "negatedMedications", FACTS, Selectors::selectNegatedMedications),
           defineFunction(FACTS, "within", FACTS, INT_ARG, TimeFilters::selectWithin),
           defineFunction(FACTS, "overlapping", FACTS, INT_ARG, TimeFilters::selectOverlapping),
-          defineFunction(FACTS, "exceptOpenOlderThan", FACTS, INT_ARG, TimeFilters::removeOpenOlderThan),
+          defineFunction(
+              FACTS, "exceptOpenOlderThan", FACTS, INT_ARG, TimeFilters::removeOpenOlderThan),
           defineFunction(FACTS, "active", FACTS, TimeFilters::selectActive),
           defineFunction(FACTS, "latest", FACTS, TimeFilters::selectLatest),
           defineFunction(FACTS, "hoursBefore", FACTS_ARG, INT_ARG, TimeFilters::selectHoursBefore),

@@ -54,8 +54,7 @@ final class TimeFilters {
     EvaluationContext context = list.context();
     return list.filter(fact ->
         isOngoing(fact)
-            || (hasStatedEnd(fact)
-                && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
+            || (hasStatedEnd(fact) && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
             || context.isUnexpired(FactTime.ofStart(fact).plus(window)));
   }
 

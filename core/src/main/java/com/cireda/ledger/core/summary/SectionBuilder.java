@@ -1,18 +1,18 @@
 package com.cireda.ledger.core.summary;
 
-import com.google.common.base.Suppliers;
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.Map;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.summary.Placement.Role;
 import com.cireda.ledger.core.view.ChartSummary;
+import com.google.common.base.Suppliers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Groups the candidates of one section, and bounds their number and size. The result does not
@@ -250,7 +250,9 @@ final class SectionBuilder {
         boolean isShown =
             switch (candidate.getRole()) {
               case MEASUREMENT, STATEMENT -> true;
-              case NEGATION -> candidate.getLastTime() >= statementTimes.get().getOrDefault(candidate.codeHash, Long.MAX_VALUE);
+              case NEGATION ->
+                  candidate.getLastTime()
+                      >= statementTimes.get().getOrDefault(candidate.codeHash, Long.MAX_VALUE);
               case EXPIRED_FILL -> hasStatement && !hasFill;
             };
         (isShown ? shown : unshown).add(candidate);
@@ -268,6 +270,8 @@ final class SectionBuilder {
   private Map<Long, Long> indexOldestStatementTimes() {
     return candidates.stream()
         .filter(candidate -> candidate.getRole() == Role.STATEMENT)
-        .collect(Collectors.toMap(candidate -> candidate.codeHash, candidate -> candidate.time, Math::min));
+        .collect(
+            Collectors.toMap(
+                candidate -> candidate.codeHash, candidate -> candidate.time, Math::min));
   }
 }

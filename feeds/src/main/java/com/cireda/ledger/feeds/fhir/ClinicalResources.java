@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.AllergyIntolerance;
+import org.hl7.fhir.r4.model.Annotation;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Condition;
@@ -86,12 +87,15 @@ final class ClinicalResources {
       if (status.equals("registered")) {
         fact.qualifier(Qualifiers.PENDING);
       }
-      if (result.getNote().stream()
-          .anyMatch(note -> note.getText() != null && Hemolysis.isReported(note.getText()))) {
+      if (Hemolysis.isReported(listNotes(result.getNote()))) {
         fact.qualifier(Qualifiers.HEMOLYZED);
       }
       facts.addFact(fact);
     }
+  }
+
+  private static List<String> listNotes(List<Annotation> notes) {
+    return notes.stream().map(Annotation::getText).filter(Objects::nonNull).toList();
   }
 
   private static void setValue(

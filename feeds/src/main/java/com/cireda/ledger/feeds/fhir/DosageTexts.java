@@ -13,7 +13,6 @@ import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Dosage;
 import org.hl7.fhir.r4.model.Period;
 import org.hl7.fhir.r4.model.PrimitiveType;
-import org.hl7.fhir.r4.model.Quantity;
 import org.hl7.fhir.r4.model.Timing;
 import org.hl7.fhir.r4.model.Type;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +28,11 @@ final class DosageTexts {
   private static String formatStep(Dosage dosage) {
     String text = Objects.toString(dosage.getText(), "");
     var parts = new ArrayList<String>();
-    boolean statesDose = !text.isBlank();
     for (var amount : dosage.getDoseAndRate()) {
-      statesDose &=
-          !amount.hasRate()
-              && (!amount.hasDose()
-                  || (amount.getDose() instanceof Quantity dose
-                      && Directions.containsNumber(text, formatValue(dose.getValueElement()))));
-      parts.add(joinWords(formatValue(amount.getDose()), addLabel("at", amount.getRate())));
+      parts.add(
+          joinWords(
+              Directions.formatDose(formatValue(amount.getDose())),
+              addLabel("at", amount.getRate())));
     }
     Timing.TimingRepeatComponent repeat = dosage.getTiming().getRepeat();
     parts.add(formatValue(dosage.getMethod()));
@@ -47,10 +43,6 @@ final class DosageTexts {
         repeat.getBounds() instanceof Period period
             ? formatValue(period)
             : addLabel("for", repeat.getBounds()));
-    if (statesDose) {
-      // Such a text is the sender's own wording of these parts.
-      parts.clear();
-    }
     parts.add(formatValue(dosage.getSite()));
     parts.addAll(listRestrictions(dosage, repeat));
     if (dosage.getAsNeeded() instanceof CodeableConcept reason) {

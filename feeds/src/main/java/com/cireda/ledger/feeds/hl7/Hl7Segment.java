@@ -59,6 +59,12 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
         getFreeText(field, repetition, 2), getFreeText(field, repetition, 1));
   }
 
+  /** Returns {@link #getCodedText} of each repetition. */
+  Stream<String> streamCodedTexts(int field) {
+    return IntStream.range(0, countRepetitions(field))
+        .mapToObj(repetition -> getCodedText(field, repetition));
+  }
+
   /** Whether the field tells the receiver to delete its value. */
   boolean isNull(int field) {
     return getRawText(field, 0, 1, 1).equals(NULL);

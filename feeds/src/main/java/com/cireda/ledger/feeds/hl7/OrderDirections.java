@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
+import static com.cireda.ledger.feeds.Directions.addLabel;
 import static com.cireda.ledger.feeds.Directions.joinWords;
 
 import com.cireda.ledger.feeds.Directions;
@@ -18,33 +19,46 @@ final class OrderDirections {
   /** {@code drug} is the RXE or RXO in {@code group}, the segments after the ORC {@code order}. */
   static @Nullable String formatDirections(
       Hl7Segment order, Hl7Segment drug, List<Hl7Segment> group) {
-    String text =
-        Objects.toString(
-            Directions.joinSteps(
-                IntStream.range(0, drug.countRepetitions(7))
-                    .mapToObj(index -> drug.getCodedText(7, index))),
-            "");
-    int doseField = drug.name().equals("RXO") ? 2 : 3;
+    String text = Objects.toString(Directions.joinSteps(drug.streamCodedTexts(7)), "");
+    boolean isRequest = drug.name().equals("RXO");
+    int doseField = isRequest ? 2 : 3;
     String minimum = drug.getText(doseField);
     String maximum = drug.getText(doseField + 1);
-    List<Step> steps = listSteps(order, drug, group);
+    int rateField = isRequest ? 21 : 23;
     var parts = new ArrayList<String>();
-    // A text with the dose is the sender's own wording of the dose and of a single schedule.
-    boolean statesDose =
-        !text.isEmpty() && (minimum.isEmpty() || Directions.containsNumber(text, minimum));
-    if (!statesDose && !minimum.isEmpty()) {
+    if (!minimum.isEmpty()) {
       parts.add(
-          joinWords(
-              minimum,
-              maximum.isEmpty() || maximum.equals(minimum) ? "" : "to " + maximum,
-              drug.getCodedText(doseField + 2, 0)));
+          Directions.formatDose(
+              joinWords(
+                  minimum,
+                  maximum.equals(minimum) ? "" : addLabel("to", maximum),
+                  drug.getCodedText(doseField + 2, 0))));
     }
+    parts.add(addLabel("over", drug.getText(isRequest ? 17 : 22)));
+    if (!drug.getText(rateField).isEmpty()) {
+      parts.add(joinWords("at", drug.getText(rateField), drug.getCodedText(rateField + 1, 0)));
+    }
+    parts.add(formatRoutes(drug, group));
     parts.add(
-        steps.stream()
-            .map(step -> step.format(text, !statesDose || steps.size() > 1))
+        listSteps(order, drug, group).stream()
+            .map(step -> step.format(text))
             .filter(step -> !step.isEmpty())
             .collect(Collectors.joining("; ")));
+    if (!isRequest) {
+      drug.streamCodedTexts(21).forEach(parts::add);
+    }
     return Directions.joinSteps(Stream.of(Directions.completeStep(text, parts)));
+  }
+
+  /** Each RXR after {@code drug} is an alternative route, with its site. */
+  private static String formatRoutes(Hl7Segment drug, List<Hl7Segment> group) {
+    return group.stream()
+        .dropWhile(segment -> !segment.equals(drug))
+        .filter(segment -> segment.name().equals("RXR"))
+        .map(route -> joinWords(route.getCodedText(1, 0), route.getCodedText(2, 0)))
+        .filter(route -> !route.isEmpty())
+        .distinct()
+        .collect(Collectors.joining(" or "));
   }
 
   /** One TQ1 segment, or one repetition of a TQ field. */
@@ -52,19 +66,18 @@ final class OrderDirections {
       String quantity,
       String schedule,
       String duration,
+      String totalCount,
       String priority,
       String condition,
       String instruction) {
-    String format(String text, boolean includesSchedule) {
-      boolean hasSchedule = includesSchedule && !schedule.isEmpty();
+    String format(String text) {
       // A quantity of 1 is the default, and counts doses.
       return joinWords(
-          includesSchedule && !quantity.equals("1") ? quantity : "",
-          hasSchedule ? schedule : "",
-          hasSchedule && !duration.isEmpty() ? "for " + duration : "",
-          priority.contains("PRN") || (!hasSchedule && schedule.contains("PRN"))
-              ? Directions.formatAsNeeded(text, "")
-              : "",
+          quantity.equals("1") ? "" : Directions.formatDose(quantity),
+          schedule,
+          addLabel("for", duration),
+          totalCount.isEmpty() ? "" : totalCount + " in total",
+          priority.contains("PRN") ? Directions.formatAsNeeded(text, "") : "",
           condition,
           text.contains(instruction) ? "" : instruction);
     }
@@ -79,7 +92,7 @@ final class OrderDirections {
             drug.name().equals("RXE") ? readField(drug, 1) : List.<Step>of(),
             readSegments(requested),
             readField(order, 7))
-        .filter(steps -> steps.stream().anyMatch(step -> !step.format("", true).isEmpty()))
+        .filter(steps -> steps.stream().anyMatch(step -> !step.format("").isEmpty()))
         .findFirst()
         .orElse(List.of());
   }
@@ -89,13 +102,22 @@ final class OrderDirections {
         .filter(segment -> segment.name().equals("TQ1"))
         .map(timing ->
             new Step(
-                joinWords(timing.getText(2), timing.getText(2, 2)),
-                joinWords(joinRepetitions(timing, 3), joinRepetitions(timing, 4)),
-                joinWords(timing.getText(6), timing.getText(6, 2)),
+                formatQuantity(timing, 2),
+                joinWords(
+                    joinRepetitions(timing, 3),
+                    joinRepetitions(timing, 4),
+                    addLabel("every", formatQuantity(timing, 5)),
+                    addLabel("over", formatQuantity(timing, 13))),
+                formatQuantity(timing, 6),
+                timing.getText(14),
                 joinRepetitions(timing, 9),
                 timing.getFreeText(10, 0),
                 timing.getFreeText(11, 0)))
         .toList();
+  }
+
+  private static String formatQuantity(Hl7Segment segment, int field) {
+    return joinWords(segment.getText(field), segment.getText(field, 2));
   }
 
   private static String joinRepetitions(Hl7Segment segment, int field) {
@@ -109,6 +131,7 @@ final class OrderDirections {
                 joinWords(segment.getText(field, index, 1), segment.getText(field, index, 1, 2)),
                 joinWords(segment.getText(field, index, 2), segment.getText(field, index, 2, 2)),
                 segment.getText(field, index, 3),
+                segment.getText(field, index, 12),
                 segment.getText(field, index, 6),
                 segment.getFreeText(field, index, 7),
                 segment.getFreeText(field, index, 8)))

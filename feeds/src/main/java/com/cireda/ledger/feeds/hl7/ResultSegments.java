@@ -362,12 +362,7 @@ final class ResultSegments {
   }
 
   private static boolean reportsHemolysis(Stream<Hl7Segment> comments) {
-    // A denial may be on another line than the term.
-    List<String> lines = comments.flatMap(ResultSegments::streamComments).toList();
-    return IntStream.range(0, lines.size())
-        .anyMatch(index ->
-            Hemolysis.isReported(lines.get(index))
-                && (index == 0 || !Hemolysis.endsWithDenial(lines.get(index - 1))));
+    return Hemolysis.isReported(comments.flatMap(ResultSegments::streamComments).toList());
   }
 
   private Stream<Hl7Segment> streamSpecimens(List<Hl7Segment> following) {
@@ -381,8 +376,7 @@ final class ResultSegments {
   /** A coded comment has its text in the second component. */
   private static Stream<String> streamComments(Hl7Segment segment) {
     int field = segment.name().equals("NTE") ? 3 : 5;
-    return IntStream.range(0, segment.countRepetitions(field))
-        .mapToObj(repetition -> segment.getCodedText(field, repetition));
+    return segment.streamCodedTexts(field).map(text -> text.replace("\\.br\\", "\n"));
   }
 
   private String getRole(String status) {

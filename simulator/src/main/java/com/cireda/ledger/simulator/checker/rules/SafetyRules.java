@@ -144,7 +144,7 @@ final class SafetyRules {
                 List.of(drugs, selectLatest(falls)),
                 List.of(
                     terms.selectDiagnoses(ValueSet.SEIZURE_OR_PSYCHOSIS),
- terms.selectPalliativeCare(),
+                    terms.selectPalliativeCare(),
                     terms.selectNegatedSince(ValueSet.FALL_RISK_DRUG, drugs))));
   }
 
