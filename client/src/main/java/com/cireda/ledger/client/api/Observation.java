@@ -484,8 +484,18 @@ public record Observation(
     }
   }
 
-  /** The {@code offset} of a row's message in the file or connection {@code id}. */
-  public record Delivery(String id, long offset) {}
+  /**
+   * The {@code offset} of a row's message in the file or connection {@code id}.
+   *
+   * @param resend true if an earlier request had this row of this file
+   * @param writtenAt when the file was last written
+   */
+  public record Delivery(
+      String id, long offset, @Nullable Boolean resend, @Nullable Instant writtenAt) {
+    public Delivery(String id, long offset) {
+      this(id, offset, null, null);
+    }
+  }
 
   /** The person whom the sender means. Null fields are not stated. */
   public record Patient(@Nullable String name, @Nullable String birthDate, @Nullable String sex) {}

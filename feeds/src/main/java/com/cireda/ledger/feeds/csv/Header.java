@@ -89,6 +89,19 @@ final class Header {
     return lastColumnBound;
   }
 
+  int getBoundCount() {
+    return boundIndexes.size();
+  }
+
+  /** Returns how many of this header's names are among {@code fields}. */
+  long countNames(List<String> fields) {
+    return fields.stream()
+        .map(Header::toKey)
+        .filter(key -> !key.isEmpty() && keys.contains(key))
+        .distinct()
+        .count();
+  }
+
   int getMatchCount() {
     return matchCount;
   }
@@ -98,7 +111,7 @@ final class Header {
     return problems;
   }
 
-  private static String toKey(String name) {
+  static String toKey(String name) {
     return IGNORED.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 }

@@ -99,6 +99,11 @@ public record Mapping(
         requireField(recordId, "recordId");
       }
     }
+
+    /** Returns a text that is equal for all spellings of the {@code recordId} columns. */
+    public String formatRecordKey() {
+      return recordId == null ? "" : recordId.stream().map(Header::toKey).toList().toString();
+    }
   }
 
   /**
