@@ -352,8 +352,8 @@ final class MemberEvaluation {
         !isLegacy && freshness.isBehind(Source.Kind.PHARMACY)
             ? StandingEvidence.listRetainable(finding)
             : finding.supporting();
-    return new RuleInput(
-        member.getDemographics(),
+    return RuleInput.of(
+        member,
         relevantFacts,
         freshness.systemTime(),
         isLegacy ? Set.of() : freshness.getBehindKinds(),
@@ -414,8 +414,8 @@ final class MemberEvaluation {
   private RuleInput createInput(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
     // A silent pharmacy hides refills, whatever behindKinds assumes about other absence.
     boolean retainsFills = freshness.isBehind(Source.Kind.PHARMACY);
-    return new RuleInput(
-        member.getDemographics(),
+    return RuleInput.of(
+        member,
         relevantFacts,
         freshness.systemTime(),
         behindKinds,

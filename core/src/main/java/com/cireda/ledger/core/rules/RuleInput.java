@@ -2,10 +2,13 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Source;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member at one system time.
@@ -15,14 +18,48 @@ import java.util.function.Function;
  * @param behindKinds kinds with a source that is behind, or with no source for this member
  * @param retainedEvidence by rule id, the facts among which a fill counts even after its supply has
  *     run out; a call may read the store
+ * @param deathReporters the patients whose reports the death rests on, or null if that is not
+ *     stored
  */
 public record RuleInput(
     Demographics demographics,
     List<Fact> facts,
     long now,
     Set<Source.Kind> behindKinds,
-    Function<String, List<Fact>> retainedEvidence) {
+    Function<String, List<Fact>> retainedEvidence,
+    @Nullable List<Identifier> deathReporters) {
+  public RuleInput(
+      Demographics demographics,
+      List<Fact> facts,
+      long now,
+      Set<Source.Kind> behindKinds,
+      Function<String, List<Fact>> retainedEvidence) {
+    this(demographics, facts, now, behindKinds, retainedEvidence, null);
+  }
+
+  /** A dispute that has no item yet, and so no marker, turns no rule off either. */
+  public static RuleInput of(
+      Member member,
+      List<Fact> facts,
+      long now,
+      Set<Source.Kind> behindKinds,
+      Function<String, List<Fact>> retainedEvidence) {
+    Demographics person = member.getDemographics();
+    boolean isDisputed =
+        member.getDeathDisputesList().stream()
+            .anyMatch(dispute ->
+                !dispute.hasPatient() && dispute.getDeceasedAt() == person.getDeceasedAt());
+    return new RuleInput(
+        isDisputed ? person.toBuilder().clearDeceasedAt().build() : person,
+        facts,
+        now,
+        behindKinds,
+        retainedEvidence,
+        member.hasDeathStatements() ? member.getDeathStatements().getReportersList() : null);
+  }
+
   RuleInput withFacts(List<Fact> newFacts) {
-    return new RuleInput(demographics, newFacts, now, behindKinds, retainedEvidence);
+    return new RuleInput(
+        demographics, newFacts, now, behindKinds, retainedEvidence, deathReporters);
   }
 }
