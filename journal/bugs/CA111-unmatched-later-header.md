@@ -6,6 +6,8 @@
 
 **Cause:** `DelimitedReader.readRows` takes a line for data if no layout fits it, however many column names it has.
 
-**Fix:** Open. Fail the file at such a line.
+**Fix:** A line without a number or date that has two names of a layout, or of the current header, and fits no layout fails the file, which holds the watermark. A column name that starts with a digit no longer hides a header.
 
-**Test:** None yet.
+**Test:** `DelimitedValuesTest`.
+
+**Stored by 0.4.0:** The header is a quarantine item, and the shifted rows are under unlinked patients. Correct the header and import the file again.

@@ -10,4 +10,4 @@
 
 **Test:** `DelimitedValuesTest`.
 
-**Stored by 0.4.0:** Wrapped patient ids are in the list of unlinked patients. Import their files again.
+**Stored by 0.4.0:** Wrapped patient ids are in the list of unlinked patients. Link them to their members; see [VF2](VF2-link-under-wrapped-id-gets-no-rows.md).

@@ -7,6 +7,8 @@ Importing a file of 0.4.0 again disputed its records, because they then had one 
 
 **Cause:** `Cell.requirePatientId` removes the wrapper without knowing which id is linked.
 
-**Fix:** Open. Keep the wrapped id if it is linked and the bare one is not. Until then, link the bare ids before upgrading the importer.
+**Fix:** `WrappedIds` looks up both forms for each batch, and keeps the id as it was sent if that is linked. If neither is, the rows wait under the bare id, and a latent item opens if the wrapped one is linked later.
 
-**Test:** `OpenRecordIssuesTest`, as a known issue.
+**Test:** `WrappedIdTest`.
+
+**Cost:** For a source that writes wrappers, one more request for each batch, and one latent item for each unlinked patient.

@@ -36,6 +36,12 @@ public sealed interface Instruction {
   record SkippedLine(String patientId, List<String> enclosingIds, String cause)
       implements Instruction {}
 
+  /** The record names its patient by {@code sentId}, which is {@code bareId} in a wrapper. */
+  record WrappedId(String sentId, String bareId) implements Instruction {}
+
+  /** Neither form of {@code id} is linked, so the record waits under its bare form. */
+  record UnlinkedWrappedId(WrappedId id) implements Instruction {}
+
   /** The sender's statement that it has sent everything through {@code time}. */
   record Watermark(Instant time) implements Instruction {}
 

@@ -43,6 +43,7 @@ public final class Translation {
   private Instant present = Instant.now();
   private boolean hasUnknownPatients;
   private boolean changesIdentity;
+  private boolean keepsWrappedId;
   private @Nullable String subjectId;
   private Observation.@Nullable Delivery delivery;
   private @Nullable RecordVersion version;
@@ -102,6 +103,20 @@ public final class Translation {
 
   public String resolvePatientId(PatientStatement.PatientNumber number) {
     return patientIds.getOrDefault(number, number.patientId());
+  }
+
+  /** Makes {@link #choosePatientId} return the id as it was sent. */
+  public void keepWrappedId() {
+    keepsWrappedId = true;
+  }
+
+  /** Returns the id of a patient that was sent as {@code sentId}, which may have a wrapper. */
+  public String choosePatientId(String sentId, String bareId) {
+    if (keepsWrappedId || sentId.equals(bareId)) {
+      return sentId;
+    }
+    addInstruction(new Instruction.WrappedId(sentId, bareId));
+    return bareId;
   }
 
   /** Names the patient of a record that has no {@link Instruction.Patient}. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Observation;
@@ -176,5 +177,30 @@ class DelimitedValuesTest {
         .singleElement()
         .asString()
         .contains("NCH_WKLY_PROC_DT 2099-01-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "recordId,MRN,type,system,code,validFrom,validTo,qualifiers",
+        "record_id,MRN,a,b,c,d,2nd_date,Qualifiers",
+        "recordId,patientId,type"
+      })
+  void aLaterHeaderWithoutALayoutStopsTheFile(String header) {
+    String row = "p,1,lab,L,K,2026,,\n";
+
+    assertThatIOException()
+        .isThrownBy(() -> translateText(null, FACT_HEADER + row + header + "\n" + row))
+        .withMessageContaining("line 3 is a header")
+        .withMessageContaining("no column");
+  }
+
+  @Test
+  void aRowWithOneColumnNameIsNoHeader() throws IOException {
+    Translated translated =
+        translateText(null, FACT_HEADER + "Total,code,code,,,,,\np,1,lab,L,K,2026,,\n");
+
+    assertThat(translated.errors()).hasSize(1);
+    assertThat(translated.observations()).hasSize(1);
   }
 }

@@ -4,15 +4,12 @@ import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.FeedClient;
-import com.cireda.ledger.client.api.Identifier;
-import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,52 +22,6 @@ class OpenRecordIssuesTest {
       "%s ORU %s OBR 3=%% 7=202603010800 / OBX 2=NM 3=K 5=%s 11=%s";
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
-
-  @Test
-  @KnownIssue(value = "VF1", failure = "fills after the repeat")
-  void aRepeatOfTwoFilesInOneCommandRevivesNoReversedFill() throws IOException {
-    Path mapping =
-        feed.writeFile(
-            "mapping.yaml",
-            """
-            layouts:
-              - name: fills
-                patientId: $Member
-                recordId: $Rx
-                revisedAt: $Day
-                actions: {$Transaction: {B1: original, B2: cancellation}}
-                facts: [{type: medicationDispense, system: L, code: D, validFrom: $Day}]
-            """);
-    String text = "Member,Rx,Day,Transaction\n@a,1,2026-03-01,%s\n";
-    Path bill = feed.writeFile("bill.csv", text.formatted("B1"));
-    Path reversal = feed.writeFile("reversal.csv", text.formatted("B2"));
-    for (Path file : List.of(bill, reversal)) {
-      feed.runCommand("import", "--enroll", "--mapping", mapping, file).requireSuccess();
-    }
-    assertThat(feed.readFacts("@a")).isEmpty();
-
-    feed.runCommand("import", "--enroll", "--mapping", mapping, bill, reversal);
-
-    assertThat(feed.readFacts("@a")).as("fills after the repeat").isEmpty();
-  }
-
-  @Test
-  @KnownIssue(value = "VF2", failure = "results or items of the linked patient")
-  void aPatientWhoIsLinkedUnderAWrappedIdGetsTheRowsWithThatId() throws IOException {
-    feed.createSource("lab");
-    var identifiers = List.of(new Identifier(feed.sourceId, "'0123"));
-    feed.admin.enrollMembers(
-        List.of(new Member(feed.sourceId, "Jo Lee", "1950-02-03", "female", null, identifiers)));
-
-    feed.runCommand(
-        "import",
-        feed.writeFile(
-            "a.csv", "patientId,recordId,type,system,code,validFrom\n'0123,1,lab,L,K,2026\n"));
-
-    assertThat(feed.readFacts("@").size() + feed.readQuarantine().size())
-        .as("results or items of the linked patient")
-        .isPositive();
-  }
 
   /** The file has no count or trailer, and the cut removes the second result of its message. */
   @Test

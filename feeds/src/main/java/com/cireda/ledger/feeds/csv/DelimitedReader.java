@@ -20,6 +20,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads delimited text. The header is the first line that fits a layout with some separator. */
 public final class DelimitedReader implements FeedReader {
   private static final int TITLE_LINE_COUNT_MAX = 20;
+  private static final int HEADER_NAME_COUNT_MIN = 2;
   private static final int FIELD_OVERHEAD_BYTES = 48;
   private static final String TITLE_CAUSE =
       "the line above the header names a patient, but is no valid row";
@@ -49,7 +51,16 @@ public final class DelimitedReader implements FeedReader {
   private final boolean claimsSource;
   private final TextEnd end;
 
+  private final LayoutCheck layoutCheck;
+
+  /** Runs before the rows of a header are read. */
+  @FunctionalInterface
+  public interface LayoutCheck {
+    void checkLayout(Mapping.Layout layout) throws IOException;
+  }
+
   private record Table(
+      Mapping.Layout layout,
       char separator,
       List<String> names,
       Header header,
@@ -70,6 +81,17 @@ public final class DelimitedReader implements FeedReader {
       @Nullable ZoneId zone,
       boolean claimsSource,
       TextEnd end) {
+    this(mapping, dateFormat, zone, claimsSource, end, _ -> {});
+  }
+
+  public DelimitedReader(
+      Mapping mapping,
+      @Nullable String dateFormat,
+      @Nullable ZoneId zone,
+      boolean claimsSource,
+      TextEnd end,
+      LayoutCheck layoutCheck) {
+    this.layoutCheck = layoutCheck;
     this.mapping = mapping;
     this.claimsSource = claimsSource;
     this.end = end;
@@ -148,7 +170,7 @@ public final class DelimitedReader implements FeedReader {
             cells ->
                 FeedRecord.of(1, "", createTranslator(layout, new Header(names)).bindRow(cells))
                     .translate());
-    return new Table(separator, names, header, createTranslator(layout, header), detector);
+    return new Table(layout, separator, names, header, createTranslator(layout, header), detector);
   }
 
   private RowTranslator createTranslator(Mapping.Layout layout, Header header) {
@@ -166,9 +188,37 @@ public final class DelimitedReader implements FeedReader {
         .findFirst();
   }
 
+  /**
+   * Returns the table that {@code fields} start, or nothing if they are a row.
+   *
+   * @throws IOException if they are a header without a layout, whose rows {@code current} misreads
+   */
+  private Optional<Table> findLaterTable(Table current, List<String> fields, long line)
+      throws IOException {
+    Optional<Table> table = findTable(current.separator(), fields);
+    if (table.isPresent()) {
+      return table;
+    }
+    Table closest =
+        mapping.layouts().stream()
+            .map(layout -> bindLayout(layout, current.separator(), fields))
+            .filter(other -> !other.header().getProblems().isEmpty())
+            .max(Comparator.comparingInt(other -> other.header().getBoundCount()))
+            .orElse(current);
+    if (Math.max(closest.header().getBoundCount(), current.header().countNames(fields))
+        < HEADER_NAME_COUNT_MIN) {
+      return Optional.empty();
+    }
+    throw new IOException(
+        "line %d is a header that matches no layout of the mapping; it is closest to layout %s, but has %s"
+            .formatted(
+                line, closest.layout().name(), String.join(", ", closest.header().getProblems())));
+  }
+
   private void readRows(Reader text, Preamble preamble, Consumer<FeedRecord> consumer)
       throws IOException {
     Table table = preamble.table();
+    layoutCheck.checkLayout(table.layout());
     char separator = table.separator();
     long line = 1;
     // Sorting a file moves rows above its header.
@@ -194,9 +244,10 @@ public final class DelimitedReader implements FeedReader {
         }
         // Concatenated files may order their columns differently.
         Optional<Table> nextTable =
-            mayBeHeader(table, fields) ? findTable(separator, fields) : Optional.empty();
+            mayBeHeader(table, fields) ? findLaterTable(table, fields, line) : Optional.empty();
         if (nextTable.isPresent()) {
           table = nextTable.get();
+          layoutCheck.checkLayout(table.layout());
           continue;
         }
         FeedRecord record = createRecord(table, line, fields);
@@ -292,6 +343,7 @@ public final class DelimitedReader implements FeedReader {
     for (String field : fields) {
       if (!field.isEmpty()
           && Character.isDigit(field.charAt(0))
+          && (Character.isDigit(field.charAt(field.length() - 1)) || field.endsWith("Z"))
           && !table.names().contains(field)) {
         return false;
       }

@@ -29,7 +29,11 @@ final class RowOrder {
       RowAction action,
       Observation.@Nullable Tie tie,
       @Nullable String time,
-      boolean isLocal) {}
+      boolean isLocal) {
+    Version withPatientId(String newPatientId) {
+      return new Version(newPatientId, recordId, revision, action, tie, time, isLocal);
+    }
+  }
 
   final Cell revisedAt;
   private final Cell revision;

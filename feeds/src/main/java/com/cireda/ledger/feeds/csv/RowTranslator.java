@@ -101,7 +101,8 @@ final class RowTranslator {
       throw new InvalidRecordException(
           "the row has %d fields, but the header has %d".formatted(row.size(), columnCount));
     }
-    String patientKey = patientId.requirePatientId(row);
+    String patientKey =
+        translation.choosePatientId(patientId.readValue(row), patientId.requirePatientId(row));
     translation.setSubjectId(patientKey);
     try {
       if (patient != null) {
@@ -144,7 +145,7 @@ final class RowTranslator {
     boolean isRepeat = context.version != null;
     RowOrder.Version version =
         context.version != null
-            ? context.version
+            ? context.version.withPatientId(patientKey)
             : order.readVersion(row, patientKey, recordKey, translation);
     RowAction action = version.action();
     boolean multiLine = lineId.index() >= 0;

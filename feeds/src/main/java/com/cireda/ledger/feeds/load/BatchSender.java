@@ -50,9 +50,11 @@ final class BatchSender {
     List<QuarantineItem> quarantined =
         items.stream()
             .flatMap(item ->
-                item.hasErrors()
-                    ? Stream.of(item.toQuarantineItem())
-                    : SkippedLines.findLatentItem(item).stream())
+                Stream.concat(
+                    item.hasErrors()
+                        ? Stream.of(item.toQuarantineItem())
+                        : SkippedLines.findLatentItem(item).stream(),
+                    WrappedIds.streamLatentItems(item)))
             .toList();
     List<ArchivedMessage> archived =
         items.stream().flatMap(item -> item.listArchivedParts().stream()).toList();

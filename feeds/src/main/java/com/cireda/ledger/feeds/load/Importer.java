@@ -1,6 +1,5 @@
 package com.cireda.ledger.feeds.load;
 
-import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextEnd;
@@ -22,9 +21,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.h2.mvstore.MVStoreException;
@@ -60,6 +59,7 @@ public final class Importer {
   private final UnterminatedFiles unterminatedFiles;
   private final RepeatCounter repeats;
   private final ArrivalOrder arrivalOrder;
+  private final FileDeliveries deliveries;
 
   /** What an interrupted run saved. */
   private final Checkpoint.Progress resumed;
@@ -105,6 +105,7 @@ public final class Importer {
             .orElseGet(() ->
                 new Checkpoint.Progress(
                     0, 0, null, importId, session.countQuarantined(), Map.of()));
+    deliveries = new FileDeliveries(session, options, plan, importId);
     repeats = new RepeatCounter(resumed.repeatCounts());
     arrivalOrder =
         new ArrivalOrder(session, resumed.openItemCount() + resumed.quarantinedCount() > 0);
@@ -188,6 +189,9 @@ public final class Importer {
     arrivalOrder.flushRows();
     checkpoint.delete();
     checkpoint.requireSameCluster();
+    if (resumed.quarantinedCount() == 0) {
+      deliveries.saveFiles();
+    }
     counts.isRepeat =
         failedFileCount == 0
             && readCount > 0
@@ -258,9 +262,11 @@ public final class Importer {
                     recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
                   }
                 })) {
+      Consumer<FeedRecord> consumer = limitVersionTimes(file, queue::addRecord);
+      UnaryOperator<FeedRecord> numberRecord = deliveries.startFile(file, fileId, fileSize);
       options
           .createReader(file, session, references, end)
-          .readRecords(text, addDeliveries(file, limitVersionTimes(file, queue::addRecord)));
+          .readRecords(text, record -> consumer.accept(numberRecord.apply(record)));
     }
     // Only a manifest can say that an export has no resources of a type.
     if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
@@ -280,6 +286,7 @@ public final class Importer {
       throw new IOException(
           "the file's size changed while it was read; import it again once it is complete");
     }
+    deliveries.finishFile(file, fileId, fileSize);
     unterminatedFiles.finishFile(
         file.path(), fileSize, lastItem != null && lastItem.mayBeTruncated());
     if (fileRecordCount == 0) {
@@ -299,42 +306,6 @@ public final class Importer {
             Instant.now(),
             session.getZone());
     return record -> consumer.accept(time.limitVersionTimes(record));
-  }
-
-  /**
-   * Numbers the messages or rows of a file, whose times may not order them. A copy of an HL7 file
-   * is the same delivery, but a rebill may have the bytes of its bill.
-   */
-  private Consumer<FeedRecord> addDeliveries(InputFile file, Consumer<FeedRecord> consumer) {
-    if (file.format() == Format.FHIR) {
-      return consumer;
-    }
-    String id =
-        file.format() == Format.CSV
-            ? fileId
-            : LoadItem.computeDigest(
-                UnterminatedFiles.computeRangeDigest(file.path(), 0, fileSize));
-    var offset = new AtomicLong();
-    return record -> {
-      var delivery = new Observation.Delivery(id, offset.getAndIncrement());
-      consumer.accept(
-          file.format() == Format.CSV
-              ? addRowDelivery(record, delivery)
-              : record.withDelivery(delivery));
-    };
-  }
-
-  /** The ledger compares only the positions of tied rows and of lines. */
-  private static FeedRecord addRowDelivery(FeedRecord row, Observation.Delivery delivery) {
-    return row.withTranslator(
-        row.translator()
-            .andThen(translation ->
-                translation
-                    .getObservations()
-                    .replaceAll(fact ->
-                        fact.tie() == null && fact.relation() == null
-                            ? fact
-                            : fact.withDelivery(delivery))));
   }
 
   /** Keeps later watermarks from passing the records of a file that were not read. */
@@ -403,6 +374,7 @@ public final class Importer {
 
   private void finishItem(LoadItem item) {
     repeats.addSavedItem(item);
+    deliveries.addSavedItem(item);
     arrivalOrder.addSavedItem(item);
     if (item.hasErrors() && counts.getQuarantinedCount() <= PRINTED_QUARANTINE_COUNT_MAX) {
       messages.println(

@@ -76,6 +76,7 @@ final class PatientRegistrar {
     if (latest.size() > CACHE_SIZE_MAX) {
       latest.clear();
     }
+    WrappedIds.restoreLinkedIds(session.patients(), items, enroll);
     List<List<Registration>> registrations =
         items.stream().map(item -> addStatements(item, enroll)).toList();
     sendUnsent(enroll);

@@ -58,7 +58,13 @@ public record ReadOptions(
               manifest == null ? null : manifest.transactionTime());
       case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null, end);
       case CSV ->
-          new DelimitedReader(mapping, dateFormat, session.getZone(), session.isClaims(), end);
+          new DelimitedReader(
+              mapping,
+              dateFormat,
+              session.getZone(),
+              session.isClaims(),
+              end,
+              new MappingVersions(session, mapping));
     };
   }
 }

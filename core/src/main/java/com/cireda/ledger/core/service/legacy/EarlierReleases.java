@@ -85,7 +85,12 @@ public final class EarlierReleases {
 
   /** Whether any release whose readers differ from this one's stored the fact. */
   public boolean predatesReaders(Fact stored) {
-    return stored.getSystemTime() != 0 && stored.getSystemTime() < textUpgradeTime.get();
+    return predatesReaders(stored.getSystemTime());
+  }
+
+  /** Whether {@code time} is not 0, and such a release still had the source. */
+  public boolean predatesReaders(long time) {
+    return time != 0 && time < textUpgradeTime.get();
   }
 
   public boolean hasFirstReleaseData() {

@@ -190,6 +190,9 @@ final class FilingJson {
       switch (field) {
         case "id" -> filing.getDeliveryBuilder().setId(readRecordId(reader));
         case "offset" -> filing.getDeliveryBuilder().setOffset(reader.getLong(0, Long.MAX_VALUE));
+        case "resend" -> filing.getDeliveryBuilder().setResend(reader.getBoolean());
+        case "writtenAt" ->
+            filing.getDeliveryBuilder().setWrittenAt(Times.parseTime(reader.getString()));
         default -> throw InvalidValueException.ofUnknownField();
       }
     }

@@ -15,6 +15,7 @@ import com.cireda.ledger.core.service.records.relations.UnmatchedChanges;
 import com.cireda.ledger.core.service.records.versions.FutureVersions;
 import com.cireda.ledger.core.service.records.versions.GroupVersions;
 import com.cireda.ledger.core.service.records.versions.RecordVersions;
+import com.cireda.ledger.core.service.records.versions.ResentRows;
 import com.cireda.ledger.core.service.records.versions.RevisionTies;
 import com.cireda.ledger.core.service.records.versions.TimeZoneChanges;
 import com.cireda.ledger.records.FactContents;
@@ -56,8 +57,10 @@ public final class ClaimDirectory {
             .addRetractions(rows);
     facts = zoneChanges.compareWithStored(zoneChanges.alignRows(facts), proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
+    facts = new ResentRows(entries, releases).markRows(facts);
     facts =
         new LineVersions(snapshot, entries, proposal).compareVersions(facts, ClaimMoves::formatKey);
+    facts = ResentRows.removeMarked(facts);
     facts = RevisionTies.breakClaimTies(snapshot, facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     facts = new FutureVersions(snapshot, entries, proposal).disputeClaims(facts);

@@ -22,6 +22,7 @@ import com.cireda.ledger.core.service.records.versions.GroupVersions;
 import com.cireda.ledger.core.service.records.versions.RecordGroups;
 import com.cireda.ledger.core.service.records.versions.RecordInstances;
 import com.cireda.ledger.core.service.records.versions.RecordVersions;
+import com.cireda.ledger.core.service.records.versions.ResentRows;
 import com.cireda.ledger.core.service.records.versions.Restatements;
 import com.cireda.ledger.core.service.records.versions.RevisionFinder;
 import com.cireda.ledger.core.service.records.versions.RevisionTies;
@@ -153,7 +154,9 @@ public final class RecordDirectory {
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
     facts = zoneChanges.compareWithStored(facts, proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
+    facts = new ResentRows(entries, releases).markRows(facts);
     facts = new LineVersions(snapshot, entries, proposal).compareVersions(facts, Fact::getRecordId);
+    facts = ResentRows.removeMarked(facts);
     facts = RevisionTies.breakTies(snapshot, facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     facts = new FutureVersions(snapshot, entries, proposal).disputeRecords(facts);

@@ -150,7 +150,7 @@ public final class LineVersions {
     boolean isRestated = false;
     for (Fact line : lines) {
       boolean isRepeat = !lineIds.add(line.getRecordId());
-      if (!line.getFiling().hasDelivery()) {
+      if (!line.getFiling().hasDelivery() || line.getFiling().getDelivery().getResend()) {
         continue;
       }
       Delivery delivery = line.getFiling().getDelivery();
