@@ -11,7 +11,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Findings | A retraction for a suspended member marks nothing. After a clock was set forward and corrected, the Java tablet can misdate findings. A restore that loses a reassignment and its reversal misattributes unsealed actions. |
 | Java client | Relaying saved actions whose text has half a surrogate pair renumbers them (seen once). A gateway that always answers 202 or 500 keeps its tablets. `getUnreadConflicts` omits rejections. |
 | CDS Hooks | Feedback is ordered by arrival, not by `outcomeTimestamp` (seen once). |
-| Identity | After the upgrade, an unrelated edit changed the date of death in 2 or 3 of 150 merged pairs (seen twice). A source's merge of a nickname with a married name now gets 409. The matcher's lag rose from 8 to 54 s on 100,000 members, under unequal load. A merge drops a death before the birth without an item. Link items do not close when the link holds again. |
+| Identity | A merge drops a death before the birth without an item. |
 | Feeds | An A08 with class O and no times makes a discharged stay ambulatory. A same-day RIF update with other line numbers is quarantined. A killed import's hold outlasts a later import of more files. The built-in mapping drops `directions` and `prescriber`. A FHIR search without its first page sets the watermark. A wrong `--date-format` swaps days and months. A forgotten `$` in `recordId` makes all rows one record. |
 | Charts | A susceptibility with only OBX-8 shows no result. An Encounter's `type` is not read. |
 | Log | One voter with under 128 MiB free may make every node unready while another restarts. A follower's hung disk left 77 of 200 alerts unissued for 40 s (2 of 11 runs). A node that is paused across a vouch could answer once before its tail sees the fork. |
@@ -24,5 +24,5 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - The verifier of recorded histories models 0.4.0. It must carry a merged member's death to the survivor, follow the new `delivered`, and require the flags of findings in review. One `WRITE_AUDIT` report and some on advice and claims disputes are untraced.
 - `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes and RD19's rule are restored. The simulation's partly checked runs, the checker's partial dates and late confirmations, and `online`'s alert delay are not.
-- Wrong withdrawals, deaths and joins that 0.4.0 stored are not repaired at the upgrade.
+- Wrong withdrawals that 0.4.0 stored are not repaired at the upgrade.
 - The fixes' cost in speed is unmeasured.

@@ -8,6 +8,6 @@
 **Cause:** Each path had its own subset of the checks.
 
 **Fix:** `JoinCheck` serves all of them. An unrecorded event that is dated before the upgrade to 0.3.0, for two ids that were one member before then, goes to a
-steward. Pairs that 0.4.0 joined stay joined and unflagged.
+steward. The upgrade flags the pairs that 0.4.0 joined (RD11).
 
 **Test:** `LinkOrderTest.everyPathRefusesAnotherPerson`, `SplitAfterUpgradeTest.aRepeatedMergeThatAnEarlierReleaseDidNotRecordNeedsASteward`.

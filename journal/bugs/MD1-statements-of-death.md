@@ -14,8 +14,8 @@ the date from them and the reports, on every path. Where a split cannot tell who
 **Changed behaviour:** A removed date stays removed even if its source withdraws the report and sends it again, as the manual said; `RepeatedSplitTest` had
 modelled the opposite. After a merge of two deceased members, the date is a steward's or else the first that was reported, and need not be the survivor's.
 
-**Stored data:** `EarlierDeaths` infers the statements of 0.4.0 once, when a write first concerns the member, and keeps its death. A death that RD7 left with a
-living member looks like one that a split of 0.2.0 left without its report, and is neither repaired nor flagged. Previews as of 0.4.0 keep the old inference
+**Stored data:** `EarlierDeaths` infers the statements of 0.4.0 once, when a write first concerns the member, and keeps its death. The upgrade disputes
+one that they do not support (RD11). Previews as of 0.4.0 keep the old inference
 (`EarlierSplitDeaths`).
 
 **Test:** `DeathModelTest`, `DisputedDeathTest`, `DemographicsTest.removedDeathOfAMergedMemberLeavesItsSurvivor`.

@@ -7,6 +7,7 @@ An item that was still open got a second one.
 
 **Cause:** The upgrade checks each automatic link again. `DoubtedLinks.flagLink` finds an earlier item by its id and cause, and 0.4.0 used other ids and causes.
 
-**Fix:** None yet. Look for 0.4.0's items of the patient too.
+**Fix:** Before a node serves, `EarlierLinkItems` stores for each such item a resolved one with the doubt that the link had when the steward decided, or at the upgrade if
+the item is open. Another cause still opens an item.
 
-**Test:** `NeedlessDoubtTest.theUpgradeReopensNoResolvedItem`, a known issue.
+**Test:** `NeedlessDoubtTest.theUpgradeRepeatsNoItem`.

@@ -6,6 +6,9 @@
 
 **Cause:** `DoubtedLinks.flagLink` sets `disputes_death` on every item.
 
-**Fix:** None yet. Dispute the death only while it rests on the doubted patient's report, which can arrive after the item.
+**Fix:** A member stores the patients that its death rests on, and a link's item has a mark of its own. The evaluation disputes the death only if each of those patients
+has such an item, so the order of the report and the item does not matter. The upgrade stores them for members with an automatic link.
 
-**Test:** `NeedlessDoubtTest.aDoubtedLinkWithoutADeathDisputesNone`, a known issue.
+**Cost:** A further report of a death now rewrites and evaluates its member; the simulation's model expects that.
+
+**Test:** `NeedlessDoubtTest.aDoubtedLinkWithoutADeathDisputesNone` and the test after it; `EarlierIdentitiesTest.anEarlierLinkThatIsNowInDoubtDisputesNoStewardsDeath`.

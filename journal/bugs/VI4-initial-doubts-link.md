@@ -7,6 +7,6 @@ beside Margaret Ann Tarrow.
 
 **Cause:** `AutomaticLinks.mayBeRelative` takes each unlinked `similar` name for a twin's, also an initial that fits the member, and NMN (no middle name) is read as a middle name.
 
-**Fix:** None yet. Exempt an initial of the member's given name, and drop NMN.
+**Fix:** That comparison reads an initial as the member's given name if it fits, and drops the words for no middle name. Another initial still flags.
 
-**Test:** `NeedlessDoubtTest.anInitialAtAnotherSourceDoubtsNoLink`, a known issue.
+**Test:** `NeedlessDoubtTest.onlyANameThatMayBeATwinsDoubtsALink`.

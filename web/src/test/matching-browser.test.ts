@@ -50,7 +50,11 @@ test("a steward links and merges until the alert appears", async (context) => {
   });
   await page.getByLabel("Where the file comes from").fill("The clinic's list");
   await clickButton(page, "Import");
-  await waitForText(page, "Linked 1 patient; 0 linked before; 1 refused.");
+  await waitForText(
+    page,
+    "Linked 0 patients; 0 linked before; 1 refused; 1 id linked that the source has never sent.",
+  );
+  await waitForText(page.getByRole("row", { name: "clinic: c-9" }), "no such patient");
   await waitForText(page.getByRole("row", { name: "lab: L-4" }), "birth date");
 
   await page.getByRole("link", { name: "lab", exact: true }).click();

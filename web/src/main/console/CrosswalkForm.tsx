@@ -15,6 +15,8 @@ interface Progress {
   alreadyLinkedCount: number;
   unsentCount: number;
   refusedRows: CrosswalkRow[];
+  /** Linked, but their source has not sent the patient id. */
+  unknownRows: CrosswalkRow[];
 }
 
 /** Unlike `File.text`, a reader follows a UTF-16 byte order mark. */
@@ -27,24 +29,37 @@ function readText(file: File): Promise<string> {
   });
 }
 
-function ProgressReport({ linkedCount, alreadyLinkedCount, unsentCount, refusedRows }: Progress) {
+function RowTable({ rows, causeHeading }: { rows: CrosswalkRow[]; causeHeading: string }) {
+  return rows.length === 0 ? null : (
+    <Table
+      rows={rows.toSorted((first, second) => first.rowNumber - second.rowNumber)}
+      columns={{
+        Row: (row) => row.rowNumber,
+        Patient: (row) => formatIdentifier(row.link),
+        Member: (row) => row.link.memberId,
+        [causeHeading]: (row) => row.cause,
+      }}
+    />
+  );
+}
+
+function ProgressReport(progress: Progress) {
+  const { linkedCount, alreadyLinkedCount, unsentCount, refusedRows, unknownRows } = progress;
+  const hasWarning = unsentCount + refusedRows.length + unknownRows.length > 0;
   return (
     <>
-      <Notice tone={unsentCount > 0 || refusedRows.length > 0 ? "warning" : "success"}>
+      <Notice tone={hasWarning ? "warning" : "success"}>
         Linked {formatCount(linkedCount, "patient")}; {alreadyLinkedCount.toLocaleString()} linked
         before; {refusedRows.length.toLocaleString()} refused
+        {unknownRows.length > 0 &&
+          `; ${formatCount(unknownRows.length, "id")} linked that the source has never sent`}
         {unsentCount > 0 && `; ${unsentCount.toLocaleString()} not sent yet`}.
       </Notice>
-      {unsentCount === 0 && refusedRows.length > 0 && (
-        <Table
-          rows={refusedRows.toSorted((first, second) => first.rowNumber - second.rowNumber)}
-          columns={{
-            Row: (row) => row.rowNumber,
-            Patient: (row) => formatIdentifier(row.link),
-            Member: (row) => row.link.memberId,
-            "Refused because": (row) => row.cause,
-          }}
-        />
+      {unsentCount === 0 && (
+        <>
+          <RowTable rows={refusedRows} causeHeading="Refused because" />
+          <RowTable rows={unknownRows} causeHeading="Check the id, because" />
+        </>
       )}
     </>
   );
@@ -64,6 +79,7 @@ export function CrosswalkForm({ sourceId, onImport }: { sourceId: string; onImpo
       alreadyLinkedCount: 0,
       unsentCount: validRows.length,
       refusedRows: rows.filter((row) => row.cause),
+      unknownRows: [],
     };
     for (let start = 0; start < validRows.length; start += BATCH_ROW_COUNT) {
       setProgress({ ...next });
@@ -76,6 +92,8 @@ export function CrosswalkForm({ sourceId, onImport }: { sourceId: string; onImpo
         const { status, cause } = links[index] as (typeof links)[number];
         if (status === "refused") {
           next.refusedRows.push({ ...row, cause });
+        } else if (cause) {
+          next.unknownRows.push({ ...row, cause });
         } else {
           next[`${status}Count`]++;
         }

@@ -103,8 +103,9 @@ public final class MatchIndexes {
       applyLinks();
       change.getMembersList().forEach(this::applyMember);
       for (String memberId : change.getMatchProgress().getEarlierMemberIdsList()) {
-        members.addMember(
-            Objects.requireNonNull(directory.readMember(memberId, systemTime - 1)), writer);
+        indexMember(
+            Member.getDefaultInstance(),
+            Objects.requireNonNull(directory.readMember(memberId, systemTime - 1)));
       }
       applyPatients(newCharts);
       for (PatientGrade next : change.getMatchProgress().getGradesList()) {
@@ -166,7 +167,7 @@ public final class MatchIndexes {
               Member.getDefaultInstance());
       boolean hasOtherDemographics = !member.getDemographics().equals(previous.getDemographics());
       if (hasOtherDemographics) {
-        members.addMember(member, writer);
+        indexMember(previous, member);
       }
       strongIdEditor.replaceMember(previous, member);
       if (hasOtherDemographics
@@ -174,6 +175,13 @@ public final class MatchIndexes {
           || !member.getRemovedStrongIdsList().equals(previous.getRemovedStrongIdsList())
           || member.getIdentityVersion() != previous.getIdentityVersion()) {
         queuedMemberIds.add(member.getMemberId());
+      }
+    }
+
+    private void indexMember(Member previous, Member member) {
+      members.addMember(member, writer);
+      if (checksLinks) {
+        strongIdEditor.replaceNamesake(previous, member);
       }
     }
 

@@ -9,8 +9,8 @@ public final class MemberVersions {
   private MemberVersions() {}
 
   /**
-   * Returns whether the versions differ in nothing but the probable patients, which the matcher
-   * maintains.
+   * Returns whether the versions differ in nothing but the probable patients and the statements and
+   * disputes about the date of death, which the ledger maintains.
    */
   public static boolean haveSameContent(@Nullable Member first, @Nullable Member second) {
     if (first == null || second == null) {
@@ -18,7 +18,14 @@ public final class MemberVersions {
     }
     return first.toBuilder()
         .clearProbablePatients()
+        .clearDeathStatements()
+        .clearDeathDisputes()
         .build()
-        .equals(second.toBuilder().clearProbablePatients().build());
+        .equals(
+            second.toBuilder()
+                .clearProbablePatients()
+                .clearDeathStatements()
+                .clearDeathDisputes()
+                .build());
   }
 }

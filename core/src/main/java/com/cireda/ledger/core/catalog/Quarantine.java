@@ -8,9 +8,13 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.FluentIterable;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that a source could not read. An item is open until it has a resolution. */
@@ -46,6 +50,28 @@ public final class Quarantine {
         asOf,
         ScanLimit.ofPage(limit),
         item -> item.getResolution().isEmpty() && filter.test(item));
+  }
+
+  /** Iterates over the open and resolved items whose id starts with {@code idPrefix}. */
+  public Iterable<QuarantineItem> scanItems(String sourceId, String idPrefix, long asOf) {
+    byte[] terminated = Keys.encode(sourceId, idPrefix);
+    byte[] start = Arrays.copyOf(terminated, terminated.length - 1);
+    return FluentIterable.from(items.scanRows(start, Keys.getPrefixEnd(start)))
+        .transformAndConcat(
+            row -> Stream.ofNullable(items.decodeValue(row.key(), row.value(), asOf)).toList());
+  }
+
+  /**
+   * Returns when the item, which must exist at {@code asOf}, was resolved, or else {@code asOf}.
+   */
+  public long findResolutionTime(String sourceId, String quarantineId, long asOf) {
+    return items
+        .streamVersions(Keys.encode(sourceId, quarantineId), asOf)
+        .limit(1)
+        .filter(version -> !Objects.requireNonNull(version.value()).getResolution().isEmpty())
+        .mapToLong(VersionedTable.Version::systemTime)
+        .findFirst()
+        .orElse(asOf);
   }
 
   /** Whether the item, while it is open, may concern any patient of its source. */

@@ -4,6 +4,8 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
+import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -16,12 +18,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The source patients and the members that have each strong identifier. */
+/**
+ * The source patients and the members that have each strong identifier, and from engine version 5
+ * the members with each {@link BlockingKeys#findNamesakeKey}.
+ */
 public final class StrongIdIndex {
   /** Bounds the row of a number that many people were given as a placeholder. */
   private static final int MAX_HOLDER_COUNT = 48;
@@ -99,6 +105,21 @@ public final class StrongIdIndex {
           previous.getStrongIdsList(),
           member.getStrongIdsList(),
           holders -> holders.memberIds);
+    }
+
+    /** The index may lack {@code previous}, if an earlier release stored it. */
+    void replaceNamesake(Member previous, Member member) {
+      Optional<String> nextKey =
+          BlockingKeys.findNamesakeKey(Person.of(member.getDemographics(), List.of()));
+      BlockingKeys.findNamesakeKey(Person.of(previous.getDemographics(), List.of()))
+          .filter(key -> !nextKey.equals(Optional.of(key)))
+          .ifPresent(key -> editHolders(key).memberIds.remove(member.getMemberId()));
+      nextKey.ifPresent(key -> {
+        markLinked(key);
+        if (!Objects.requireNonNull(edited.get(key)).memberIds.contains(member.getMemberId())) {
+          editHolders(key).memberIds.add(member.getMemberId());
+        }
+      });
     }
 
     private <T> void replaceHolder(

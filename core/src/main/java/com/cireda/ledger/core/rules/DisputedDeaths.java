@@ -1,10 +1,16 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.UnknownRecords;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A death that an open quarantine item disputes turns no rule off. */
 final class DisputedDeaths {
@@ -16,10 +22,11 @@ final class DisputedDeaths {
    */
   static Optional<Assessment> evaluateIfDisputed(
       FactIndex facts, RuleInput input, Function<RuleInput, Assessment> evaluator) {
+    List<Fact> markers = facts.getUnknownFacts().stream().map(IndexedFact::fact).toList();
     List<UnknownRecords.Item> disputes =
-        facts.getUnknownFacts().stream()
-            .map(IndexedFact::fact)
-            .filter(Fact::getDisputesDeath)
+        Stream.concat(
+                markers.stream().filter(Fact::getDisputesDeath),
+                streamReporterMarkers(markers, input.deathReporters()))
             .map(marker ->
                 UnknownRecords.Item.newBuilder()
                     .setReason(UnknownRecords.Item.Reason.QUARANTINED)
@@ -42,6 +49,25 @@ final class DisputedDeaths {
             living.outcomes().stream().map(outcome -> addDisputes(outcome, disputes)).toList(),
             living.nextChangeAt(),
             living.readSetBitsByRule()));
+  }
+
+  /** Doubted links dispute a death only if it rests on nothing but their patients' reports. */
+  private static Stream<Fact> streamReporterMarkers(
+      List<Fact> markers, @Nullable List<Identifier> reporters) {
+    ListMultimap<Identifier, Fact> markersByPatient =
+        Multimaps.index(
+            Iterables.filter(markers, Fact::getDoubtsLink),
+            marker ->
+                Identifier.newBuilder()
+                    .setSourceId(marker.getSourceId())
+                    .setPatientId(marker.getPatientId())
+                    .build());
+    if (reporters == null) {
+      return markersByPatient.values().stream();
+    }
+    return markersByPatient.keySet().containsAll(reporters)
+        ? reporters.stream().flatMap(reporter -> markersByPatient.get(reporter).stream())
+        : Stream.empty();
   }
 
   private static RuleOutcome addDisputes(RuleOutcome outcome, List<UnknownRecords.Item> disputes) {

@@ -29,8 +29,7 @@ public final class SplitGuard {
   private SplitGuard() {}
 
   /**
-   * Voids {@code proposal} if one of {@code members} gets a fact or an action after {@code
-   * snapshot}.
+   * Voids {@code proposal} if one of {@code members} gets a fact or a sync after {@code snapshot}.
    */
   public static void requireNoWrites(
       Snapshot snapshot, Collection<Member> members, Proposal proposal) {
@@ -46,6 +45,7 @@ public final class SplitGuard {
     declareWrites(snapshot, Iterables.transform(holders, ClaimKeys::hashFacts), proposal);
   }
 
+  /** A sync declares each member that it has an action or may issue a package for. */
   static void declareActions(Snapshot snapshot, Iterable<String> memberIds, Proposal proposal) {
     declareWrites(snapshot, Iterables.transform(memberIds, ClaimKeys::hashActions), proposal);
   }

@@ -148,7 +148,6 @@ final class SyncPlan {
       long last = actions.getLast().sequence();
       record.setFirstSequence(first).setAcknowledgedThrough(last);
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
-      SplitGuard.declareActions(snapshot, actionsByMember.keySet(), proposal);
     }
 
     referrals.keySet().forEach(memberId -> actionsByMember.putIfAbsent(memberId, List.of()));
@@ -179,7 +178,9 @@ final class SyncPlan {
     }
     slices.finishSlices(record.build(), proposal);
     partitionCount = proposal.countSlices();
-    proposal.setAdvisedMemberIds(Lists.transform(members, PlannedMember::memberId));
+    List<String> memberIds = Lists.transform(members, PlannedMember::memberId);
+    SplitGuard.declareActions(snapshot, memberIds, proposal);
+    proposal.setAdvisedMemberIds(memberIds);
     return proposal;
   }
 

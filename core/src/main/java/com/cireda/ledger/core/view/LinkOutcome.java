@@ -1,6 +1,9 @@
 package com.cireda.ledger.core.view;
 
-/** What became of one requested link. {@code cause} is empty unless it was refused. */
+/**
+ * What became of one requested link. {@code cause} explains a refusal, or warns of a link that was
+ * made.
+ */
 public record LinkOutcome(Status status, String cause) {
   /** Only {@code LINKED} changes the ledger. */
   public enum Status {

@@ -100,7 +100,7 @@ class CandidateTest {
                 toLink("m", "swapped")))
         .extracting(LinkOutcome::status, LinkOutcome::cause)
         .containsExactly(
-            tuple(Status.LINKED, ""),
+            tuple(Status.LINKED, "the source has sent no such patient yet"),
             tuple(Status.ALREADY_LINKED, ""),
             tuple(Status.REFUSED, "the patient belongs to member 'm'"),
             tuple(Status.REFUSED, "member 'nobody' is not enrolled"),

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.service.Proposal;
@@ -19,6 +22,7 @@ import com.cireda.ledger.core.view.Advice;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,6 +259,91 @@ class DisputedDeathTest {
     assertThat(scenario.formatStanding("m", RULE_ID)).contains("critical");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"crosswalk", "enrolment", "merge", "registration"})
+  void aPlaceholderDeathOfAMemberWithoutARegisteredIdentifierIsDisputed(String path) {
+    Member.Builder member =
+        MatchLedger.parseMember("late", "Ann Moez; 1966-06-15; female").toBuilder();
+    member.getDemographicsBuilder().setDeceasedAt(0);
+    String sourceId = path.equals("registration") ? "unregistered" : "lab";
+    Identifier patient = Identifier.newBuilder().setSourceId(sourceId).setPatientId("p").build();
+    applyPatch(path.equals("registration") ? member.addIdentifiers(patient) : member);
+    String memberId = path.equals("merge") ? "other" : "late";
+
+    switch (path) {
+      case "crosswalk" ->
+          match
+              .ledger
+              .getMatches(null)
+              .linkPatients(ROOT, List.of(MatchLedger.toLink("late", "p")), false, "");
+      case "enrolment" ->
+          applyPatch(Member.newBuilder().setMemberId("late").addIdentifiers(patient));
+      case "merge" -> match.mergeMember("late", "other");
+      default ->
+          match
+              .ledger
+              .getAccess()
+              .putSource(
+                  ROOT, Source.newBuilder().setSourceId(sourceId).setKind(Source.Kind.LAB).build());
+    }
+    List<Fact> facts =
+        Stream.of("o order rx:860975 9", "n lab loinc:33914-3 1 value=24")
+            .map(text ->
+                FactNotation.parseFact(text).toBuilder()
+                    .clearSystemTime()
+                    .setRevision(1)
+                    .setSourceId(sourceId)
+                    .setPatientId(path.equals("merge") ? "other" : "p")
+                    .build())
+            .toList();
+    match
+        .ledger
+        .getIngestion()
+        .ingestBatch(
+            ROOT,
+            sourceId,
+            _ ->
+                new IngestionService.Batch(
+                    sourceId, facts, OptionalLong.empty(), List.of(), List.of()));
+    match
+        .ledger
+        .getSetup()
+        .putVisits(
+            ROOT,
+            List.of(
+                Visit.newBuilder()
+                    .setVisitId("visit")
+                    .setMemberId(memberId)
+                    .setClinicianId("nurse")
+                    .setStart(scenario.getTime())
+                    .build()));
+
+    assertThat(readDeath(memberId)).isZero();
+    assertThat(scenario.formatStanding(memberId, RULE_ID)).contains("critical");
+    assertThat(listItems("lab")).hasSize(path.equals("registration") ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOpenDisputeStaysWithTheMemberWhenItsIdentifierLeaves(boolean isResolved) {
+    scenario.ingestFacts("m", "k lab loinc:33914-3 1 value=24");
+    editMember("m", DEATH_TIME);
+    match.putMember("duplicate", "; 1966-06-15");
+    match.mergeMember("duplicate", "m");
+    editMember("duplicate", null);
+    if (isResolved) {
+      saveItems("lab", List.of(), List.of(listItems("lab").getFirst().getQuarantineId()));
+    }
+
+    match.splitMember("m", List.of(MatchLedger.toIdentifier("m")), "stranger");
+
+    if (isResolved) {
+      assertDeceased();
+    } else {
+      assertDisputed();
+    }
+  }
+
   @Test
   void anOpenItemOfAnEarlierReleaseKeepsTheRulesOnAfterTheUpgrade() throws IOException {
     scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
@@ -326,6 +415,14 @@ class DisputedDeathTest {
         .getSetup()
         .applyEnrolments(
             ROOT, List.of(new MemberPatch(member.build(), false, deceasedAt == null, false)));
+  }
+
+  private void applyPatch(Member.Builder member) {
+    scenario
+        .ledger
+        .getSetup()
+        .applyEnrolments(
+            ROOT, List.of(new MemberPatch(member.build(), member.hasDemographics(), false, false)));
   }
 
   private void restoreMember(String memberId, String survivorId) {

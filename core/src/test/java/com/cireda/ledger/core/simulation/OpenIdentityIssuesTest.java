@@ -2,14 +2,12 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.matching.MemberQuery;
-import com.cireda.ledger.core.view.LinkOutcome;
 import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,51 +73,6 @@ class OpenIdentityIssuesTest {
     assertThat(match.sendStatements("lab", false, statement).getFirst().status())
         .as("status without demographics")
         .isNotEqualTo(PatientOutcome.Status.LINKED);
-  }
-
-  @Test
-  @KnownIssue(value = "CON2", failure = "outcome for an id that was never sent")
-  void aCrosswalkTellsAnIdThatItsSourceNeverSent() {
-    match.sendPatient("sent", RUTH);
-
-    List<LinkOutcome> outcomes =
-        scenario
-            .ledger
-            .getMatches(null)
-            .linkPatients(
-                ROOT,
-                List.of(MatchLedger.toLink("m", "sent"), MatchLedger.toLink("m", "mistyped")),
-                false,
-                "crosswalk")
-            .value();
-
-    assertThat(outcomes.getLast())
-        .as("outcome for an id that was never sent")
-        .isNotEqualTo(outcomes.getFirst());
-  }
-
-  @Test
-  @KnownIssue(value = "CON8", failure = "duplicates without a number")
-  void membersOfOneNameAndBirthDateAreCandidates() {
-    match.putMember("duplicate", RUTH);
-
-    assertThat(match.listCandidates()).as("duplicates without a number").hasSize(1);
-  }
-
-  @Test
-  @KnownIssue(value = "CON9", failure = "refusal after a download")
-  void aDownloadOutdatesASplitsPreview() {
-    long previewAsOf = scenario.getTime();
-    assertThat(scenario.syncDevice("tablet", List.of(), 0).packages()).hasSize(1);
-
-    assertThat(
-            catchThrowable(() ->
-                scenario
-                    .ledger
-                    .getIdentity()
-                    .commitChange(ROOT, createSplit("split"), OptionalLong.of(previewAsOf))))
-        .as("refusal after a download")
-        .isNotNull();
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.identity.PatientService;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -94,7 +95,8 @@ final class PatientWriters {
       ReferenceModel model, Identifier identifier, boolean isDeath, long time) {
     MemberModel member = model.findHolder(identifier);
     Set<Identifier> linked = member == null ? Set.of() : member.identifiers;
-    boolean wasDeceased = model.patients.isDeceased(linked);
+    Set<Identifier> reporters = Sets.intersection(model.patients.deceasedIdentifiers, linked);
+    Set<Identifier> earlierReporters = Set.copyOf(reporters);
     if (isDeath) {
       model.patients.deceasedIdentifiers.add(identifier);
     } else {
@@ -103,7 +105,7 @@ final class PatientWriters {
         model.facts.disputes.disputeDeath(identifier);
       }
     }
-    if (wasDeceased != model.patients.isDeceased(linked)) {
+    if (!earlierReporters.equals(reporters)) {
       member.evaluateMember(model.bundle, time);
     }
   }

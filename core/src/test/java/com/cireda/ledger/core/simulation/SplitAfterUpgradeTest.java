@@ -24,10 +24,8 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
-import com.cireda.ledger.core.service.legacy.EarlierLosses;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.core.timeline.ChartRead;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.List;
@@ -266,7 +264,6 @@ class SplitAfterUpgradeTest {
   }
 
   @Test
-  @KnownIssue(value = "RD11", failure = "member a is alive or flagged")
   void upgradeFlagsADeathThatAnEarlierSplitLeftWithTheOtherPerson() {
     Demographics deceased = IdentityLedger.addDeath(MARY, 90_000);
     ledger
@@ -284,20 +281,14 @@ class SplitAfterUpgradeTest {
                 proposal
                     .editCatalog()
                     .getMembersBuilderList()
-                    .forEach(member -> member.setDemographics(deceased)))
+                    .forEach(member -> member.setDemographics(deceased).clearDeathStatements()))
         .commitChange(ROOT, createSplit());
     assertThat(readSnapshot().getMember("a").getDemographics()).isEqualTo(deceased);
 
     BundleUpgradeTest.upgradeCluster(scenario);
-    var _ = readSnapshot();
-    new EarlierSplits(gateway).repairSplits();
-    new EarlierLosses(gateway).flagNextMembers();
+    new MatchLedger(scenario).runMatcher();
 
-    assertThat(
-            !readSnapshot().getMember("a").getDemographics().hasDeceasedAt()
-                || !listCauses().isEmpty())
-        .as("member a is alive or flagged")
-        .isTrue();
+    assertThat(listCauses()).singleElement().asString().contains("member 'a' as deceased");
   }
 
   @Test

@@ -1,12 +1,14 @@
 package com.cireda.ledger.core.patient.matching;
 
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.language.Soundex;
 
@@ -15,6 +17,7 @@ import org.apache.commons.codec.language.Soundex;
  * they have a key in common. Searches read ranges of the same keys.
  */
 public final class BlockingKeys {
+  private static final String NAMESAKE_PREFIX = "~namesake:";
   private static final int YEAR_LENGTH = 4;
   private static final int MAX_FORMAL_NAME_COUNT = 3;
   private static final CharMatcher LATIN_LETTER = CharMatcher.inRange('a', 'z');
@@ -83,6 +86,24 @@ public final class BlockingKeys {
     return words.isEmpty() || person.birthDate().length() != DateAgreement.DATE_LENGTH
         ? Optional.empty()
         : Optional.of(formatDatePrefix(person.birthDate()) + encodeSound(words.getLast()));
+  }
+
+  /**
+   * Returns the key that members with the same given name, family name and birth date share, in the
+   * form of a strong identifier.
+   */
+  public static Optional<String> findNamesakeKey(Person person) {
+    List<String> words = person.name().listFullWords();
+    if (words.size() < 2 || person.birthDate().length() != DateAgreement.DATE_LENGTH) {
+      return Optional.empty();
+    }
+    String name =
+        Stream.of(words.getFirst(), words.getLast()).sorted().collect(Collectors.joining(" "));
+    return Optional.of(NAMESAKE_PREFIX + Keys.computeDigest(name + person.birthDate()));
+  }
+
+  public static boolean isNamesakeKey(String key) {
+    return key.startsWith(NAMESAKE_PREFIX);
   }
 
   private static String encodeSound(String word) {

@@ -43,6 +43,13 @@ public record Person(
         false);
   }
 
+  /**
+   * Returns the person without the differences from the name of {@code other} that tell nothing.
+   */
+  public Person completeName(Person other) {
+    return new Person(name.completeFrom(other.name), birthDate, sex, strongIds, isMultipleBirth);
+  }
+
   /** Returns whether nothing could match this person. */
   public boolean isAnonymous() {
     return strongIds.isEmpty() && (birthDate.isEmpty() || name.words().isEmpty());

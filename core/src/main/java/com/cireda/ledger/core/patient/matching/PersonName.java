@@ -62,6 +62,24 @@ public record PersonName(List<String> words, String suffix) {
     return new PersonName(List.copyOf(extended), suffix);
   }
 
+  /**
+   * Returns the name without the words that stand for no middle name, and with the given name of
+   * {@code other} in place of its initial.
+   */
+  PersonName completeFrom(PersonName other) {
+    if (words.size() < 2) {
+      return this;
+    }
+    var completed = new ArrayList<>(words);
+    completed.subList(1, words.size() - 1).removeAll(NO_MIDDLE_NAME);
+    if (isInitial(words.getFirst())
+        && !other.words.isEmpty()
+        && other.words.getFirst().startsWith(words.getFirst())) {
+      completed.set(0, other.words.getFirst());
+    }
+    return new PersonName(List.copyOf(completed), suffix);
+  }
+
   /** Returns whether neither name has a word or a suffix that the other lacks. */
   boolean hasSameWords(PersonName other) {
     return words.containsAll(other.words)

@@ -191,7 +191,8 @@ public final class AutomaticLinks {
    */
   private boolean mayBeRelative(
       SourcePatient other, SourcePatient patient, MemberIdentity identity, Comparison comparison) {
-    Person otherPerson = Person.of(other);
+    Person own = identity.persons().getFirst();
+    Person otherPerson = Person.of(other).completeName(own);
     Comparison withMember = identity.compareWith(otherPerson);
     boolean isUnlinked = view.findMemberId(other.getIdentifier()) == null;
     if (isUnlinked
@@ -202,7 +203,7 @@ public final class AutomaticLinks {
     if (comparison.isNameExact()) {
       return false;
     }
-    Comparison withPatient = Comparison.of(Person.of(patient), otherPerson);
+    Comparison withPatient = Comparison.of(Person.of(patient).completeName(own), otherPerson);
     return other.getMultipleBirth()
         || !withPatient.differentIdTypes().isEmpty()
         || (isUnlinked && withMember.name() == NameAgreement.SIMILAR)

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.model.DeathDispute;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -9,6 +10,7 @@ import com.cireda.ledger.core.patient.Placeholders;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
 import java.util.Objects;
@@ -46,15 +48,25 @@ record DeathEdit(
       recordStatement(patch, deaths);
       deaths.updateMember();
     }
+    if (isStewardEdit && patch.confirmed() && stated.hasDeceasedAt()) {
+      // A dispute without an item has no other resolution.
+      Member member = planned.getMember(memberId);
+      planned.putMember(
+          member.toBuilder()
+              .clearDeathDisputes()
+              .addAllDeathDisputes(
+                  Iterables.filter(member.getDeathDisputesList(), DeathDispute::hasPatient))
+              .build());
+    }
     if (isStewardEdit
         && !patch.confirmed()
         && Placeholders.hasPossibleDeath(
             stated,
             Objects.requireNonNullElse(existing, Member.getDefaultInstance()).getDemographics())) {
-      DeathDisputes.addItem(
+      DeathDisputes.addDispute(
           snapshot,
-          planned.getMember(
-              snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf())),
+          planned,
+          snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf()),
           "placeholder " + stated.getDeceasedAt(),
           "the date of death of member '%s' may be a placeholder; correct it with POST /v1/members if needed, and then resolve this item"
               .formatted(memberId),
@@ -84,9 +96,10 @@ record DeathEdit(
       survivorDeaths
           .findDeath()
           .ifPresent(deceasedAt ->
-              DeathDisputes.addItem(
+              DeathDisputes.addDispute(
                   snapshot,
-                  planned.getMember(survivorId),
+                  planned,
+                  survivorId,
                   memberId + ' ' + deceasedAt,
                   "member '%1$s' is stated to be alive, but is merged into '%2$s', whose death is recorded from elsewhere; send alive for '%2$s', or split them, and then resolve this item"
                       .formatted(memberId, survivorId),

@@ -19,7 +19,6 @@ import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Collection;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the quarantine items that flag members when an automatic link may be another's. */
 public final class DoubtedLinks {
@@ -40,15 +38,16 @@ public final class DoubtedLinks {
 
   private final Snapshot snapshot;
 
-  private final ListMultimap<String, QuarantineItem> itemsBySource = ArrayListMultimap.create();
+  private final LinkItems items;
 
   public DoubtedLinks(Snapshot snapshot) {
     this.snapshot = snapshot;
+    items = new LinkItems(snapshot);
   }
 
   /** Omits the items that were opened before. */
   public ListMultimap<String, QuarantineItem> getItemsBySource() {
-    return itemsBySource;
+    return items.getOpenedBySource();
   }
 
   /**
@@ -79,20 +78,42 @@ public final class DoubtedLinks {
 
   /**
    * Flags each of the member's automatic links that does not hold, unless an item has named the
-   * same cause.
+   * same cause, and closes the items of the others.
    */
-  public DoubtedLinks checkMember(String memberId) {
+  public LinkItems checkMember(String memberId) {
     var links = new AutomaticLinks(snapshot);
     Member member = links.getView().getMember(memberId);
     for (SourcePatient patient : links.getView().listPatients(member)) {
       if (links.getView().isUnconfirmed(patient, member)) {
         links
             .findDoubt(patient, member)
-            .ifPresent(doubt ->
-                flagLink(new LinkEvidence.Loss(member, patient, doubt), /* isNewDoubt= */ false));
+            .ifPresentOrElse(
+                doubt ->
+                    flagStoredLink(
+                        new LinkEvidence.Loss(member, patient, doubt), /* isNewDoubt= */ false),
+                () -> items.closeItems(patient.getIdentifier()));
       }
     }
-    return this;
+    return items;
+  }
+
+  /**
+   * Returns the item for the doubt that the link of {@code identifier} had at {@code systemTime},
+   * unless an item has named its cause.
+   */
+  public Optional<QuarantineItem> findEarlierItem(Identifier identifier, long systemTime) {
+    var links = new AutomaticLinks(snapshot.rewindTo(systemTime));
+    SourcePatient patient = links.getView().getPatient(identifier);
+    Optional.ofNullable(links.getView().findMemberId(identifier))
+        .map(links.getView()::getMember)
+        .filter(member -> links.getView().isUnconfirmed(patient, member))
+        .flatMap(member ->
+            links
+                .findDoubt(patient, member)
+                .map(doubt -> new LinkEvidence.Loss(member, patient, doubt)))
+        .ifPresent(loss ->
+            flagLink(loss, LinkItems.formatLinkSeries(identifier), /* isNewDoubt= */ false));
+    return getItemsBySource().values().stream().findFirst();
   }
 
   /**
@@ -140,8 +161,10 @@ public final class DoubtedLinks {
             && new AutomaticLinks(snapshot).findDoubt(known, member).isPresent())) {
       return Optional.empty();
     }
-    return Optional.of(
-        flagLink(new LinkEvidence.Loss(member, described, doubt.get()), /* isNewDoubt= */ false));
+    var loss = new LinkEvidence.Loss(member, described, doubt.get());
+    String series = LinkItems.formatStatementSeries(known.getIdentifier());
+    streamRivals(loss).forEach(rival -> flagRival(loss, rival, "rival-" + series + '_'));
+    return Optional.of(flagLink(loss, series, /* isNewDoubt= */ false));
   }
 
   /** Flags each link whose evidence {@code proposal} removes, and the members that it may be. */
@@ -154,80 +177,74 @@ public final class DoubtedLinks {
       return this;
     }
     for (LinkEvidence.Loss loss : new LinkEvidence(snapshot, change).listLosses()) {
-      flagLink(loss, /* isNewDoubt= */ true);
+      flagStoredLink(loss, /* isNewDoubt= */ true);
       if (change.hasIdentityChange()) {
         // The evidence has left with the other side.
         change.getMembersList().stream()
             .filter(
                 member -> member.getMemberId().equals(change.getIdentityChange().getIntoMemberId()))
-            .forEach(target -> flagRival(loss, target));
+            .forEach(target ->
+                flagRival(
+                    loss, target, LinkItems.formatRivalPrefix(loss.patient().getIdentifier())));
       }
     }
     return this;
   }
 
-  /**
-   * A link has at most one open item. A resolved one counts for its cause, until the link has held
-   * again.
-   */
+  private void flagStoredLink(LinkEvidence.Loss loss, boolean isNewDoubt) {
+    Identifier patient = loss.patient().getIdentifier();
+    streamRivals(loss)
+        .forEach(rival -> flagRival(loss, rival, LinkItems.formatRivalPrefix(patient)));
+    flagLink(loss, LinkItems.formatLinkSeries(patient), isNewDoubt);
+  }
+
+  /** A resolved item counts for its cause, until the link has held again. */
   @CanIgnoreReturnValue
-  private String flagLink(LinkEvidence.Loss loss, boolean isNewDoubt) {
-    flagRivals(loss);
+  private String flagLink(LinkEvidence.Loss loss, String series, boolean isNewDoubt) {
     Identifier patient = loss.patient().getIdentifier();
     String cause = describeLoss(loss, loss.doubt().cause());
-    for (int number = 0; ; number++) {
-      String itemId =
-          ItemReferences.LINK_PREFIX
-              + Keys.computeDigest(Keys.formatHolder(patient) + '\0' + number);
-      QuarantineItem stored = findItem(patient, itemId);
-      if (stored == null) {
-        itemsBySource.put(
-            patient.getSourceId(),
-            createItem(patient, itemId, cause).setDisputesDeath(true).build());
-        return itemId;
-      }
-      if (stored.getResolution().isEmpty() || (!isNewDoubt && stored.getCause().equals(cause))) {
-        return itemId;
-      }
-    }
+    return items.openItem(
+        patient.getSourceId(),
+        series,
+        createItem(patient, cause).setDoubtsLink(true),
+        resolved -> !isNewDoubt && resolved.getCause().equals(cause));
   }
 
-  private void flagRivals(LinkEvidence.Loss loss) {
+  private Stream<Member> streamRivals(LinkEvidence.Loss loss) {
     var view = new MatchView(snapshot, CatalogChange.getDefaultInstance());
     Person person = Person.of(loss.patient());
-    Stream.concat(
-            loss.doubt().rivals().stream().map(rival -> view.getSurvivor(rival.getMemberId())),
-            person.strongIds().stream()
-                .map(view::getHolders)
-                .filter(holders -> holders.getOmittedCount() == 0)
-                .flatMap(
-                    holders -> view.listMembers(holders, loss.patient().getIdentifier()).stream())
-                .filter(member ->
-                    MatchPolicy.gradeComparison(view.readIdentity(member).compareWith(person))
-                        == MatchGrade.PROBABLE))
-        .forEach(rival -> flagRival(loss, rival));
+    return Stream.concat(
+        loss.doubt().rivals().stream().map(rival -> view.getSurvivor(rival.getMemberId())),
+        person.strongIds().stream()
+            .map(view::getHolders)
+            .filter(holders -> holders.getOmittedCount() == 0)
+            .flatMap(holders -> view.listMembers(holders, loss.patient().getIdentifier()).stream())
+            .filter(member ->
+                MatchPolicy.gradeComparison(view.readIdentity(member).compareWith(person))
+                    == MatchGrade.PROBABLE));
   }
 
-  private void flagRival(LinkEvidence.Loss loss, Member rival) {
-    String itemId =
+  private void flagRival(LinkEvidence.Loss loss, Member rival, String seriesPrefix) {
+    // Release 0.4.0 gave its item this id.
+    String earlierId =
         "rival-"
             + Keys.computeDigest(
                 Keys.formatHolder(loss.patient().getIdentifier()) + '\0' + rival.getMemberId());
     IdentityPlan.findRegisteredIdentifier(snapshot, rival)
         .filter(id ->
             !rival.getMemberId().equals(loss.member().getMemberId())
-                && findItem(id, itemId) == null)
-        .filter(id ->
-            itemsBySource.get(id.getSourceId()).stream()
-                .noneMatch(item -> item.getQuarantineId().equals(itemId)))
+                && snapshot
+                        .catalog()
+                        .getQuarantine()
+                        .get(id.getSourceId(), earlierId, snapshot.asOf())
+                    == null)
         .ifPresent(id ->
-            itemsBySource.put(
+            items.openItem(
                 id.getSourceId(),
+                seriesPrefix + Keys.computeDigest(rival.getMemberId()),
                 createItem(
-                        id,
-                        itemId,
-                        describeLoss(loss, "it may be member '" + rival.getMemberId() + "'"))
-                    .build()));
+                    id, describeLoss(loss, "it may be member '" + rival.getMemberId() + "'")),
+                _ -> true));
   }
 
   private static String describeLoss(LinkEvidence.Loss loss, String cause) {
@@ -238,14 +255,9 @@ public final class DoubtedLinks {
             cause);
   }
 
-  private @Nullable QuarantineItem findItem(Identifier patient, String itemId) {
-    return snapshot.catalog().getQuarantine().get(patient.getSourceId(), itemId, snapshot.asOf());
-  }
-
-  private static QuarantineItem.Builder createItem(
-      Identifier patient, String itemId, String cause) {
+  /** Returns an item without an id that flags every rule. */
+  static QuarantineItem.Builder createItem(Identifier patient, String cause) {
     return QuarantineItem.newBuilder()
-        .setQuarantineId(itemId)
         .setCause(cause)
         .addPatientIds(patient.getPatientId())
         .addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,32 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
    * whose death they leave as it is.
    */
   static void addStatements(Snapshot snapshot, FamilyDeaths.Store store, List<Member> members) {
+    Member survivor = snapshot.findMember(members.getFirst().getMemberId());
+    addStewardStatements(snapshot, store, members, EarlierDeaths::listEffectiveRemovals);
+    if (survivor == null
+        || !survivor.getDemographics().hasDeceasedAt()
+        || members.getFirst().hasDeathStatements()) {
+      return;
+    }
+    long deceasedAt = survivor.getDemographics().getDeceasedAt();
+    var deaths =
+        new FamilyDeaths(
+            store, survivor.getMemberId(), survivor.getIdentifiersList(), snapshot.asOf());
+    if (!deaths.isStated(deceasedAt)) {
+      addUnattributedDeath(snapshot, store, deceasedAt, members);
+    }
+    deaths.retainDeath(deceasedAt);
+  }
+
+  /**
+   * As {@link #addStatements}, with only what the versions show, and the removals of {@code
+   * listRemovals}.
+   */
+  static void addStewardStatements(
+      Snapshot snapshot,
+      FamilyDeaths.Store store,
+      List<Member> members,
+      Function<EarlierDeaths, List<DeathStatement>> listRemovals) {
     Member survivor = snapshot.findMember(members.getFirst().getMemberId());
     var deceasedIds = new HashSet<String>();
     for (Member member : members) {
@@ -48,7 +75,7 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
       if (isStanding) {
         deceasedIds.add(member.getMemberId());
       }
-      var statements = DeathStatements.newBuilder().addAllRemoved(earlier.listRemovals());
+      var statements = DeathStatements.newBuilder().addAllRemoved(listRemovals.apply(earlier));
       earlier
           .findStewardDeath()
           .ifPresent(date ->
@@ -61,62 +88,57 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
         store.putMember(member.toBuilder().setDeathStatements(statements).build());
       }
     }
-    if (survivor != null
-        && survivor.getDemographics().hasDeceasedAt()
-        && !members.getFirst().hasDeathStatements()) {
-      addUnattributedDeath(snapshot, store, survivor, members);
-    }
   }
 
   /**
    * An earlier split can have left a death without its report. It is taken for a steward's, about
-   * the last member to have that date.
+   * the last member to have had that date, unless a steward has given that one another.
    */
   private static void addUnattributedDeath(
-      Snapshot snapshot, FamilyDeaths.Store store, Member survivor, List<Member> members) {
-    long deceasedAt = survivor.getDemographics().getDeceasedAt();
-    var deaths =
-        new FamilyDeaths(
-            store, survivor.getMemberId(), survivor.getIdentifiersList(), snapshot.asOf());
-    if (!deaths.findDeath().equals(OptionalLong.of(deceasedAt))
-        && snapshot
-            .catalog()
-            .getDirectory()
-            .getSourcePatients()
-            .listStored(survivor.getIdentifiersList(), snapshot.asOf())
-            .stream()
-            .noneMatch(patient ->
-                DeathReports.isStanding(patient)
-                    && patient.getCurrent().getDeceasedAt() == deceasedAt)) {
-      String subjectId =
-          members.reversed().stream()
-              .filter(member ->
-                  DeathReports.hasEqualDeaths(member.getDemographics(), survivor.getDemographics()))
-              .map(Member::getMemberId)
-              .findFirst()
-              .orElse(survivor.getMemberId());
-      Member.Builder subject = store.getMember(subjectId).toBuilder();
+      Snapshot snapshot, FamilyDeaths.Store store, long deceasedAt, List<Member> members) {
+    Demographics deceased = Demographics.newBuilder().setDeceasedAt(deceasedAt).build();
+    EarlierDeaths earlier =
+        members.reversed().stream()
+            .map(member -> new EarlierDeaths(snapshot, member.getMemberId()))
+            .filter(member ->
+                member
+                    .streamVersions()
+                    .anyMatch(version ->
+                        DeathReports.hasEqualDeaths(version.member().getDemographics(), deceased)))
+            .findFirst()
+            .orElseThrow();
+    Member.Builder subject = store.getMember(earlier.memberId).toBuilder();
+    if (!subject.getDeathStatements().hasStated()
+        || subject.getDeathStatements().getStated().getOverruled()) {
       subject
           .getDeathStatementsBuilder()
           .setStated(
               DeathStatement.newBuilder()
                   .setDeceasedAt(deceasedAt)
-                  .setSystemTime(new EarlierDeaths(snapshot, subjectId).findWriteTime()));
+                  .setSystemTime(earlier.findWriteTime()));
       store.putMember(subject.build());
     }
   }
 
-  /**
-   * Lists the deaths that left the member without a merge, a split or a recorded reversal, and that
-   * neither it nor its survivor has now.
-   */
-  private List<DeathStatement> listRemovals() {
-    List<MemberVersion> versions = streamVersions().toList();
-    var removals = new ArrayList<DeathStatement>();
+  /** Omits the removed deaths that the member or its survivor has now. */
+  private List<DeathStatement> listEffectiveRemovals() {
+    Demographics own = snapshot.getMember(memberId).getDemographics();
     Demographics survivor =
         snapshot
             .getMember(getDirectory().resolveMerges(memberId, snapshot.asOf()))
             .getDemographics();
+    return listRemovals().stream()
+        .filter(removal ->
+            !(survivor.hasDeceasedAt()
+                    && LifeDates.isSameDeath(removal.getDeceasedAt(), survivor.getDeceasedAt()))
+                && !(own.hasDeceasedAt() && own.getDeceasedAt() == removal.getDeceasedAt()))
+        .toList();
+  }
+
+  /** Lists the deaths that left the member without a merge, a split or a recorded reversal. */
+  List<DeathStatement> listRemovals() {
+    List<MemberVersion> versions = streamVersions().toList();
+    var removals = new ArrayList<DeathStatement>();
     for (int index = versions.size() - 2; index >= 0; index--) {
       Member before = versions.get(index + 1).member();
       Member after = versions.get(index).member();
@@ -140,12 +162,7 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
         Stream.concat(
                 Stream.of(before.getDemographics()),
                 patients.stream().map(SourcePatient::getCurrent))
-            .filter(removed ->
-                removed.hasDeceasedAt()
-                    && !(survivor.hasDeceasedAt()
-                        && LifeDates.isSameDeath(removed.getDeceasedAt(), survivor.getDeceasedAt()))
-                    && !DeathReports.hasEqualDeaths(
-                        removed, versions.getFirst().member().getDemographics()))
+            .filter(Demographics::hasDeceasedAt)
             .map(removed ->
                 DeathStatement.newBuilder()
                     .setDeceasedAt(removed.getDeceasedAt())

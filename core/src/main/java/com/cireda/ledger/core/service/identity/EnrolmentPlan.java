@@ -176,6 +176,11 @@ final class EnrolmentPlan {
         new DeathEdit(snapshot, planned, isStewardEdit, deathDisputes)
             .applyPatch(patch, existing, added, proposal);
       }
+      if (existing != null
+          && existing.getMergedInto().isEmpty()
+          && FamilyDeaths.hasDeathHistory(existing)) {
+        DeathDisputes.placeItems(snapshot, planned, existing.getMemberId(), deathDisputes);
+      }
     }
     planned.addPatients(proposal);
     List<Member> changed = planned.listMembers();

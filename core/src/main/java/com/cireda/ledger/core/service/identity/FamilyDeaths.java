@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a member's death from the statements about it, its merged members and its patients, and
@@ -51,9 +52,15 @@ final class FamilyDeaths {
     REPORT
   }
 
-  /** {@code overruledSetter} stores whether a steward has overruled the statement. */
+  /**
+   * One statement of a date of death.
+   *
+   * @param patient null unless the statement is stored with one
+   * @param overruledSetter stores whether a steward has overruled the statement
+   */
   private record Statement(
       Kind kind,
+      @Nullable Identifier patient,
       long deceasedAt,
       long systemTime,
       boolean isOverruled,
@@ -99,13 +106,33 @@ final class FamilyDeaths {
     return listStanding().stream().mapToLong(Statement::deceasedAt).findFirst();
   }
 
+  boolean isStated(long deceasedAt) {
+    return listStanding().stream().anyMatch(statement -> statement.deceasedAt() == deceasedAt);
+  }
+
+  /** Gives the date that an earlier release chose precedence over the other statements so far. */
+  void retainDeath(long deceasedAt) {
+    if (!findDeath().equals(OptionalLong.of(deceasedAt)) && isStated(deceasedAt)) {
+      editStatements(memberId, statements -> statements.setRetained(createStatement(deceasedAt)));
+    }
+  }
+
   /** Stores the derived death in the member's demographics. */
   void updateMember() {
     Member.Builder member = store.getMember(memberId).toBuilder();
     member.getDemographicsBuilder().clearDeceasedAt();
-    findDeath().ifPresent(member.getDemographicsBuilder()::setDeceasedAt);
-    if (!member.hasDeathStatements() && !listStatements().isEmpty()) {
-      member.setDeathStatements(DeathStatements.getDefaultInstance());
+    List<Statement> standing = listStanding();
+    if (!standing.isEmpty()) {
+      member.getDemographicsBuilder().setDeceasedAt(standing.getFirst().deceasedAt());
+    }
+    if (member.hasDeathStatements() || !listStatements().isEmpty()) {
+      DeathStatements.Builder statements = member.getDeathStatementsBuilder().clearReporters();
+      if (standing.stream().allMatch(statement -> statement.patient() != null)) {
+        standing.stream().map(Statement::patient).distinct().forEach(statements::addReporters);
+      }
+      if (statements.getRetained().getDeceasedAt() != member.getDemographics().getDeceasedAt()) {
+        statements.clearRetained();
+      }
     }
     store.putMember(member.build());
   }
@@ -195,7 +222,8 @@ final class FamilyDeaths {
                 && !isRemoved(statement, removals)
                 && LifeDates.isPossibleDeath(person.getBirthDate(), statement.deceasedAt()))
         .sorted(
-            Comparator.comparing(Statement::kind)
+            Comparator.comparing(this::isOutranked)
+                .thenComparing(Statement::kind)
                 .thenComparingLong(
                     statement -> statement.kind() == Kind.REPORT ? statement.systemTime() : 0)
                 // Releases before 0.5.0 stored no order of the reports.
@@ -206,6 +234,15 @@ final class FamilyDeaths {
                 .thenComparingLong(
                     statement -> statement.kind() == Kind.MERGED ? 0 : statement.deceasedAt()))
         .toList();
+  }
+
+  /** The date that an earlier release chose holds until a steward states another. */
+  private boolean isOutranked(Statement statement) {
+    DeathStatements statements = store.getMember(memberId).getDeathStatements();
+    return statements.hasRetained()
+        && statement.deceasedAt() != statements.getRetained().getDeceasedAt()
+        && (statement.kind() == Kind.REPORT
+            || statement.systemTime() < statements.getRetained().getSystemTime());
   }
 
   /** A removal covers every report of its date, and a steward's earlier statements of it. */
@@ -225,6 +262,7 @@ final class FamilyDeaths {
         statements.add(
             new Statement(
                 member.getMemberId().equals(memberId) ? Kind.OWN : Kind.MERGED,
+                null,
                 stated.getDeceasedAt(),
                 stated.getSystemTime(),
                 stated.getOverruled(),
@@ -241,6 +279,7 @@ final class FamilyDeaths {
               statements.add(
                   new Statement(
                       Kind.CONFIRMATION,
+                      id,
                       confirmation.getDeceasedAt(),
                       confirmation.getSystemTime(),
                       confirmation.getOverruled(),
@@ -252,6 +291,7 @@ final class FamilyDeaths {
         statements.add(
             new Statement(
                 Kind.REPORT,
+                id,
                 patient.getCurrent().getDeceasedAt(),
                 patient.getDeathReportedAt(),
                 !DeathReports.isStanding(patient),
@@ -310,6 +350,10 @@ final class FamilyDeaths {
   }
 
   private List<Member> listMembers() {
+    return listMergeTree(store, memberId);
+  }
+
+  static List<Member> listMergeTree(Store store, String memberId) {
     return ImmutableList.copyOf(
         Traverser.<Member>forTree(
                 parent -> Lists.transform(parent.getMergedFromList(), store::getMember))

@@ -19,7 +19,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
-import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ import java.util.function.BiConsumer;
  * @param placements of the merged members that a split concerns
  * @param patients those that a split moves or changes
  * @param otherMembers the merged members that change
- * @param stewardItems by source id, what a split leaves to a steward, other than records
+ * @param stewardItems by source id, what the change leaves to a steward, other than records
  */
 public record IdentityPlan(
     Snapshot snapshot,
@@ -192,7 +192,7 @@ public record IdentityPlan(
       proposal.claimExclusive(ClaimKeys.hashMember(member.getMemberId()));
       proposal.editCatalog().addMembers(member);
     }
-    if (split) {
+    if (split || !stewardItems.isEmpty()) {
       splitEffects.accept(this, proposal);
     }
     return proposal;
@@ -216,6 +216,8 @@ public record IdentityPlan(
     new FamilyDeaths(
             planned, intoId, planned.getMember(intoId).getIdentifiersList(), snapshot.asOf())
         .updateMember();
+    ListMultimap<String, QuarantineItem> items = ArrayListMultimap.create();
+    DeathDisputes.placeItems(snapshot, planned, intoId, items);
     if (snapshot.getEnvironment().engineVersion() < 5) {
       planned.putMember(
           planned.getMember(intoId).toBuilder()
@@ -230,7 +232,7 @@ public record IdentityPlan(
             .build(),
         planned,
         List.of(),
-        ImmutableListMultimap.of());
+        items);
   }
 
   private static IdentityPlan of(

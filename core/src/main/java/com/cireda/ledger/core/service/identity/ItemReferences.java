@@ -33,9 +33,13 @@ public final class ItemReferences {
         .matcher(item.getCause())
         .results()
         .forEach(reference -> {
-          inheriting.setDisputesDeath(true);
           if (reference.group(1).startsWith(LINK_PREFIX)) {
-            inheriting.clearTypes().addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
+            inheriting
+                .setDoubtsLink(true)
+                .clearTypes()
+                .addAllTypes(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
+          } else {
+            inheriting.setDisputesDeath(true);
           }
         });
     return inheriting.build();

@@ -7,6 +7,8 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.Placeholders;
+import com.cireda.ledger.core.patient.matching.NameAgreement;
+import com.cireda.ledger.core.patient.matching.PersonName;
 import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * steward's confirmation.
  */
 public record JoinCheck(Snapshot snapshot) {
-  private static final String DISTINCT = "a steward has stated that they are different people";
+  static final String DISTINCT = "a steward has stated that they are different people";
 
   /**
    * Returns why the unlinked patient whom its source describes as {@code stated} may not be {@code
@@ -79,9 +81,14 @@ public record JoinCheck(Snapshot snapshot) {
     return isDistinct ? Optional.of(DISTINCT) : Optional.empty();
   }
 
-  /** A name such as Jane Doe may stand for anyone. */
+  /**
+   * A nickname or a typing error relates two names, and one such as Jane Doe may stand for anyone.
+   */
   private static boolean hasUnrelatedNames(Demographics first, Demographics second) {
     return DemographicMatch.hasUnrelatedNames(first, second)
+        && NameAgreement.compareNames(
+                PersonName.parse(first.getName()), PersonName.parse(second.getName()))
+            == NameAgreement.DIFFERENT
         && Stream.of(first, second)
             .map(Placeholders::removePlaceholders)
             .map(Demographics::getName)

@@ -7,7 +7,6 @@ import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,7 +71,7 @@ public final class LinkPlan {
       }
     }
     addRules(links, proposal);
-    enrolmentEffects.addItems(snapshot, ImmutableListMultimap.of(), proposal);
+    enrolmentEffects.addItems(snapshot, enrolments.getDeathDisputes(), proposal);
     return proposal;
   }
 

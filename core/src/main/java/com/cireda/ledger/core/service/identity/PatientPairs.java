@@ -228,7 +228,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
   }
 
   private static String formatChangePrefix(String pairId) {
-    return "feed-" + pairId + "-";
+    return EarlierIdentities.SOURCE_CHANGE_PREFIX + pairId + "-";
   }
 
   private Directory getDirectory() {

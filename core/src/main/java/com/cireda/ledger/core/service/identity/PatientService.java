@@ -12,6 +12,7 @@ import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.UnlinkedPatient;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -113,6 +114,7 @@ public final class PatientService {
               ListMultimap<String, QuarantineItem> items =
                   plan.getDoubtedLinks().checkProposal(proposal).getItemsBySource();
               items.putAll(plan.getDeathDisputes());
+              items.putAll(enrolments.getDeathDisputes());
               itemEffects.addItems(snapshot, items, proposal);
               if (transactions.hasRequestId()) {
                 proposal
@@ -247,7 +249,9 @@ public final class PatientService {
                 page.cursor(),
                 snapshot.asOf(),
                 page.limit(),
-                holders -> listMembers(snapshot, holders).size() > 1);
+                holders ->
+                    !BlockingKeys.isNamesakeKey(holders.getStrongId())
+                        && listMembers(snapshot, holders).size() > 1);
     transactions.auditMembers(
         user,
         "listDuplicates",

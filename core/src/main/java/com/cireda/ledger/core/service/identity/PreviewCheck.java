@@ -15,7 +15,10 @@ import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Refuses a split whose members have changed since the steward previewed it. */
@@ -52,6 +55,9 @@ final class PreviewCheck {
       if (hasActionsSince(snapshot, memberId, previewAsOf)) {
         throw createRefusal(memberId, "new actions");
       }
+      if (member != null && hasFurtherDevice(snapshot, member, previewAsOf)) {
+        throw createRefusal(memberId, "a package on a further tablet");
+      }
     }
   }
 
@@ -75,14 +81,40 @@ final class PreviewCheck {
   }
 
   private static boolean hasActionsSince(Snapshot snapshot, String memberId, long systemTime) {
-    return Iterables.any(
-        FlatEvent.parseRows(
-            snapshot.scanRows(
-                Table.EVENTS,
-                memberId,
-                Keys.encode(memberId, systemTime + 1),
-                Keys.encode(memberId, snapshot.asOf() + 1))),
-        MemberEvent::hasActions);
+    return Iterables.any(scanEvents(snapshot, memberId, systemTime), MemberEvent::hasActions);
+  }
+
+  /**
+   * A tablet that the preview listed gets a new package with each sync, so counting those could
+   * outdate every preview.
+   */
+  private static boolean hasFurtherDevice(Snapshot snapshot, Member member, long previewAsOf) {
+    Set<String> deviceIds = collectDeviceIds(snapshot, member, previewAsOf);
+    if (deviceIds.isEmpty()) {
+      return false;
+    }
+    long versionStartTime =
+        new MemberHistory(snapshot, member.getMemberId())
+            .findStartTime(version -> version.getIdentityVersion() == member.getIdentityVersion());
+    return !collectDeviceIds(snapshot.rewindTo(previewAsOf), member, versionStartTime - 1)
+        .containsAll(deviceIds);
+  }
+
+  private static Set<String> collectDeviceIds(Snapshot snapshot, Member member, long afterTime) {
+    return Streams.stream(scanEvents(snapshot, member.getMemberId(), afterTime))
+        .filter(MemberEvent::hasIssuedPackage)
+        .map(MemberEvent::getDeviceId)
+        .collect(Collectors.toSet());
+  }
+
+  private static Iterable<MemberEvent> scanEvents(
+      Snapshot snapshot, String memberId, long afterTime) {
+    return FlatEvent.parseRows(
+        snapshot.scanRows(
+            Table.EVENTS,
+            memberId,
+            Keys.encode(memberId, afterTime + 1),
+            Keys.encode(memberId, snapshot.asOf() + 1)));
   }
 
   private static LedgerException createRefusal(String memberId, String change) {

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.collect.ListMultimap;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,15 +54,19 @@ final class SplitDeaths {
     if (stated.hasDeceasedAt()
         && (isNewTarget || target.findDeath().equals(OptionalLong.of(stated.getDeceasedAt())))) {
       target.recordDeath(stated.getDeceasedAt());
-    } else if (isReinstated) {
+      isReinstated = false;
+    }
+    kept.updateMember();
+    target.updateMember();
+    List.of(split.getFromMemberId(), targetId)
+        .forEach(id -> DeathDisputes.placeItems(snapshot, planned, id, disputes));
+    if (isReinstated) {
       addDispute(
           targetId,
           "a steward had removed it from member '%s', and may have meant either person"
               .formatted(split.getFromMemberId()),
           disputes);
     }
-    kept.updateMember();
-    target.updateMember();
     if (target.findDeath().isPresent()
         && kept.isOnlyStatedSince(
             new MemberHistory(snapshot, split.getFromMemberId())
@@ -81,9 +86,10 @@ final class SplitDeaths {
 
   private void addDispute(
       String memberId, String reason, ListMultimap<String, QuarantineItem> disputes) {
-    DeathDisputes.addItem(
+    DeathDisputes.addDispute(
         snapshot,
-        planned.getMember(memberId),
+        planned,
+        memberId,
         "split " + split.getChangeId(),
         "after split '%s', the death of member '%s' is in doubt: %s. Correct it with POST /v1/members if needed; then resolve this item"
             .formatted(split.getChangeId(), memberId, reason),

@@ -1,8 +1,12 @@
 package com.cireda.ledger.core.service.ingestion;
 
+import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -10,12 +14,13 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
- * Marks, once per cluster, the open items of releases before 0.5.0 that put a death in doubt. Each
- * step is idempotent.
+ * Marks, once per cluster, the open items of releases before 0.5.0 that put a death or a link in
+ * doubt. Each step is idempotent.
  */
 public final class EarlierDeathDisputes {
   /** Its applied request marks the end of the work. */
@@ -26,7 +31,7 @@ public final class EarlierDeathDisputes {
   /** Those releases stored nothing else that tells such an item. */
   private static final Pattern CAUSE =
       Pattern.compile(
-          "is stated to be alive|linked automatically|an earlier statement is dated in the future|an earlier statement may be the later one|stored impossible dates");
+          "is stated to be alive|an earlier statement is dated in the future|an earlier statement may be the later one|stored impossible dates");
 
   private EarlierDeathDisputes() {}
 
@@ -49,6 +54,8 @@ public final class EarlierDeathDisputes {
       return;
     }
     for (Source source : sources) {
+      EarlierLinkItems.recordCauses(
+          transactions, snapshot.rewindTo(upgradedAt - 1), source.getSourceId());
       for (String lastId = ""; ; ) {
         List<QuarantineItem> items =
             snapshot
@@ -61,14 +68,10 @@ public final class EarlierDeathDisputes {
         lastId = items.getLast().getQuarantineId();
         List<Fact> markers =
             items.stream()
-                .filter(item ->
-                    item.getSystemTime() < upgradedAt
-                        && !item.getQuarantineId().startsWith("rival-")
-                        && CAUSE.matcher(item.getCause()).find())
+                .filter(item -> item.getSystemTime() < upgradedAt)
+                .flatMap(item -> markItem(snapshot, source.getSourceId(), item).stream())
                 .flatMap(item ->
-                    QuarantineMarkers.createMarkers(
-                        source, item.toBuilder().setDisputesDeath(true).build(), Fact.Status.ACTIVE)
-                        .stream())
+                    QuarantineMarkers.createMarkers(source, item, Fact.Status.ACTIVE).stream())
                 .toList();
         if (!markers.isEmpty()) {
           // Each is a further variant of the item's marker, which its resolution retracts too.
@@ -88,5 +91,35 @@ public final class EarlierDeathDisputes {
       }
     }
     var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
+  }
+
+  private static Optional<QuarantineItem> markItem(
+      Snapshot snapshot, String sourceId, QuarantineItem item) {
+    if (item.getCause().contains("linked automatically")) {
+      return item.getQuarantineId().startsWith("rival-")
+          ? Optional.empty()
+          : Optional.of(item.toBuilder().setDoubtsLink(true).build());
+    }
+    return CAUSE.matcher(item.getCause()).find() || mayBeRefusedReversal(snapshot, sourceId, item)
+        ? Optional.of(item.toBuilder().setDisputesDeath(true).build())
+        : Optional.empty();
+  }
+
+  /** Those releases refused a reversal if another patient had reported a death before the birth. */
+  private static boolean mayBeRefusedReversal(
+      Snapshot snapshot, String sourceId, QuarantineItem item) {
+    if (item.getPatientIdsCount() != 1
+        || !item.getCause().contains("deceasedAt precedes birthDate")) {
+      return false;
+    }
+    Member member = snapshot.findMember(snapshot.getHolder(sourceId, item.getPatientIds(0)));
+    SourcePatients patients = snapshot.catalog().getDirectory().getSourcePatients();
+    return member != null
+        && DeathReports.isStanding(patients.get(sourceId, item.getPatientIds(0)))
+        && patients.listStored(member.getIdentifiersList(), snapshot.asOf()).stream()
+            .filter(DeathReports::isStanding)
+            .anyMatch(patient ->
+                !LifeDates.isPossibleDeath(
+                    member.getDemographics().getBirthDate(), patient.getCurrent().getDeceasedAt()));
   }
 }

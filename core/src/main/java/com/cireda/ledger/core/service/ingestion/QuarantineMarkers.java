@@ -89,7 +89,7 @@ final class QuarantineMarkers {
   }
 
   /** Voids the entry if the item was opened after the snapshot, which would orphan its markers. */
-  private static void claimItem(Proposal proposal, Source source, String quarantineId) {
+  static void claimItem(Proposal proposal, Source source, String quarantineId) {
     proposal.claimExclusive(
         ClaimKeys.hashRecord(source.getSourceId(), RECORD_ID_PREFIX + quarantineId));
   }
@@ -103,6 +103,7 @@ final class QuarantineMarkers {
             .setQuarantineId(item.getQuarantineId())
             .setStatus(status)
             .setDisputesDeath(item.getDisputesDeath())
+            .setDoubtsLink(item.getDoubtsLink())
             .addAllDisputedRecordIds(item.getDisputedRecordIdsList())
             .setRevision(status == Fact.Status.ACTIVE ? 1 : 2)
             .addAllPossibleTypes(

@@ -71,6 +71,28 @@ public final class SplitEffects {
     addSeparations(snapshot, List.of(), items, proposal);
   }
 
+  /** Resolves items that are about no record. {@code proposal} must change no other item. */
+  public static void resolveItems(
+      Snapshot snapshot,
+      String sourceId,
+      List<String> itemIds,
+      String resolution,
+      Proposal proposal) {
+    itemIds.forEach(id -> proposal.claimExclusive(ClaimKeys.hashResolution(sourceId + '/' + id)));
+    proposal
+        .editCatalog()
+        .getProgressBuilder()
+        .setSourceId(sourceId)
+        .addAllResolvedIds(itemIds)
+        .setResolution(resolution);
+    FactRouting.addRoutedFacts(
+        snapshot,
+        sourceId,
+        FactRouting.routeFacts(
+            snapshot, QuarantineMarkers.addMarkers(snapshot, List.of(), proposal)),
+        proposal);
+  }
+
   private static void addSeparations(
       Snapshot snapshot,
       List<SplitSides> splits,

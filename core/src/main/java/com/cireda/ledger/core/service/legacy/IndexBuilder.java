@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.IndexBuild.Index;
 import com.cireda.ledger.core.model.MatchGrade;
@@ -15,11 +16,14 @@ import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.ListIndex;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.OrderedRows;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.EarlierIdentities;
 import com.cireda.ledger.core.service.identity.UnlinkedPatients;
+import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -74,17 +78,20 @@ public final class IndexBuilder {
         Stream.of(Index.MEMBERS, Index.UNLINKED_PATIENTS)
             .filter(index -> !isComplete(index))
             .findFirst()
-            .or(() -> Optional.of(Index.EARLIER_MATCHES).filter(_ -> mayQueueEarlierMatches()));
+            .or(this::findEarlierCheck);
     next.ifPresent(this::commitStep);
     return next.isPresent();
   }
 
   /** The matcher's other tasks come first. */
-  private boolean mayQueueEarlierMatches() {
+  private Optional<Index> findEarlierCheck() {
     Snapshot snapshot = transactions.getLocalSnapshot();
-    return snapshot.getEnvironment().engineVersion() >= 5
-        && !isComplete(Index.EARLIER_MATCHES)
-        && snapshot.catalog().getMatchIndexes().getQueue().findOldestTime().isEmpty();
+    return Stream.of(Index.EARLIER_MEMBERS, Index.EARLIER_MERGES, Index.EARLIER_MATCHES)
+        .filter(index -> !isComplete(index))
+        .findFirst()
+        .filter(_ ->
+            snapshot.getEnvironment().engineVersion() >= 5
+                && snapshot.catalog().getMatchIndexes().getQueue().findOldestTime().isEmpty());
   }
 
   private boolean isComplete(Index index) {
@@ -94,7 +101,11 @@ public final class IndexBuilder {
 
   /** Builders on several nodes void each other. */
   private void commitStep(Index index) {
-    Snapshot snapshot = transactions.getLocalSnapshot();
+    transactions.awaitSnapshot(
+        transactions.commitPlan(Principal.ROOT, snapshot -> planStep(snapshot, index)));
+  }
+
+  private static Proposal planStep(Snapshot snapshot, Index index) {
     IndexBuild.Builder build = snapshot.catalog().getIndexBuilds().getLatest(index).toBuilder();
     String register = "indexBuild/" + index.getNumber();
     var proposal =
@@ -105,6 +116,8 @@ public final class IndexBuilder {
         case UNLINKED_CHARTS -> addUnlinkedHolders(snapshot, build, proposal);
         case MEMBERS -> addMembers(snapshot, build, proposal);
         case UNLINKED_PATIENTS -> addUnlinkedPatients(snapshot, build, proposal);
+        case EARLIER_MEMBERS -> checkEarlierMembers(snapshot, build, proposal);
+        case EARLIER_MERGES -> checkEarlierMerges(snapshot, build, proposal);
         case EARLIER_MATCHES -> addEarlierMatches(snapshot, build, proposal);
         case REVIEWS ->
             addKeys(snapshot, Table.REVIEWS, IndexBuilder::encodeReviewKeys, build, proposal);
@@ -112,11 +125,11 @@ public final class IndexBuilder {
             addKeys(snapshot, Table.AUDIT, IndexBuilder::encodeAuditKeys, build, proposal);
         case ACTIONS ->
             addKeys(snapshot, Table.EVENTS, IndexBuilder::encodeActionKeys, build, proposal);
-        case EARLIER_MEMBERS, EARLIER_MERGES, UNRECOGNIZED -> throw new AssertionError();
+        case UNRECOGNIZED -> throw new AssertionError();
       }
     }
     proposal.editCatalog().setIndexBuild(build);
-    transactions.awaitSnapshot(snapshot.cluster().submitProposal(proposal).position());
+    return proposal;
   }
 
   private static void addUnlinkedHolders(
@@ -178,11 +191,56 @@ public final class IndexBuilder {
         });
   }
 
+  private static void checkEarlierMembers(
+      Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    Snapshot before = rewindToUpgrade(snapshot);
+    var identities = new EarlierIdentities(snapshot, before);
+    List<Member> members =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listMembers(
+                "", build.getNextKey().toStringUtf8(), before.asOf(), MAX_PEOPLE_PER_ENTRY);
+    for (Member member : members) {
+      identities.checkMember(member);
+      // Engine version 5 indexes a member under further keys.
+      proposal.editCatalog().getMatchProgressBuilder().addEarlierMemberIds(member.getMemberId());
+      build.setNextKey(member.getMemberIdBytes());
+    }
+    identities.addChanges(SplitEffects::addItems, proposal);
+    build.setComplete(members.isEmpty());
+  }
+
+  private static void checkEarlierMerges(
+      Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    Snapshot before = rewindToUpgrade(snapshot);
+    var identities = new EarlierIdentities(snapshot, before);
+    List<IdentityChange> changes =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listChanges(
+                EarlierIdentities.SOURCE_CHANGE_PREFIX,
+                build.getNextKey().toStringUtf8(),
+                before.asOf(),
+                MAX_PEOPLE_PER_ENTRY);
+    for (IdentityChange change : changes) {
+      identities.checkMerge(change);
+      build.setNextKey(change.getChangeIdBytes());
+    }
+    identities.addChanges(SplitEffects::addItems, proposal);
+    build.setComplete(changes.isEmpty());
+  }
+
+  /** Returns the last snapshot before engine version 5. */
+  private static Snapshot rewindToUpgrade(Snapshot snapshot) {
+    return snapshot.rewindTo(snapshot.catalog().getEnvironments().findEngineStartTime(5) - 1);
+  }
+
   private static void addEarlierMatches(
       Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
     MatchTask.Builder task = proposal.editCatalog().getMatchProgressBuilder().getQueuedBuilder();
-    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(5);
-    if (snapshot.catalog().getEnvironments().get(upgradedAt - 1).sources().isEmpty()) {
+    if (rewindToUpgrade(snapshot).getEnvironment().sources().isEmpty()) {
       build.setComplete(true);
       return;
     }

@@ -69,6 +69,18 @@ final class CandidateFinder {
     return candidates.isEmpty() ? MatchGrade.UNMATCHED : candidates.getFirst().getGrade();
   }
 
+  List<String> listProbableMemberIds(SourcePatient patient) {
+    List<String> dateKeys =
+        Person.listDescriptions(patient).stream()
+            .flatMap(person -> BlockingKeys.listDateKeys(person).stream())
+            .distinct()
+            .toList();
+    return listCandidates(patient, dateKeys).stream()
+        .filter(candidate -> candidate.getGrade() == MatchGrade.PROBABLE)
+        .map(candidate -> candidate.member().getMemberId())
+        .toList();
+  }
+
   /** Lists the best candidates of an unlinked patient, by descending score. */
   List<MatchCandidate.Patient> listCandidates(SourcePatient patient) {
     return listCandidates(patient, BlockingKeys.listKeys(patient));
@@ -143,7 +155,9 @@ final class CandidateFinder {
         .toList();
   }
 
-  /** Lists the pairs of members that have this number, and no lower number in common. */
+  /**
+   * Lists the pairs of members that have this number or namesake key, and no lower one in common.
+   */
   List<MatchCandidate.Duplicate> listDuplicates(StrongIdHolders holders) {
     Set<String> memberIds = directory.listMemberIds(holders, snapshot.asOf());
     if (memberIds.size() < 2 || holders.getOmittedCount() > 0) {
@@ -157,8 +171,8 @@ final class CandidateFinder {
         comparisonCount++;
         boolean isLowestNumber =
             streamHolders(
-                    first.getStrongIds().stream()
-                        .filter(second.getStrongIds()::contains)
+                    listDuplicateKeys(first).stream()
+                        .filter(listDuplicateKeys(second)::contains)
                         .sorted()
                         .toList())
                 .limit(1)
@@ -170,6 +184,16 @@ final class CandidateFinder {
       }
     }
     return duplicates;
+  }
+
+  /** Lists the member's numbers, and the namesake keys of its merge tree. */
+  static List<String> listDuplicateKeys(MemberIdentity identity) {
+    return Stream.concat(
+            identity.getStrongIds().stream(),
+            identity.persons().stream()
+                .flatMap(person -> BlockingKeys.findNamesakeKey(person).stream()))
+        .distinct()
+        .toList();
   }
 
   static MatchCandidate.Duplicate compareMembers(MemberIdentity first, MemberIdentity second) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of candidates in groups: those of each patient with a probable one, those of each
- * shared number, and then those of the patients with only possible ones.
+ * shared number or name, and then those of the patients with only possible ones.
  */
 final class CandidatePager {
   private static final int SCAN_GROUP_COUNT = 128;
@@ -125,7 +125,7 @@ final class CandidatePager {
           .filter(candidate -> CandidateFinder.isCandidate(candidate.comparison()))
           .forEach(group::add);
       var strongIds = snapshot.catalog().getDirectory().getStrongIds();
-      identity.getStrongIds().stream()
+      CandidateFinder.listDuplicateKeys(identity).stream()
           .flatMap(id -> finder.listDuplicates(strongIds.getHolders(id, snapshot.asOf())).stream())
           .filter(pair -> List.of(pair.member(), pair.otherMember()).contains(identity.member()))
           .forEach(group::add);

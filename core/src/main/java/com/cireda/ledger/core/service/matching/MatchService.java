@@ -35,6 +35,8 @@ public final class MatchService {
   private static final int MAX_PADDED_LENGTH = 16;
   private static final Pattern ROUNDED_ID = Pattern.compile("[1-9]\\d{14}0+|\\d\\.\\d+E\\+\\d+");
 
+  private static final String UNSENT_CAUSE = "the source has sent no such patient yet";
+
   private final Transactions transactions;
 
   public MatchService(Transactions transactions) {
@@ -82,12 +84,12 @@ public final class MatchService {
             .orElse(outcomes));
   }
 
-  /** Omits the links that were made. */
+  /** Omits the links that were made without a warning. */
   private static PatientReply encodeOutcomes(List<LinkOutcome> outcomes) {
     var reply = PatientReply.newBuilder();
     for (int index = 0; index < outcomes.size(); index++) {
       LinkOutcome outcome = outcomes.get(index);
-      if (outcome.status() != Status.LINKED) {
+      if (outcome.status() != Status.LINKED || !outcome.cause().isEmpty()) {
         reply
             .addOutcomesBuilder()
             .setStatementIndex(index)
@@ -160,7 +162,7 @@ public final class MatchService {
       }
     }
     accepted.put(identifier, link);
-    return new LinkOutcome(Status.LINKED, "");
+    return new LinkOutcome(Status.LINKED, isKnown(snapshot, identifier) ? "" : UNSENT_CAUSE);
   }
 
   /** A spreadsheet turns 00417 into 417, which may later be another patient's id. */

@@ -22,6 +22,7 @@ import com.cireda.ledger.core.service.WriteSummary;
 import com.cireda.ledger.core.service.identity.AutomaticLinks;
 import com.cireda.ledger.core.service.identity.AutomaticLinks.Decision;
 import com.cireda.ledger.core.service.identity.DoubtedLinks;
+import com.cireda.ledger.core.service.identity.LinkItems;
 import com.cireda.ledger.core.service.identity.LinkPlan;
 import com.cireda.ledger.core.service.ingestion.SplitEffects;
 import com.cireda.ledger.core.storage.Keys;
@@ -31,8 +32,10 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -137,23 +140,18 @@ public final class Matcher {
               .filter(task -> !checkedTaskKeys.contains(ByteString.copyFrom(task.key())))
               .toList();
       var uncheckedMemberIds = new LinkedHashSet<String>();
-      ListMultimap<String, QuarantineItem> items = ArrayListMultimap.create();
-      mapInParallel(
-              Messages.parseAll(MatchTask.parser(), unchecked),
-              task ->
-                  DoubtedLinks.listDependentMembers(
-                      snapshot, task.getMemberIdsList(), task.getStrongIdsList()))
+      mapInParallel(unchecked, task -> listDependentMembers(snapshot, task))
           .forEach(uncheckedMemberIds::addAll);
-      mapInParallel(
-              List.copyOf(uncheckedMemberIds),
-              id -> new DoubtedLinks(snapshot).checkMember(id).getItemsBySource())
-          .forEach(items::putAll);
-      if (!items.isEmpty()) {
+      Optional<Proposal> itemChanges =
+          planItemChanges(
+              snapshot,
+              mapInParallel(
+                  List.copyOf(uncheckedMemberIds),
+                  id -> new DoubtedLinks(snapshot).checkMember(id)));
+      if (itemChanges.isPresent()) {
         links = List.of();
         isComplete = false;
-        var proposal = new Proposal();
-        SplitEffects.addItems(snapshot, items, proposal);
-        return proposal;
+        return itemChanges.get();
       }
       unchecked.forEach(task -> checkedTaskKeys.add(ByteString.copyFrom(task.key())));
       checkedMemberIds.addAll(uncheckedMemberIds);
@@ -226,6 +224,41 @@ public final class Matcher {
               ? null
               : PatientGrade.newBuilder().setIdentifier(identifier).setGrade(grade).build());
     }
+  }
+
+  /** A member's former name and numbers may have put a link in doubt. */
+  private static Set<String> listDependentMembers(Snapshot snapshot, Row row) {
+    MatchTask task = Messages.parse(MatchTask.parser(), row.value());
+    Snapshot before = snapshot.rewindTo(Keys.decodeNumber(row.key()) - 1);
+    List<String> earlierIds =
+        task.getMemberIdsList().stream()
+            .filter(id -> before.catalog().getDirectory().readMember(id, before.asOf()) != null)
+            .toList();
+    return Sets.union(
+        DoubtedLinks.listDependentMembers(
+            snapshot, task.getMemberIdsList(), task.getStrongIdsList()),
+        DoubtedLinks.listDependentMembers(before, earlierIds, List.of()));
+  }
+
+  /** One entry opens all items, or closes those of one source. */
+  private static Optional<Proposal> planItemChanges(Snapshot snapshot, List<LinkItems> changes) {
+    ListMultimap<String, QuarantineItem> opened = ArrayListMultimap.create();
+    ListMultimap<String, String> closedIds = ArrayListMultimap.create();
+    for (LinkItems items : changes) {
+      opened.putAll(items.getOpenedBySource());
+      closedIds.putAll(items.getClosedIdsBySource());
+    }
+    var proposal = new Proposal();
+    if (!opened.isEmpty()) {
+      SplitEffects.addItems(snapshot, opened, proposal);
+    } else if (!closedIds.isEmpty()) {
+      String sourceId = Collections.min(closedIds.keySet());
+      SplitEffects.resolveItems(
+          snapshot, sourceId, closedIds.get(sourceId), LinkItems.RESOLUTION, proposal);
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(proposal);
   }
 
   private static Set<Identifier> listPatients(Snapshot snapshot, List<Row> tasks) {

@@ -3,7 +3,6 @@ package com.cireda.ledger.core.service.matching;
 import com.cireda.ledger.core.catalog.ProbableMatches;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
-import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.MatchTask;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.ClaimKeys;
@@ -35,20 +34,24 @@ final class ProbablePatients {
     linkedMemberIds = links.stream().map(Link::getMemberId).collect(Collectors.toSet());
   }
 
-  /** Lists the members that the patients of {@code task} probably are, or were before it. */
+  /**
+   * Lists the members that the patients of {@code task} probably are, or were before it. A
+   * patient's first fact queues a task of its own.
+   */
   List<String> listAffectedMembers(Row task) {
-    List<Identifier> patients = Messages.parse(MatchTask.parser(), task.value()).getPatientsList();
-    return Stream.of(snapshot.rewindTo(Keys.decodeNumber(task.key()) - 1), snapshot)
+    long queuedAt = Keys.decodeNumber(task.key());
+    ProbableMatches matches = snapshot.catalog().getProbableMatches();
+    List<Identifier> patients =
+        Messages.parse(MatchTask.parser(), task.value()).getPatientsList().stream()
+            .filter(id -> matches.hasFacts(id, queuedAt))
+            .toList();
+    return Stream.of(snapshot.rewindTo(queuedAt - 1), snapshot)
         .flatMap(state -> {
           var finder = new CandidateFinder(state);
           return patients.stream()
-              .filter(id ->
-                  state.catalog().getProbableMatches().hasFacts(id, state.asOf())
-                      && finder.isUnlinked(id))
-              .flatMap(id -> finder.listCandidates(finder.getPatient(id)).stream());
+              .filter(id -> matches.hasFacts(id, state.asOf()) && finder.isUnlinked(id))
+              .flatMap(id -> finder.listProbableMemberIds(finder.getPatient(id)).stream());
         })
-        .filter(candidate -> candidate.getGrade() == MatchGrade.PROBABLE)
-        .map(candidate -> candidate.member().getMemberId())
         .toList();
   }
 

@@ -1,0 +1,203 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Plans the items for the deaths, links and merges that a release before 0.5.0 stored, and that
+ * this one would have refused or flagged. A repeat opens no further item.
+ */
+public final class EarlierIdentities {
+  /** Starts the ids of the merges and splits that sources report. */
+  public static final String SOURCE_CHANGE_PREFIX = "feed-";
+
+  private final Snapshot snapshot;
+  private final Snapshot beforeUpgrade;
+  private final Map<String, Member> changedMembers = new LinkedHashMap<>();
+  private final ListMultimap<String, QuarantineItem> itemsBySource = ArrayListMultimap.create();
+
+  public EarlierIdentities(Snapshot snapshot, Snapshot beforeUpgrade) {
+    this.snapshot = snapshot;
+    this.beforeUpgrade = beforeUpgrade;
+  }
+
+  /** Adds what the checks have found to an entry. */
+  public void addChanges(DoubtedLinks.ItemEffects itemEffects, Proposal proposal) {
+    for (Member member : changedMembers.values()) {
+      proposal.claimExclusive(ClaimKeys.hashMember(member.getMemberId()));
+      IdentityPlan.addUpdate(
+          snapshot, MemberUpdate.newBuilder().setMember(member).build(), List.of(), proposal);
+    }
+    itemEffects.addItems(snapshot, itemsBySource, proposal);
+  }
+
+  /** {@code earlier} is a member of {@code beforeUpgrade}. */
+  public void checkMember(Member earlier) {
+    if (!earlier.getMergedInto().isEmpty()) {
+      return;
+    }
+    List<SourcePatient> patients =
+        getDirectory()
+            .getSourcePatients()
+            .listStored(earlier.getIdentifiersList(), beforeUpgrade.asOf());
+    patients.forEach(patient -> checkLink(patient, earlier));
+    if (earlier.getDemographics().hasDeceasedAt()
+        || patients.stream().anyMatch(DeathReports::hasDeathStatement)) {
+      Member member =
+          snapshot.getMember(getDirectory().resolveMerges(earlier.getMemberId(), snapshot.asOf()));
+      var planned = new PlannedIdentities(snapshot);
+      if (member.equals(earlier)
+          && patients.stream().anyMatch(patient -> !patient.getMatchedMemberId().isEmpty())) {
+        storeReporters(member, planned);
+      }
+      if (DeathReports.hasEqualDeaths(earlier.getDemographics(), member.getDemographics())) {
+        checkDeath(earlier, member.getMemberId(), planned);
+      }
+      planned.listMembers().forEach(changed -> changedMembers.put(changed.getMemberId(), changed));
+    }
+  }
+
+  private void checkDeath(Member earlier, String survivorId, PlannedIdentities planned) {
+    new EarlierDeathCheck(beforeUpgrade, earlier)
+        .findDoubt()
+        .ifPresent(doubt ->
+            DeathDisputes.addDispute(
+                snapshot,
+                planned,
+                survivorId,
+                "upgrade",
+                "an earlier release stored member '%s' as %s, but %s. Correct it with POST /v1/members if needed; then resolve this item"
+                    .formatted(
+                        survivorId,
+                        earlier.getDemographics().hasDeceasedAt() ? "deceased" : "living",
+                        doubt),
+                itemsBySource));
+  }
+
+  /** Without them, a doubt about any automatic link of the member would dispute its death. */
+  private void storeReporters(Member member, PlannedIdentities planned) {
+    var derived = new PlannedIdentities(snapshot);
+    FamilyDeaths.of(snapshot, derived, member.getMemberId()).updateMember();
+    if (derived
+        .getMember(member.getMemberId())
+        .getDemographics()
+        .equals(member.getDemographics())) {
+      derived.listMembers().forEach(planned::putMember);
+    }
+  }
+
+  /** Flags a link that needed no confirmation when it was made, but would now. */
+  private void checkLink(SourcePatient patient, Member member) {
+    Identifier id = patient.getIdentifier();
+    if (!patient.getMatchedMemberId().isEmpty()
+        || !member.getMemberId().equals(getDirectory().getLinkedMemberId(id, snapshot.asOf()))
+        || new JoinCheck(beforeUpgrade).findObjection(id, patient.getCurrent(), member).isEmpty()) {
+      return;
+    }
+    Snapshot linked = rewindToFirstLink(id);
+    Member holder = linked.getMember(linked.getHolder(id.getSourceId(), id.getPatientId()));
+    SourcePatient described = getDirectory().getSourcePatients().getVersion(id, linked.asOf() - 1);
+    // An enrolment leaves the patient as it is, and one by the source uses the member's id.
+    boolean isCrosswalk =
+        !described.equals(getDirectory().getSourcePatients().getVersion(id, linked.asOf()))
+            && !getDirectory()
+                .resolveMerges(id.getPatientId(), linked.asOf())
+                .equals(holder.getMemberId());
+    if (described.getChangedAt() != 0
+        && !DemographicMatch.of(described.getCurrent(), holder.getDemographics())
+            .isContradiction()) {
+      new JoinCheck(linked)
+          .findObjection(id, described.getCurrent(), holder)
+          .filter(objection -> !(isCrosswalk && objection.equals(JoinCheck.DISTINCT)))
+          .ifPresent(objection ->
+              addJoinItem(
+                  id,
+                  Keys.formatHolder(id),
+                  "linked %s to member '%s', although %s"
+                      .formatted(
+                          IdentityPlan.describeIdentifier(id), holder.getMemberId(), objection),
+                  /* disputesDeath= */ false));
+    }
+  }
+
+  /** Returns the first snapshot in which {@code identifier} has a member. */
+  private Snapshot rewindToFirstLink(Identifier identifier) {
+    Snapshot linked = beforeUpgrade;
+    for (Snapshot held = beforeUpgrade; ; held = snapshot.rewindTo(linked.asOf() - 1)) {
+      String holder = getDirectory().getLinkedMemberId(identifier, held.asOf());
+      if (holder == null) {
+        return linked;
+      }
+      linked = snapshot.rewindTo(new MemberHistory(held, holder).findLinkTime(List.of(identifier)));
+    }
+  }
+
+  /** Flags a source's merge that still stands, and that would now need a steward. */
+  public void checkMerge(IdentityChange change) {
+    if (change.getKind() != IdentityChange.Kind.MERGE
+        || snapshot.getMember(change.getFromMemberId()).getMergedInto().isEmpty()
+        || new MemberHistory(snapshot, change.getFromMemberId()).findMergeTime()
+            != change.getSystemTime()) {
+      return;
+    }
+    Snapshot before = snapshot.rewindTo(change.getSystemTime() - 1);
+    Member from = before.getMember(change.getFromMemberId());
+    Member into = before.getMember(change.getIntoMemberId());
+    Identifier fromId = IdentityPlan.findRegisteredIdentifier(snapshot, from).orElse(null);
+    Identifier intoId = IdentityPlan.findRegisteredIdentifier(snapshot, into).orElse(null);
+    if (fromId != null
+        && intoId != null
+        && Objects.equals(
+            getDirectory().getLinkedMemberId(fromId, snapshot.asOf()),
+            getDirectory().getLinkedMemberId(intoId, snapshot.asOf()))
+        && !DemographicMatch.of(from.getDemographics(), into.getDemographics()).isContradiction()) {
+      new JoinCheck(before)
+          .findObjection(intoId, into.getDemographics(), fromId, from.getDemographics())
+          .ifPresent(objection ->
+              addJoinItem(
+                  intoId,
+                  change.getChangeId(),
+                  "let a source merge member '%s' into '%s', although %s"
+                      .formatted(from.getMemberId(), into.getMemberId(), objection),
+                  /* disputesDeath= */ true));
+    }
+  }
+
+  private void addJoinItem(
+      Identifier patient, String subject, String description, boolean disputesDeath) {
+    if (snapshot.getEnvironment().sources().containsKey(patient.getSourceId())) {
+      itemsBySource.put(
+          patient.getSourceId(),
+          DoubtedLinks.createItem(
+                  patient,
+                  "an earlier release "
+                      + description
+                      + "; split them if they are two people, and then resolve this item")
+              .setQuarantineId("upgrade-join-" + Keys.computeDigest(subject))
+              .setDoubtsLink(true)
+              .setDisputesDeath(disputesDeath)
+              .build());
+    }
+  }
+
+  private Directory getDirectory() {
+    return snapshot.catalog().getDirectory();
+  }
+}

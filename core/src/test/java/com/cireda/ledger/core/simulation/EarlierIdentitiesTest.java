@@ -1,0 +1,329 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.IdentityPlan;
+import com.cireda.ledger.core.service.identity.MemberPatch;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Stores the members "a" and "b" as release 0.4.0 did, without the statements of stewards, and
+ * upgrades.
+ */
+class EarlierIdentitiesTest {
+  private static final long FIRST_DATE = FactNotation.NOW - 9 * FactNotation.DAY;
+  private static final long SECOND_DATE = FactNotation.NOW - 5 * FactNotation.DAY;
+  private static final String RUTH = "Ruth Okafor; 1966-06-15; female";
+
+  private final ScenarioLedger scenario =
+      new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
+  private final MatchLedger match = new MatchLedger(scenario);
+  private final Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+
+  EarlierIdentitiesTest() throws IOException {}
+
+  @BeforeEach
+  void enrollMembers() {
+    for (String memberId : List.of("a", "b")) {
+      scenario.enrollMember(memberId);
+      match.putMember(memberId, RUTH);
+      scenario.ingestFacts(
+          memberId,
+          "d order rx:860975 9; r" + memberId + " lab loinc:33914-3 1 value=24 source=lab");
+    }
+  }
+
+  @Test
+  void theSurvivorKeepsItsDateUntilAStewardStatesAnother() {
+    storeDeath("b", FIRST_DATE);
+    storeReport("a", "clinic", SECOND_DATE);
+    mergeMembers(SECOND_DATE);
+
+    assertThat(upgradeCluster()).isEmpty();
+    scenario
+        .ledger
+        .getSetup()
+        .applyEnrolments(
+            ROOT,
+            List.of(
+                new MemberPatch(
+                    MatchLedger.parseMember("a", "Ruth A Okafor"), false, false, false)));
+    assertThat(readDeath("a")).isEqualTo(SECOND_DATE);
+
+    Member.Builder corrected = MatchLedger.parseMember("a", RUTH).toBuilder();
+    corrected.getDemographicsBuilder().setDeceasedAt(FIRST_DATE);
+    scenario.ledger.getSetup().enrollMembers(ROOT, List.of(corrected.build()));
+    assertThat(readDeath("a")).isEqualTo(FIRST_DATE);
+  }
+
+  @Test
+  void aDeathThatASplitLeftWithTheOtherMemberIsDisputed() {
+    storeDeath("b", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    storeDeath("b", SECOND_DATE);
+    splitMembers(FIRST_DATE, SECOND_DATE);
+
+    assertThat(upgradeCluster()).containsExactly("a");
+    assertThat(scenario.formatStanding("a", "metformin-renal")).contains("critical");
+    assertThat(scenario.formatStanding("b", "metformin-renal")).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeathThatAStewardRemovedOnlyFromTheMergedMemberIsDisputed(boolean isReported) {
+    if (isReported) {
+      storeReport("b", "clinic", FIRST_DATE);
+    } else {
+      storeDeath("b", FIRST_DATE);
+    }
+    mergeMembers(FIRST_DATE);
+    storeDeath("b", null);
+
+    assertThat(upgradeCluster()).containsExactly("a");
+    match.splitMember("a", listIdentifiers("b"), "b");
+    assertThat(readDeath("a")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"claims, 1", "clinic, 0"})
+  void aRemovedDeathThatReturnedIsDisputedUnlessAStewardConfirmedItsReport(
+      String sourceId, int itemCount) {
+    storeReport("a", "clinic", FIRST_DATE);
+    removeDeath("a", "a");
+    storeReport("a", sourceId, FIRST_DATE);
+
+    assertThat(upgradeCluster()).hasSize(itemCount);
+  }
+
+  @Test
+  void aReportThatWasOverruledForTheOtherMemberOpensAnItem() {
+    storeReport("b", "clinic", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    removeDeath("a", "b");
+    splitMembers(null, null);
+
+    assertThat(upgradeCluster()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -5000})
+  void aDeathAtTheEpochOrBeforeTheBirthIsDisputed(long epochDay) {
+    storeReport("a", "clinic", epochDay * FactNotation.DAY);
+
+    assertThat(upgradeCluster()).containsExactly("a");
+    assertThat(scenario.formatStanding("a", "metformin-renal")).contains("critical");
+  }
+
+  @Test
+  void deathsThatFollowTheirStatementsOpenNoItem() {
+    storeReport("a", "clinic", FIRST_DATE);
+    removeDeath("a", "a");
+    storeReport("b", "claims", SECOND_DATE);
+    mergeMembers(SECOND_DATE);
+    splitMembers(null, SECOND_DATE);
+
+    assertThat(upgradeCluster()).isEmpty();
+  }
+
+  @Test
+  void anEarlierLinkThatIsNowInDoubtDisputesNoStewardsDeath() {
+    match.putMember("a", RUTH + "; 4HX2KM7WP19");
+    match.sendPatient("p", RUTH + "; 4HX2KM7WP19");
+    assertThat(match.findMemberId("p")).isEqualTo("a");
+    storeDeath("a", FIRST_DATE);
+    match.sendPatient("q", "Joseph Okafor; 1939-04-02; male; 4HX2KM7WP19");
+
+    assertThat(upgradeCluster()).containsExactly("p");
+    assertThat(scenario.formatStanding("a", "metformin-renal")).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Odile Tarrow, false, crosswalk, 1",
+    "Odile Tarrow, false, enrolment, 1",
+    "Ruth Tarrow, false, crosswalk, 0",
+    "Ruth Okafor, true, enrolment, 1",
+    "Ruth Okafor, true, crosswalk, 0"
+  })
+  void aLinkThatNeededNoConfirmationIsFlaggedIfItWouldNow(
+      String name, boolean isDistinguished, String path, int itemCount) {
+    match.sendPatient("p", name + "; 1966-06-15");
+    match.runMatcher();
+    if (isDistinguished) {
+      scenario
+          .ledger
+          .getMatches(null)
+          .distinguishPatient(ROOT, "a", MatchLedger.toIdentifier("p"), "a namesake");
+    }
+    if (path.equals("crosswalk")) {
+      scenario
+          .ledger
+          .getMatches(null)
+          .linkPatients(ROOT, List.of(MatchLedger.toLink("a", "p")), true, "");
+    } else {
+      Member member =
+          Member.newBuilder()
+              .setMemberId("a")
+              .addIdentifiers(MatchLedger.toIdentifier("p"))
+              .build();
+      scenario
+          .ledger
+          .getSetup()
+          .applyEnrolments(ROOT, List.of(new MemberPatch(member, false, false, true)));
+    }
+
+    assertThat(upgradeCluster()).hasSize(itemCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"feed-1, true, 1", "feed-1, false, 0", "steward, true, 0"})
+  void aSourcesMergeOfDistinguishedMembersIsFlagged(
+      String changeId, boolean isDistinguished, int itemCount) {
+    if (isDistinguished) {
+      scenario.ledger.getMatches(null).distinguishMembers(ROOT, "a", "b", "namesakes");
+    }
+    commitChange(
+        IdentityChange.newBuilder()
+            .setChangeId(changeId)
+            .setFromMemberId("b")
+            .setIntoMemberId("a"));
+
+    assertThat(upgradeCluster()).hasSize(itemCount);
+  }
+
+  /** Returns the patients of the open items. */
+  private List<String> upgradeCluster() {
+    BundleUpgradeTest.upgradeCluster(scenario);
+    match.runMatcher();
+    return match.listItemPatientIds("lab");
+  }
+
+  private void storeDeath(String memberId, @Nullable Long deceasedAt) {
+    storeMembers(new Proposal(), withDeath(readSnapshot().getMember(memberId), deceasedAt));
+  }
+
+  private void storeReport(String memberId, String sourceId, long deceasedAt) {
+    var proposal = new Proposal();
+    proposal
+        .editCatalog()
+        .addSourcePatientsBuilder()
+        .setIdentifier(Identifier.newBuilder().setSourceId(sourceId).setPatientId(memberId))
+        .setDeathChangedAt(scenario.getTime())
+        .getCurrentBuilder()
+        .setDeceasedAt(deceasedAt);
+    storeMembers(proposal, withDeath(readSnapshot().getMember(memberId), deceasedAt));
+  }
+
+  private void removeDeath(String memberId, String reportedPatientId) {
+    var proposal = new Proposal();
+    proposal
+        .editCatalog()
+        .addSourcePatients(
+            readSnapshot()
+                .catalog()
+                .getDirectory()
+                .getSourcePatients()
+                .get("clinic", reportedPatientId)
+                .toBuilder()
+                .setDeathStatus(SourcePatient.DeathStatus.OVERRULED));
+    storeMembers(proposal, withDeath(readSnapshot().getMember(memberId), null));
+  }
+
+  private void mergeMembers(long survivorDeath) {
+    Member merged = readSnapshot().getMember("b");
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a"),
+        member ->
+            withDeath(
+                member,
+                member.getMemberId().equals("a")
+                    ? survivorDeath
+                    : merged.getDemographics().getDeceasedAt()));
+  }
+
+  private void splitMembers(@Nullable Long keptDeath, @Nullable Long restoredDeath) {
+    commitChange(
+        IdentityChange.newBuilder()
+            .setChangeId("undo")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("a")
+            .setIntoMemberId("b")
+            .addAllIdentifiers(listIdentifiers("b")),
+        member -> withDeath(member, member.getMemberId().equals("a") ? keptDeath : restoredDeath));
+  }
+
+  private void commitChange(IdentityChange.Builder change) {
+    commitChange(change, member -> member);
+  }
+
+  /** Leaves the patients as they are, and stores each member as {@code editor} returns it. */
+  private void commitChange(IdentityChange.Builder change, UnaryOperator<Member> editor) {
+    Snapshot snapshot = readSnapshot();
+    var proposal = new Proposal();
+    IdentityPlan plan = IdentityPlan.of(snapshot, change.build());
+    proposal.editCatalog().setIdentityChange(plan.change());
+    plan.change()
+        .getIdentifiersList()
+        .forEach(id ->
+            proposal
+                .editCatalog()
+                .addLinksBuilder()
+                .setIdentifier(id)
+                .setMemberId(change.getIntoMemberId()));
+    storeMembers(proposal, editor.apply(plan.from()), editor.apply(plan.into()));
+  }
+
+  private void storeMembers(Proposal proposal, Member... members) {
+    for (Member member : members) {
+      proposal.editCatalog().addMembers(member);
+      proposal
+          .editSlice(readSnapshot().catalog().getPartition(member.getMemberId()))
+          .addMemberUpdatesBuilder()
+          .setMember(member);
+    }
+    gateway.commitUnconditional(proposal);
+  }
+
+  private static Member withDeath(Member member, @Nullable Long deceasedAt) {
+    Member.Builder edited = member.toBuilder().clearDeathStatements();
+    edited.getDemographicsBuilder().clearDeceasedAt();
+    Optional.ofNullable(deceasedAt).ifPresent(edited.getDemographicsBuilder()::setDeceasedAt);
+    return edited.build();
+  }
+
+  private List<Identifier> listIdentifiers(String patientId) {
+    return readSnapshot().getMember("a").getIdentifiersList().stream()
+        .filter(id -> id.getPatientId().equals(patientId))
+        .toList();
+  }
+
+  private @Nullable Long readDeath(String memberId) {
+    Demographics person = readSnapshot().getMember(memberId).getDemographics();
+    return person.hasDeceasedAt() ? (Long) person.getDeceasedAt() : null;
+  }
+
+  private Snapshot readSnapshot() {
+    return new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+  }
+}
