@@ -15,8 +15,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Feeds | An A08 with class O and no times makes a discharged stay ambulatory. A same-day RIF update with other line numbers is quarantined. A killed import's hold outlasts a later import of more files. The built-in mapping drops `directions` and `prescriber`. A FHIR search without its first page sets the watermark. A wrong `--date-format` swaps days and months. A forgotten `$` in `recordId` makes all rows one record. |
 | Charts | A susceptibility with only OBX-8 shows no result. An Encounter's `type` is not read. |
 | Log | One voter with under 128 MiB free may make every node unready while another restarts. A follower's hung disk left 77 of 200 alerts unissued for 40 s (2 of 11 runs). A node that is paused across a vouch could answer once before its tail sees the fork. |
-| Backups | `access-changes` is not flushed at a stop. A hung node slows another's backup by 20 s a store. The replay of the last 64 MiB has only 60 s. Two of three restored hosts without their data may create an empty log. |
-| Sign-in | One status 5xx just before a clinician is disabled may let them sync for 7 days. A release with `isSamePerson` stays open until any sign-in. ID tokens are checked by the node's own clock. |
+| Backups | A hung node slows another's backup by 20 s a store. The replay of the last 64 MiB has only 60 s. Two of three restored hosts without their data may create an empty log. |
 | Alerts | None covers an unserved partition, a suspended member or low disk space. |
 
 ## Work that the checks still need

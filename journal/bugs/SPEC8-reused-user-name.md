@@ -12,6 +12,6 @@
 
 **Cost.** A first sign-in scans the credentials. After a change of issuer or subjects, each name needs a release.
 
-**Left.** Signing out of the console does not sign out at the provider, which would be a new feature.
+**The rest of RC20.** After a sign-out from the console, the provider's cookie signed in whoever next used that browser. The console now opens the provider's logout page, and since that may be missing or go unconfirmed, its next sign-in asks for the credentials. `SingleSignOnTest` shows both on Keycloak.
 
 **Test.** `ProviderSignInTest#aReusedUserNameNeedsAReleaseAndGetsAnotherStorageKey`, `#aRenameDoesNotUndoARevocation`, `#aRevokedAccountLosesItsTabletsAndCannotSignIn`, `AccessLifetimeTest#theLastSignInOfAnEarlierReleaseOwnsItsUserName`.

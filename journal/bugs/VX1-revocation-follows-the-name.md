@@ -10,6 +10,13 @@
 
 **Cause.** `ProviderAccounts` stores the revocation on the name. Every release clears it, and it ends only that name's tokens. Only a sign-in writes the list of a subject's names.
 
-**Fix.** None yet. Store the revocation on the subject, end the tokens of all its names, and clear it only with `isSamePerson`. An account from 0.4.0's audit trail has no issuer, which the lookup must allow for.
+**Fix.** One rule, in `AccountRules`: a name has an owner, and a revocation belongs to the owner's subject, which lists all of its names. The subject's key omits the issuer, which 0.4.0 did not record.
+The leader binds the names of 0.4.0 once after the upgrade, and a request binds its own name first. A revoked person's new name is bound although the sign-in is refused, so that they can be admitted by it.
 
-**Test.** Three expected failures in `OpenAccessIssuesTest`.
+Two more holes had that cause. A revoked console user got in after their name passed to a successor. A release with `isSamePerson` stayed open without end, so a later holder of the name got its storage key; now a readmission opens none, and any other lasts 7 days.
+
+**Rejected.** Linking the old and new subject of one person for good, because a wrong release could then never be undone. The names move instead.
+
+**Cost.** Two entries for each name of 0.4.0. A revoked person whose subject has changed needs two releases.
+
+**Test.** `AccountRevocationTest`: random sign-ins, revocations and releases against a model, and the reports' cases. 43 of its first 45 cases failed before the fix.

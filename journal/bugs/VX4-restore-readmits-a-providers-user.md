@@ -6,6 +6,8 @@
 
 **Cause.** Only `--keep-tokens` applies later access changes. Without it a new secret ends every token, but a provider's user gets another by signing in.
 
-**Fix.** None yet. Apply the later changes of accounts, subjects and `sso:` users in every restore.
+**Fix.** Every restore applies the later changes of accounts, subjects, `sso:` users and access limits. If it cannot read them, it [holds sign-ins](RC21-backup-revives-tokens.md).
 
-**Test.** `RestoreSetupTest#aRestoreWithoutTokensKeepsAProviderUserRevoked`, an expected failure. It revokes a console user, which needs no provider.
+**Cost.** With such changes, a restore of a backup needs the space of one more copy.
+
+**Test.** `RestoreSetupTest#aRestoreWithoutTokensKeepsAProviderUserRevoked`. It revokes a console user, which needs no provider.

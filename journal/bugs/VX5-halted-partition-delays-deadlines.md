@@ -6,6 +6,6 @@
 
 **Cause.** `ProviderGrants.endUnconfirmedGrants` scans the partitions in order, and the first failed read ends the scan. `GrantDeadlines` then starts again at partition 0.
 
-**Fix.** None yet. Scan each partition by itself, as `ClinicianChecker` does. A failure of `addMissingGrants` must not prevent the scan either.
+**Fix.** One pass adds a partition's missing grants and ends its overdue ones. A partition that has halted or fails is skipped, and tried again after 10 s.
 
-**Test.** `OpenAccessIssuesTest#aHaltedPartitionDelaysNoOtherDeadline`, an expected failure.
+**Test.** `AccessLifetimeTest#anUnreadablePartitionDelaysNoOtherDeadline`.

@@ -9,7 +9,7 @@ import { createCaseload } from "./caseload";
 import { recordDecision } from "./cluster";
 import { CONSOLE_URL, callAsAdmin, TABLET_URL } from "./demo";
 import { callKeycloak, createUser, ISSUER, PASSWORD, rotateKey, startKeycloak } from "./keycloak";
-import { clickButton, openPage, signOut, waitForText } from "./pages";
+import { clickButton, dumpStorage, lockTablet, openPage, signOut, waitForText } from "./pages";
 
 const BUTTON = "Use your organization's account";
 
@@ -142,6 +142,25 @@ test("another client's tokens and a reused user name get 401", async (context) =
   await waitForText(successor, "belongs to another account");
 });
 
+for (const confirmsLogout of [true, false]) {
+  test(`after a sign-out the console asks for the password (confirmed: ${confirmsLogout})`, async (context) => {
+    const { page, path, username } = await openAs(context, "steward");
+    await waitForText(page, `sso:${username}`);
+    await clickButton(page, "Sign out");
+    await page.locator("#kc-logout").waitFor();
+    if (confirmsLogout) {
+      await page.locator("#kc-logout").click();
+      await waitForText(page, "You are logged out");
+    }
+    const sessions = await (await callKeycloak(`${path}/sessions`, undefined, "GET")).json();
+    assert.equal(sessions.length, confirmsLogout ? 0 : 1);
+
+    await page.goto(CONSOLE_URL.href);
+    await clickButton(page, BUTTON);
+    await page.locator("#password").waitFor();
+  });
+}
+
 test("a disabled user's session ends, and they cannot sign in", async (context) => {
   await callKeycloak("/hospital", { accessTokenLifespan: 30 }, "PUT");
   const { page, path, username, issued } = await openAs(context, "steward");
@@ -172,6 +191,29 @@ test("a disabled clinician's tablet stops syncing", async (context) => {
   for (const deadlineMs = Date.now() + 60_000; await isAccepted(); await setTimeout(200)) {
     assert(Date.now() < deadlineMs, "the token did not expire");
   }
+});
+
+test("a locked tablet whose clinician is disabled erases its patients", async (context) => {
+  const { callApi, getTime, id } = await createCaseload(context, browser);
+  const { page: tablet, path, username } = await openAs(context, "clinician", TABLET_URL);
+  await waitForText(tablet, `Signed in as ${username}`);
+  await callApi("/v1/visits", {
+    visits: [{ visitId: username, clinicianId: username, memberId: id, start: getTime(1) }],
+  });
+  await tablet.reload();
+  await waitForText(tablet, "Ruth Berger");
+  await lockTablet(tablet);
+  await callKeycloak(path, { enabled: false }, "PUT");
+  const explanation = tablet.getByText("Its access has ended");
+  for (
+    const deadlineMs = Date.now() + 60_000;
+    !(await explanation.isVisible());
+    await setTimeout(500)
+  ) {
+    assert(Date.now() < deadlineMs, "the locked tablet kept its patients");
+    await tablet.evaluate(() => dispatchEvent(new Event("online")));
+  }
+  assert.doesNotMatch(await dumpStorage(tablet), /Berger/);
 });
 
 test("a tablet always asks for the password, and syncs while the provider is down", async (context) => {

@@ -1419,6 +1419,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/restore/confirmation:
+    post:
+      operationId: confirmRestore
+      summary: State that the revocations which a restore lost are repeated, which ends `restoreUnconfirmed`
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/signing-keys:
     post:
       operationId: rotateSigningKeys
@@ -2148,6 +2158,7 @@ components:
       properties:
         authorizationUrl: {type: string, description: "Absent without single sign-on. Append redirect_uri, state, nonce and an S256 code_challenge."}
         tabletAuthorizationUrl: {type: string, description: "The same for a tablet, whose scope asks for a lasting refresh token."}
+        logoutUrl: {type: string, description: "The provider's page that ends a browser's session there, if it has one."}
     ProviderSignIn:
       description: Has either idToken, or code, redirectUri, codeVerifier and nonce.
       type: object
@@ -2179,7 +2190,7 @@ components:
       required: [username]
       properties:
         username: {$ref: "#/components/schemas/Id"}
-        isSamePerson: {type: boolean, description: "Keeps the name's tokens and storage key."}
+        isSamePerson: {type: boolean, description: "Admits a revoked owner again. For any other, it accepts a new subject or issuer within 7 days, which keeps their tokens and storage keys."}
     RevocationRequest:
       type: object
       required: [kind, id]

@@ -3,7 +3,11 @@ import { Badge, Field, Form, type FormValues, Notice, Panel } from "../shared/co
 import { formatLabel, setInstantFormat } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { endLinkedToken, sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
-import { SingleSignOnButton, takeProviderRedirect } from "../shared/singleSignOn";
+import {
+  SingleSignOnButton,
+  signOutAtProvider,
+  takeProviderRedirect,
+} from "../shared/singleSignOn";
 import { AuditPage } from "./AuditPage";
 import { DecisionsPage } from "./DecisionsPage";
 import { DevicePage } from "./DevicePage";
@@ -114,9 +118,16 @@ async function signIn({ getText }: FormValues): Promise<void> {
 }
 
 async function signOut(): Promise<void> {
-  await endLinkedToken(getSession()?.token ?? "");
+  const session = getSession();
+  await endLinkedToken(session?.token ?? "");
   deleteDrafts();
   endAllSessions();
+  if (session?.provider) {
+    await signOutAtProvider().catch(() => {
+      linkFailure = "You are signed out here, but may still be signed in at your organization.";
+      renderApp();
+    });
+  }
 }
 
 function SignInForm() {

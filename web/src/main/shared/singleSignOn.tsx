@@ -3,10 +3,13 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { base64urlnopad, utf8 } from "@scure/base";
 import { useEffect, useState } from "preact/hooks";
 import { Form } from "./components";
-import { ApiError, sendRequest } from "./http";
+import { ApiError, retryRequest, sendRequest } from "./http";
 import type { Schemas } from "./schemas";
 
 const FLOW_KEY = "cireda-oidc-flow";
+
+/** Present from a sign-out until the next sign-in, since the provider's session may have survived. */
+const SIGNED_OUT_KEY = "cireda-oidc-signed-out";
 
 type Subject = Pick<Schemas["ProviderSignIn"], "kind" | "deviceId">;
 
@@ -36,7 +39,10 @@ async function startFlow(subject: Subject): Promise<void> {
     redirect_uri: request.redirectUri,
     code_challenge: base64urlnopad.encode(sha256(utf8.decode(request.codeVerifier))),
     code_challenge_method: "S256",
-    ...(subject.kind === "device" && { prompt: "login", max_age: "0" }),
+    ...((subject.kind === "device" || localStorage.getItem(SIGNED_OUT_KEY)) && {
+      prompt: "login",
+      max_age: "0",
+    }),
   });
   location.assign(`${authorizationUrl}&${query}`);
 }
@@ -56,7 +62,17 @@ export async function takeProviderRedirect(): Promise<Schemas["ProviderSession"]
   if (!query.has("code")) {
     throw new Error(`The identity provider refused the sign-in: ${query.get("error")}`);
   }
+  localStorage.removeItem(SIGNED_OUT_KEY);
   return sendRequest("/v1/oidc/sessions", null, { ...flow.request, code: query.get("code") });
+}
+
+/** Keeps the provider's cookie from signing in whoever next uses this browser. */
+export async function signOutAtProvider(): Promise<void> {
+  localStorage.setItem(SIGNED_OUT_KEY, "true");
+  const { logoutUrl } = await retryRequest(fetchProvider);
+  if (logoutUrl) {
+    location.assign(logoutUrl);
+  }
 }
 
 /** Renders nothing unless the cluster has an identity provider. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
@@ -7,7 +8,7 @@ import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveRestore;
 import com.cireda.ledger.server.archive.RestorePlan;
-import com.cireda.ledger.server.archive.wire.AccessJournal;
+import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.backup.BackupFiles;
 import com.cireda.ledger.server.backup.BackupManifest;
 import com.cireda.ledger.server.backup.Restore;
@@ -105,24 +106,43 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void restoreWithLaterChanges(Path backup)
       throws IOException, InterruptedException, GeneralSecurityException {
-    AccessJournal journal =
-        keepsTokens ? AccessJournals.findLaterChanges(backup).orElse(null) : null;
-    if (journal != null && oldDefinitionFile != null) {
-      AccessJournals.requireCurrentSecret(
-          journal, ClusterDirectory.readDefinition(oldDefinitionFile).clusterSecret());
+    AccessJournals.LaterChanges later = findLaterChanges(backup);
+    if (later == null) {
+      restoreBackup(backup, /* lacksAccessChanges= */ true);
+      return;
     }
-    if (journal == null || journal.getChangesCount() == 0) {
-      restoreBackup(backup);
+    if (keepsTokens && oldDefinitionFile != null) {
+      later.requireCurrentSecret(
+          ClusterDirectory.readDefinition(oldDefinitionFile).clusterSecret());
+    }
+    List<AccessChange> changes = later.listChanges(keepsTokens);
+    if (changes.isEmpty()) {
+      restoreBackup(backup, later.isCopy());
     } else {
-      restoreReplayed(
-          directory -> ArchiveRestore.appendChanges(backup, journal.getChangesList(), directory));
+      restoreReplayed(directory -> {
+        ArchiveRestore.appendChanges(backup, changes, directory);
+        return later.isCopy();
+      });
     }
-    if (keepsTokens) {
-      printLine(
-          journal == null
-              ? "Warning: no access-changes file is beside the backup, so every token that was ended after it is valid again."
-              : "The revocations and other access changes up to %s are applied."
-                  .formatted(Transactions.formatTime(journal.getSystemTime())));
+    printLine(
+        "The %s up to %s are applied."
+            .formatted(
+                keepsTokens
+                    ? "revocations and other access changes"
+                    : "changes of accounts and access limits",
+                Transactions.formatTime(later.journal().getSystemTime())));
+  }
+
+  /** Without --keep-tokens, a damaged file must not prevent the restore. */
+  private AccessJournals.@Nullable LaterChanges findLaterChanges(Path backup) throws IOException {
+    try {
+      return AccessJournals.findLaterChanges(backup).orElse(null);
+    } catch (IOException e) {
+      if (keepsTokens) {
+        throw e;
+      }
+      printWarning(String.valueOf(e.getMessage()));
+      return null;
     }
   }
 
@@ -134,22 +154,20 @@ final class RestoreCommand implements Callable<Integer> {
         checkDefinition(oldDefinitionFile, plan);
       }
       restoreReplayed(directory -> {
-        ArchiveRestore.writeBackup(archive, plan, keepsTokens, directory)
-            .forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
+        ArchiveRestore.Result result =
+            ArchiveRestore.writeBackup(archive, plan, keepsTokens, directory);
+        result.warnings().forEach(this::printWarning);
         printLine(
             "Replayed the archive into a backup as of "
                 + Transactions.formatTime(plan.systemTime()));
+        return result.lacksAccessChanges();
       });
-      if (keepsTokens && plan.gapEndTime() != 0) {
-        printLine(
-            "The archive has a gap between that time and %s. Repeat its revocations too."
-                .formatted(Transactions.formatTime(plan.gapEndTime())));
-      }
     }
   }
 
   private interface BackupWriter {
-    void writeBackup(Path directory) throws IOException, InterruptedException;
+    /** Returns whether the backup may lack access changes that the old cluster made. */
+    boolean writeBackup(Path directory) throws IOException, InterruptedException;
   }
 
   /** Restores the temporary backup that {@code writer} creates. */
@@ -165,8 +183,7 @@ final class RestoreCommand implements Callable<Integer> {
             Files.createDirectories(target.resolve("..").normalize()),
             "." + target.getFileName() + "-replay-");
     try {
-      writer.writeBackup(backup);
-      restoreBackup(backup);
+      restoreBackup(backup, writer.writeBackup(backup));
     } finally {
       StoreDirectory.deleteRecursively(backup);
     }
@@ -174,6 +191,10 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void printLine(String line) {
     command.commandLine().getOut().println(line);
+  }
+
+  private void printWarning(String warning) {
+    command.commandLine().getErr().println("Warning: " + warning);
   }
 
   private static void checkDefinition(Path file, RestorePlan plan) throws IOException {
@@ -198,23 +219,32 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreBackup(Path backup) throws IOException, GeneralSecurityException {
+  private void restoreBackup(Path backup, boolean lacksAccessChanges)
+      throws IOException, GeneralSecurityException {
     BackupManifest manifest = BackupFiles.verifyBackup(backup);
+    Credential.Hold hold = Credential.Hold.NOT_HELD;
+    if (lacksAccessChanges) {
+      hold = keepsTokens ? Credential.Hold.TOKENS : Credential.Hold.SIGN_INS;
+    }
     boolean isNewDirectory = !DurableFiles.exists(path);
     ClusterDirectory directory = ClusterDirectory.create(path);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       directory.discardIncompleteRestore();
-      restoreOrDelete(directory, backup, manifest, isNewDirectory);
+      restoreOrDelete(directory, backup, manifest, hold, isNewDirectory);
     }
   }
 
   private void restoreOrDelete(
-      ClusterDirectory directory, Path backup, BackupManifest manifest, boolean isNewDirectory)
+      ClusterDirectory directory,
+      Path backup,
+      BackupManifest manifest,
+      Credential.Hold hold,
+      boolean isNewDirectory)
       throws IOException, GeneralSecurityException {
     requireNoCluster(directory);
     List<Path> earlierFiles = DurableFiles.listFiles(path);
     try {
-      restoreCluster(directory, backup, manifest);
+      restoreCluster(directory, backup, manifest, hold);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       directory.discardIncompleteRestore();
       for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
@@ -226,7 +256,8 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreCluster(ClusterDirectory directory, Path backup, BackupManifest manifest)
+  private void restoreCluster(
+      ClusterDirectory directory, Path backup, BackupManifest manifest, Credential.Hold hold)
       throws IOException, GeneralSecurityException {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
@@ -245,7 +276,7 @@ final class RestoreCommand implements Callable<Integer> {
     for (NodeAddress node : nodes) {
       directory.writeNodeFiles(definition, node);
       NodeConfig config = NodeConfig.read(directory.getConfigFile(node.id()));
-      Restore.restoreNode(backup, config, old.clusterSecret());
+      Restore.restoreNode(backup, config, old.clusterSecret(), hold);
 
       output.printf("%s  %s  restored%n", node.id(), node.toUrl());
     }
@@ -271,6 +302,14 @@ final class RestoreCommand implements Callable<Integer> {
                     ? "was made after the backup, and is not applied."
                     : "the archive lacks; all archived ones are applied.")
             : "Then register each device, source and user again, which returns its new token.");
+    if (hold != Credential.Hold.NOT_HELD) {
+      output.printf(
+          "%s, so %s get 503 until you repeat the missing revocations and call POST /v1/admin/restore/confirmation with adminToken.%n",
+          source.archive == null
+              ? "The node's own access-changes file is not beside the backup"
+              : "The archive lacks access changes",
+          keepsTokens ? "all other tokens" : "sign-ins through an identity provider");
+    }
     output.println(
         "Each source's watermark is held: have it resend what its item names, then resolve that item (see cireda quarantine).");
     output.println("Each subscription is paused until another PUT confirms it.");

@@ -130,6 +130,10 @@ final class FixtureCoverage {
       Set.of(
           "LOST_INTERVALS",
           "cireda.Subscription.lost_after",
+          "cireda.Credential.Kind.RESTORE",
+          "cireda.Credential.hold",
+          "cireda.Credential.Hold.SIGN_INS",
+          "cireda.Credential.Hold.TOKENS",
           "cireda.CatalogChange.restored_backup_time",
           "cireda.Verdict.Reason.CONFLICT_BEFORE_RESTORE",
           "cireda.ReviewItem.Cause.RESTORE",

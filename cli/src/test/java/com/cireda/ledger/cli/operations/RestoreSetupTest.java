@@ -4,7 +4,6 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.Facts;
@@ -23,12 +22,15 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -42,6 +44,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore takes from the old cluster's backups, settings and disks. */
 @Order(SharedCluster.BEFORE_START)
@@ -118,26 +122,85 @@ class RestoreSetupTest {
     }
   }
 
-  @Test
-  @KnownIssue(value = "RC21", failure = "the revoked token")
-  void aBackupThatIsCopiedAloneRevivesNoToken() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopiedBackupRevivesNoToken(boolean copiesJournal) throws IOException {
     try (var cluster = new RestorableCluster(directory)) {
       String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
+      String keptToken = cluster.getAdmin().registerDevice("kept", "first");
       String backup = cluster.createBackup();
+      Path copies = Files.createDirectory(directory.resolve("copies"));
+      if (copiesJournal) {
+        Files.copy(findJournal(backup), copies.resolve(findJournal(backup).getFileName()));
+      }
       revokeDevice(cluster, "stolen", backup);
 
       cluster.restoreBackup(
-          Files.move(Path.of(backup), directory.resolve("copy")).toString(), "--keep-tokens");
+          Files.move(Path.of(backup), copies.resolve("copy")).toString(), "--keep-tokens");
 
-      assertThat(catchThrowable(() -> syncDevice(cluster, "stolen", revokedToken, Map.of())))
-          .as("the refusal of the revoked token")
-          .isNotNull();
+      assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(503);
+      cluster
+          .getAdmin()
+          .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
+      cluster.sendRequest("POST", "/v1/admin/restore/confirmation", Map.of());
+      assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(401);
+      assertThat(getSyncStatus(cluster, "kept", keptToken)).isEqualTo(200);
     }
+  }
+
+  /** The file is left as by a node that was down during the revocation. */
+  @Test
+  @KnownIssue(value = "RC21", failure = "the revoked token")
+  void theFileOfANodeThatWasDownRevivesNoToken() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
+      String backup = cluster.createBackup();
+      Path journal = findJournal(backup);
+      Path earlier = Files.createLink(directory.resolve("earlier"), journal);
+      revokeDevice(cluster, "stolen", backup);
+      Files.move(earlier, journal, StandardCopyOption.ATOMIC_MOVE);
+
+      cluster.restoreBackup(backup, "--keep-tokens");
+
+      assertThat(getSyncStatus(cluster, "stolen", revokedToken))
+          .as("the revoked token")
+          .isNotEqualTo(200);
+    }
+  }
+
+  @Test
+  void aStopSavesTheLastRevocation() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
+      String backup = cluster.createBackup();
+      // The node has then just written the file, and rests.
+      cluster.getAdmin().registerDevice("other", "first");
+      revokeDevice(cluster, "other", backup);
+      cluster
+          .getAdmin()
+          .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
+
+      cluster.restoreBackup(backup, "--keep-tokens");
+
+      assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(401);
+    }
+  }
+
+  private static Path findJournal(String backup) throws IOException {
+    try (var files = Files.newDirectoryStream(Path.of(backup).getParent(), "access-changes@*")) {
+      return Iterables.getOnlyElement(files);
+    }
+  }
+
+  /** Makes one attempt. */
+  private static int getSyncStatus(RestorableCluster cluster, String deviceId, String token) {
+    Request request = Request.of("POST", "/v1/devices/" + deviceId + "/sync", token, Map.of());
+    URI gateway = cluster.getTransport().getOptions().gateways().getFirst();
+    return cluster.getTransport().sendOnce(request, gateway).join().reply().status();
   }
 
   /** A provider's user signs in without a registration, so the new secret does not stop them. */
   @Test
-  @KnownIssue(value = "VX4", failure = "the revocation after the restore")
   void aRestoreWithoutTokensKeepsAProviderUserRevoked() throws IOException {
     try (var cluster = new RestorableCluster(directory)) {
       cluster.getAdmin().registerUser("sso:dismissed", "admin");
@@ -180,7 +243,7 @@ class RestoreSetupTest {
         () -> {
           try {
             return AccessJournals.findLaterChanges(Path.of(backup)).stream()
-                .flatMap(journal -> journal.getChangesList().stream())
+                .flatMap(later -> later.journal().getChangesList().stream())
                 .anyMatch(change -> change.getSystemTime() == revokedAt);
           } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private static final byte[] SIGNING_KEYS_KEY = Keys.encode("signingKeys");
   private static final byte[] STORAGE_SECRET_KEY = Keys.encode("secret");
+  private static final String RESTORE_ID = "restore";
+  private static final byte[] RESTORE_KEY = encodeKey(Credential.Kind.RESTORE, RESTORE_ID);
 
   private final KeyValueReader reader;
   private final VersionedTable<Credential> credentials;
@@ -32,6 +34,7 @@ public final class Credentials {
   private final VersionedTable<SigningKeys> signingKeys;
   private final AtomicLong changeCount = new AtomicLong();
   private volatile Versions<SigningKeys> signingKeyVersions;
+  private volatile Versions<Credential> holdVersions;
 
   Credentials(KeyValueReader reader, CacheSizes cacheSizes) {
     this.reader = reader;
@@ -39,6 +42,7 @@ public final class Credentials {
     cache = new HistoryCache<>(credentials, cacheSizes.getCredentialBytes());
     signingKeys = VersionedTable.of(reader, Table.SETTINGS, SigningKeys.parser());
     signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
+    holdVersions = credentials.getVersions(RESTORE_KEY);
   }
 
   public @Nullable Credential get(Credential.Kind kind, String id, long asOf) {
@@ -145,6 +149,20 @@ public final class Credentials {
     return keys == null ? SigningKeys.getDefaultInstance() : keys;
   }
 
+  /** Reads no store. */
+  public Credential.Hold getHold(long asOf) {
+    Credential restore = holdVersions.getAsOf(asOf);
+    return restore == null ? Credential.Hold.NOT_HELD : restore.getHold();
+  }
+
+  public static Credential encodeHold(Credential.Hold hold) {
+    return Credential.newBuilder()
+        .setKind(Credential.Kind.RESTORE)
+        .setId(RESTORE_ID)
+        .setHold(hold)
+        .build();
+  }
+
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     if (change.hasRecentAccesses()) {
       RecentAccesses accesses = change.getRecentAccesses();
@@ -183,6 +201,9 @@ public final class Credentials {
       cache.invalidateKey(key);
       // A gateway refuses a revoked token before its body only if the credential is cached.
       var _ = cache.getVersions(key);
+    }
+    if (change.getCredential().getKind() == Credential.Kind.RESTORE) {
+      holdVersions = credentials.getVersions(RESTORE_KEY);
     }
     if (change.hasSigningKeys()) {
       signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);

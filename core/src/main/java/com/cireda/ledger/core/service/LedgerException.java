@@ -33,6 +33,7 @@ public final class LedgerException extends RuntimeException {
     SEQUENCE_REUSED(409),
     REQUEST_TOO_LARGE(413),
     UNAVAILABLE(503),
+    RESTORE_UNCONFIRMED(503),
     OUTCOME_UNKNOWN(504);
 
     private final int status;

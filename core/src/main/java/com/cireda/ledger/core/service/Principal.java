@@ -25,6 +25,7 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       case DEVICE -> "device:" + id;
       case SOURCE -> "source:" + id;
       case ACCOUNT, SUBJECT -> "account:" + id;
+      case RESTORE -> id;
     };
   }
 
@@ -41,7 +42,17 @@ public record Principal(Credential.Kind kind, String id, int generation) {
     if (hasExpired(credential, asOf)) {
       throw new LedgerException(LedgerException.Code.UNAUTHENTICATED, "the token has expired");
     }
+    if (credentials.getHold(asOf) == Credential.Hold.TOKENS) {
+      throw createHoldException();
+    }
     return credential;
+  }
+
+  /** Its status is 503, so that a tablet keeps its token, packages and actions. */
+  public static LedgerException createHoldException() {
+    return new LedgerException(
+        LedgerException.Code.RESTORE_UNCONFIRMED,
+        "the cluster was restored, and waits for an administrator to repeat the lost revocations and to call POST /v1/admin/restore/confirmation");
   }
 
   /** As {@link #requireCredential}, but returns null for a token that has ended. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.NewsDetector;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -19,9 +20,12 @@ import com.cireda.ledger.core.service.access.ProviderAccounts.Person;
 import com.cireda.ledger.core.service.access.ProviderGrants;
 import com.cireda.ledger.core.service.access.SignInCode;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.view.HeldPackage;
+import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,7 +154,7 @@ class AccessLifetimeTest {
     var grants = new ProviderGrants(gateway);
     passTime(1000 * HOUR_MICROS);
     readLatest();
-    grants.addMissingGrants();
+    var _ = grants.endUnconfirmedGrants();
 
     for (int hourCount : List.of(167, 1)) {
       assertThat(provided.findValidCredential(readLatest())).isNotNull();
@@ -160,6 +164,45 @@ class AccessLifetimeTest {
       assertThat(provided.findValidCredential(readLatest()) == null).isEqualTo(hourCount == 1);
     }
     assertThat(reassigned.findValidCredential(readLatest())).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnreadablePartitionDelaysNoOtherDeadline(boolean isKnownHalted) {
+    var devicesByPartition = new TreeMap<Integer, Principal>();
+    for (int index = 0; index < 20; index++) {
+      Principal device = access.putProviderDevice("sso:" + index, "nurse").principal();
+      devicesByPartition.put(readLatest().catalog().getPartition(device.id()), device);
+    }
+    Principal halted = devicesByPartition.remove(0);
+    var grants = new ProviderGrants(haltPartition(0, isKnownHalted));
+    var _ = grants.endUnconfirmedGrants();
+    passTime(169 * HOUR_MICROS);
+    readLatest();
+
+    long nextDeadline = grants.endUnconfirmedGrants();
+
+    assertThat(devicesByPartition.values())
+        .isNotEmpty()
+        .allSatisfy(device -> assertThat(device.findValidCredential(readLatest())).isNull());
+    assertThat(halted.findValidCredential(readLatest())).isNotNull();
+    assertThat(nextDeadline).isLessThan(scenario.getTime() + HOUR_MICROS / 60);
+  }
+
+  private Cluster haltPartition(int partition, boolean isKnownHalted) {
+    return Reflection.newProxy(
+        Cluster.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("isHalted")) {
+            return isKnownHalted && arguments[0].equals(partition);
+          }
+          if (method.getName().equals("readRows")
+              && ((List<?>) arguments[1])
+                  .stream().anyMatch(read -> ((Read) read).partition() == partition)) {
+            throw new LedgerException(LedgerException.Code.UNAVAILABLE, "injected");
+          }
+          return method.invoke(gateway, arguments);
+        });
   }
 
   private void bindAccount(String subject) {

@@ -2,19 +2,25 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.ProviderGrant;
 import com.cireda.ledger.core.model.SessionReport;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.ProviderGrants;
 import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the entry that ends a lost interval does to listeners' sessions and provider's tokens. */
@@ -72,15 +78,15 @@ class RestoredStateTest {
     scenario.ledger.getSetup().advanceClock(ROOT, 2_000_000);
     readLatest();
     grants.deleteGrant(
-        Iterables.find(grants.scanGrants(), grant -> grant.getDeviceId().equals("adopted")));
+        Iterables.find(listGrants(grants), grant -> grant.getDeviceId().equals("adopted")));
     scenario.ledger.getAccess().putProviderDevice("sso:renewed", "nurse");
     scenario.ledger.getAccess().putDevice(ROOT, "adopted", "nurse");
     recordRestore();
 
-    grants.addMissingGrants();
+    var _ = grants.endUnconfirmedGrants();
 
     readLatest();
-    assertThat(grants.scanGrants())
+    assertThat(listGrants(grants))
         .extracting(
             ProviderGrant::getDeviceId,
             ProviderGrant::getGeneration,
@@ -92,10 +98,31 @@ class RestoredStateTest {
             tuple("adopted", 1, ""));
   }
 
+  @Test
+  void aNodeThatStartsLateDoesNotHoldTheTokensAgain() {
+    AccessService access = scenario.ledger.getAccess();
+    Principal admin = access.putUser(ROOT, "admin", Credential.Role.ADMIN).principal();
+    long backupTime = scenario.getTime();
+    scenario.ledger.getSetup().recordRestore(backupTime, Credential.Hold.TOKENS);
+    assertThatThrownBy(() -> access.confirmRestore(admin)).hasMessageContaining("was restored");
+
+    access.confirmRestore(ROOT);
+    scenario.ledger.getSetup().recordRestore(backupTime, Credential.Hold.TOKENS);
+
+    assertThat(readLatest().authenticatePrincipal(admin).getId()).isEqualTo("admin");
+  }
+
+  private List<ProviderGrant> listGrants(ProviderGrants grants) {
+    return IntStream.range(0, readLatest().catalog().getPartitionCount())
+        .boxed()
+        .flatMap(partition -> Streams.stream(grants.scanGrants(partition)))
+        .toList();
+  }
+
   /** Returns the backup's time. */
   private long recordRestore() {
     long backupTime = scenario.getTime();
-    scenario.ledger.getSetup().recordRestore(backupTime);
+    scenario.ledger.getSetup().recordRestore(backupTime, Credential.Hold.NOT_HELD);
     readLatest();
     return backupTime;
   }

@@ -2,6 +2,8 @@ package com.cireda.ledger.server.archive;
 
 import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.access.ProviderGrants;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.AccessChangeLink;
@@ -10,6 +12,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,6 +32,29 @@ final class AccessChanges {
       throw new IOException(
           "the definition's clusterSecret was replaced, and would make ended tokens valid again; use the current definition, or omit --keep-tokens");
     }
+  }
+
+  /**
+   * Returns the {@code changes} that a restore applies. A new clusterSecret ends every token, but a
+   * user of the identity provider gets another by signing in, and access limits need none.
+   */
+  static List<AccessChange> selectChanges(List<AccessChange> changes, boolean keepsTokens)
+      throws IOException {
+    var selected = new ArrayList<AccessChange>();
+    for (AccessChange encoded : changes) {
+      CatalogChange change = CatalogChange.parseFrom(encoded.getChange());
+      Credential credential = change.getCredential();
+      boolean limitsSignIns =
+          switch (credential.getKind()) {
+            case ACCOUNT, SUBJECT, RESTORE -> true;
+            case USER -> credential.getId().startsWith(ProviderGrants.ID_PREFIX);
+            case DEVICE, SOURCE, UNRECOGNIZED -> false;
+          };
+      if (keepsTokens || limitsSignIns || change.hasRecentAccesses()) {
+        selected.add(encoded);
+      }
+    }
+    return selected;
   }
 
   /** Reads those after {@code systemTime}. */

@@ -3,14 +3,18 @@ package com.cireda.ledger.server.archive;
 import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.AccessJournal;
 import com.cireda.ledger.server.backup.BackupManifest;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.CatalogReplica;
+import com.cireda.ledger.server.replica.LocalReplicas;
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,58 +27,112 @@ import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the access changes in a file beside this node's backups, so that a restore with the old
- * tokens does not undo those after its backup. For one thread.
+ * Keeps the access changes in a file beside this node's backups, so that a restore does not undo
+ * those after its backup.
  */
-public final class AccessJournals {
+public final class AccessJournals implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessJournals.class);
+
   /** No backup's name has an at sign. */
   private static final String FILE_PREFIX = "access-changes@";
 
   /** Limits the scans of all credentials to a twentieth of a thread. */
   private static final int REST_FACTOR = 20;
 
+  /**
+   * The newest journal beside a backup, with only the changes after that backup.
+   *
+   * @param isCopy whether no node has kept this file current, so that it may lack any later change
+   */
+  public record LaterChanges(AccessJournal journal, boolean isCopy) {
+    public List<AccessChange> listChanges(boolean keepsTokens) throws IOException {
+      return AccessChanges.selectChanges(journal.getChangesList(), keepsTokens);
+    }
+
+    /** Refuses to keep the tokens of a {@code clusterSecret} that the cluster has replaced. */
+    public void requireCurrentSecret(String clusterSecret) throws IOException {
+      AccessChanges.requireCurrentSecret(journal.getReplacedFingerprintsList(), clusterSecret);
+    }
+  }
+
+  private final LocalReplicas replicas;
   private final String historyId;
   private final Path file;
   private @Nullable Credentials savedCredentials;
   private long savedChangeCount;
   private List<Long> savedFingerprints = List.of();
 
-  public AccessJournals(NodeConfig config) {
+  public AccessJournals(NodeConfig config, LocalReplicas replicas) {
+    this.replicas = replicas;
     historyId = config.resolveHistoryId().getOriginal().value();
     file = config.backupDir().resolve(FILE_PREFIX + historyId + '@' + config.node().id());
   }
 
-  /** Starts the file if {@code hasNewBackup}, and rewrites it after a change. */
-  public void updateFile(CatalogReplica replica, boolean hasNewBackup)
-      throws IOException, InterruptedException {
+  /** Writes the file, which {@link #updateFile} keeps current from then on. */
+  public void startFile() {
+    try {
+      if (replicas.isCatalogServing()) {
+        writeFile(replicas.getCatalog());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Rewrites the file after a change, and then rests. */
+  public void updateFile() throws IOException, InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(REST_FACTOR * writeChanges());
+  }
+
+  /** Saves the changes since the last {@link #updateFile}. */
+  @Override
+  public void close() {
+    try {
+      var _ = writeChanges();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} lacks the latest access changes: {}", file, e.toString());
+    }
+  }
+
+  /** Returns the duration of its scan in nanoseconds. */
+  private synchronized long writeChanges() throws IOException {
+    if (!replicas.isCatalogServing()) {
+      return 0;
+    }
+    CatalogReplica replica = replicas.getCatalog();
+    Credentials credentials = replica.getCatalog().getCredentials();
+    boolean isSaved =
+        credentials.equals(savedCredentials)
+            && credentials.getChangeCount() == savedChangeCount
+            && replica.getTopology().replacedFingerprints().equals(savedFingerprints);
+    return isSaved || !Files.exists(file) ? 0 : writeFile(replica);
+  }
+
+  @CanIgnoreReturnValue
+  private synchronized long writeFile(CatalogReplica replica) throws IOException {
     Credentials credentials = replica.getCatalog().getCredentials();
     long changeCount = credentials.getChangeCount();
     long systemTime = replica.getCatalog().getPosition().systemTime();
     List<Long> replacedFingerprints = replica.getTopology().replacedFingerprints();
-    if ((credentials.equals(savedCredentials)
-            && changeCount == savedChangeCount
-            && replacedFingerprints.equals(savedFingerprints))
-        || !(hasNewBackup || Files.exists(file))) {
-      return;
-    }
     long startNanos = System.nanoTime();
-    AccessJournal journal =
+    AccessJournal.Builder journal =
         AccessJournal.newBuilder()
             .setHistoryId(historyId)
             .setSystemTime(systemTime)
             .addAllReplacedFingerprints(replacedFingerprints)
-            .addAllChanges(AccessChanges.readStoredChanges(replica.getStore(), 0, systemTime))
-            .build();
-    var compressed = new ByteArrayOutputStream();
-    try (var output = new GZIPOutputStream(compressed)) {
-      journal.writeTo(output);
-    }
+            .addAllChanges(AccessChanges.readStoredChanges(replica.getStore(), 0, systemTime));
     long scanNanos = System.nanoTime() - startNanos;
     // The file is created for its owner only, because backupDir may be readable by others.
     Path temporary = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
     try {
+      var compressed = new ByteArrayOutputStream();
+      try (var output = new GZIPOutputStream(compressed)) {
+        journal.setOrigin(describeOrigin(temporary)).build().writeTo(output);
+      }
       Files.write(
           temporary, compressed.toByteArray(), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
@@ -85,39 +143,42 @@ public final class AccessJournals {
     savedCredentials = credentials;
     savedChangeCount = changeCount;
     savedFingerprints = replacedFingerprints;
-    TimeUnit.NANOSECONDS.sleep(REST_FACTOR * scanNanos);
+    return scanNanos;
   }
 
-  /** Returns the newest journal beside {@code backup}, with only the changes after that backup. */
-  public static Optional<AccessJournal> findLaterChanges(Path backup) throws IOException {
+  /** A rename within the directory keeps both parts. */
+  private static String describeOrigin(Path journalFile) throws IOException {
+    return journalFile.toRealPath().getParent() + "#" + Files.getAttribute(journalFile, "unix:ino");
+  }
+
+  public static Optional<LaterChanges> findLaterChanges(Path backup) throws IOException {
     BackupManifest manifest = BackupManifest.read(backup);
     if (manifest.historyId() == null) {
       return Optional.empty();
     }
     String prefix = FILE_PREFIX + new HistoryId(manifest.historyId()).getOriginal().value() + '@';
     long backupTime = manifest.logState().systemTimeMicros();
-    var journals = new ArrayList<AccessJournal>();
+    var candidates = new ArrayList<LaterChanges>();
     for (Path candidate : DurableFiles.listFiles(backup.toRealPath().resolve("..").normalize())) {
       if (String.valueOf(candidate.getFileName()).startsWith(prefix)) {
-        journals.add(readJournal(candidate));
+        AccessJournal journal = readJournal(candidate);
+        candidates.add(
+            new LaterChanges(
+                journal.toBuilder()
+                    .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
+                    .clearChanges()
+                    .addAllChanges(
+                        Iterables.filter(
+                            journal.getChangesList(),
+                            change -> change.getSystemTime() > backupTime))
+                    .build(),
+                !journal.getOrigin().equals(describeOrigin(candidate))));
       }
     }
-    return journals.stream()
-        .max(Comparator.comparingLong(AccessJournal::getSystemTime))
-        .map(journal ->
-            journal.toBuilder()
-                .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
-                .clearChanges()
-                .addAllChanges(
-                    Iterables.filter(
-                        journal.getChangesList(), change -> change.getSystemTime() > backupTime))
-                .build());
-  }
-
-  /** Refuses to keep the tokens of a {@code clusterSecret} that {@code journal} has as replaced. */
-  public static void requireCurrentSecret(AccessJournal journal, String clusterSecret)
-      throws IOException {
-    AccessChanges.requireCurrentSecret(journal.getReplacedFingerprintsList(), clusterSecret);
+    return candidates.stream()
+        .max(
+            Comparator.comparingLong((LaterChanges later) -> later.journal().getSystemTime())
+                .thenComparing(later -> !later.isCopy()));
   }
 
   private static AccessJournal readJournal(Path file) throws IOException {
@@ -125,8 +186,7 @@ public final class AccessJournals {
       return AccessJournal.parseFrom(input);
     } catch (IOException e) {
       throw new IOException(
-          file + " cannot be read, so --keep-tokens may revive revoked tokens: " + e.getMessage(),
-          e);
+          file + " cannot be read, so a restore may undo revocations: " + e.getMessage(), e);
     }
   }
 }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.archive;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -15,6 +16,7 @@ import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,10 +36,15 @@ public final class ArchiveRestore {
   private ArchiveRestore() {}
 
   /**
-   * Fills the empty {@code directory}, and returns a warning for each checkpoint that it skipped.
-   * With {@code keepsTokens}, the backup also has the plan's later access changes.
+   * What {@link #writeBackup} could not read.
+   *
+   * @param warnings one for each checkpoint that it skipped, and for missing access changes
    */
-  public static List<String> writeBackup(
+  public record Result(List<String> warnings, boolean lacksAccessChanges) {}
+
+  /** Fills the empty {@code directory}. The backup also has the plan's later access changes. */
+  @CanIgnoreReturnValue
+  public static Result writeBackup(
       Archive archive, RestorePlan latestPlan, boolean keepsTokens, Path directory)
       throws IOException, InterruptedException {
     try (StorageEngine engine =
@@ -52,6 +59,23 @@ public final class ArchiveRestore {
               checkpoint.getSystemTime(),
               checkpoint.getClockOffsetMicros(),
               checkpoint.getRegistersMap());
+      var warnings = new ArrayList<>(download.warnings());
+      if (plan.gapEndTime() != 0) {
+        warnings.add(
+            "the archive has a gap between that time and %s, and lacks its revocations"
+                .formatted(Transactions.formatTime(plan.gapEndTime())));
+      }
+      List<AccessChange> accessChanges = List.of();
+      try {
+        accessChanges =
+            AccessChanges.selectChanges(
+                listAccessChanges(archive, plan, engine, directory), keepsTokens);
+      } catch (IOException e) {
+        if (keepsTokens) {
+          throw e;
+        }
+        warnings.add(String.valueOf(e.getMessage()));
+      }
       var tail =
           new ArchiveTail(
               new Position(0, 0),
@@ -61,7 +85,7 @@ public final class ArchiveRestore {
                       name -> () -> archive.readSegment(name).getEntriesList())
                   .toList(),
               plan.systemTime(),
-              keepsTokens ? listAccessChanges(archive, plan, engine, directory) : List.of());
+              accessChanges);
       replayTail(
           new BackupManifest(
               checkpoint.getClusterId(),
@@ -69,13 +93,14 @@ public final class ArchiveRestore {
               checkpoint.getPartitionCount(),
               state,
               plan.systemTime(),
+              null,
               Map.of(),
               null),
           tail,
           plan.decodeLatestTopology(),
           engine,
           directory);
-      return download.warnings();
+      return new Result(warnings, warnings.size() > download.warnings().size());
     }
   }
 
@@ -98,6 +123,7 @@ public final class ArchiveRestore {
               manifest.partitionCount(),
               state,
               end.systemTime(),
+              null,
               Map.of(),
               null),
           new ArchiveTail(end, state, List.of(), end.systemTime(), changes),
@@ -145,6 +171,7 @@ public final class ArchiveRestore {
             start.partitionCount(),
             state,
             start.lostAfter(),
+            null,
             Map.of(),
             null)
         .write(directory);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.backup;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogState;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyId null in a backup of release 0.1.0
  * @param logState the log's state at the index that every store of the backup has
  * @param lostAfter the time after which writes are lost, if that is not that of {@code logState}
+ * @param hold what a restored data directory's cluster refuses until it is confirmed, if anything
  * @param fileChecksums the CRC32C of each store file by relative path; null before release 0.3.0
  * @param checksum the CRC32C of the other fields; null before release 0.3.0
  */
@@ -30,6 +32,7 @@ public record BackupManifest(
     int partitionCount,
     LogState logState,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostAfter,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Credential.@Nullable Hold hold,
     @Nullable Map<String, String> fileChecksums,
     @Nullable String checksum) {
   static final String FILE_NAME = "backup.json";
@@ -67,18 +70,24 @@ public record BackupManifest(
         directory.resolve(FILE_NAME), MAPPER.writeValueAsBytes(withChecksum()));
   }
 
+  BackupManifest withHold(Credential.Hold newHold) {
+    return copyWith(newHold == Credential.Hold.NOT_HELD ? null : newHold, null);
+  }
+
   private BackupManifest withChecksum() throws IOException {
-    byte[] content =
-        MAPPER.writeValueAsBytes(
-            new BackupManifest(
-                clusterId, historyId, partitionCount, logState, lostAfter, fileChecksums, null));
+    byte[] content = MAPPER.writeValueAsBytes(copyWith(hold, null));
+    return copyWith(hold, Hashing.crc32c().hashBytes(content).toString());
+  }
+
+  private BackupManifest copyWith(Credential.@Nullable Hold newHold, @Nullable String newChecksum) {
     return new BackupManifest(
         clusterId,
         historyId,
         partitionCount,
         logState,
         lostAfter,
+        newHold,
         fileChecksums,
-        Hashing.crc32c().hashBytes(content).toString());
+        newChecksum);
   }
 }

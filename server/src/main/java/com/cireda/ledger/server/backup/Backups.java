@@ -54,18 +54,21 @@ public final class Backups implements AutoCloseable {
   private final StorageEngine engine;
   private final CheckpointSource checkpoints;
   private final ApplyContext context;
+  private final Runnable journalStarter;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("backup").daemon().factory());
   private volatile @Nullable Status latest;
-  private volatile boolean hasCompletedBackup;
 
+  /** {@code journalStarter} writes the access changes beside a backup, before that is complete. */
   public Backups(
       NodeConfig config,
       ReplicatedLog log,
       LogWriter writer,
       StorageEngine engine,
       CheckpointSource checkpoints,
-      ApplyContext context) {
+      ApplyContext context,
+      Runnable journalStarter) {
+    this.journalStarter = journalStarter;
     this.config = config;
     this.log = log;
     this.writer = writer;
@@ -118,11 +121,6 @@ public final class Backups implements AutoCloseable {
     return manifest;
   }
 
-  /** Whether this process has written one. */
-  public boolean hasCompletedBackup() {
-    return hasCompletedBackup;
-  }
-
   /** Whether the log must be kept, as far as its budget allows. */
   public boolean isRunning() {
     Status status = latest;
@@ -163,8 +161,8 @@ public final class Backups implements AutoCloseable {
             incomplete,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupManifest manifest = writeBackup(incomplete);
+        journalStarter.run();
         publishBackup(incomplete, directory);
-        hasCompletedBackup = true;
         return describeComplete(directory, manifest);
       } finally {
         StoreDirectory.deleteRecursively(incomplete);
@@ -207,6 +205,7 @@ public final class Backups implements AutoCloseable {
             config.resolveHistoryId().value(),
             config.partitionCount(),
             state,
+            null,
             null,
             BackupFiles.computeChecksums(directory, config.partitionCount()),
             null);

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.backup;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -26,9 +27,10 @@ public final class Restore {
    * Leaves {@code backup} unchanged. The node cannot start from a restore that did not finish.
    *
    * @param oldSecret the {@code clusterSecret} of the backup's cluster, or the new one if unknown
+   * @param hold what the cluster refuses until an administrator confirms the restore
    */
-  public static void restoreNode(Path backup, NodeConfig config, String oldSecret)
-      throws IOException {
+  public static void restoreNode(
+      Path backup, NodeConfig config, String oldSecret, Credential.Hold hold) throws IOException {
     BackupManifest manifest = BackupManifest.read(backup);
     checkConfig(manifest, config);
     try (var data = DataDirectory.lock(config.dataDir())) {
@@ -41,7 +43,7 @@ public final class Restore {
             oldSecret,
             new StoreDirectory(RestoredData.getPendingStores(config.dataDir()), engine));
       }
-      manifest.write(RestoredData.getPendingDirectory(config.dataDir()));
+      manifest.withHold(hold).write(RestoredData.getPendingDirectory(config.dataDir()));
       data.finishRestore();
     }
   }

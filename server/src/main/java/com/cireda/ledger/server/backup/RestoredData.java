@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.backup;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import java.io.IOException;
@@ -63,6 +64,13 @@ public final class RestoredData {
         : OptionalLong.of(
             Objects.requireNonNullElse(
                 manifest.lostAfter(), manifest.logState().systemTimeMicros()));
+  }
+
+  /** Returns what the restore holds, until {@link #finishRestore}. */
+  public static Credential.Hold readHold(Path dataDirectory) throws IOException {
+    return BackupManifest.find(dataDirectory)
+        .map(BackupManifest::hold)
+        .orElse(Credential.Hold.NOT_HELD);
   }
 
   /**

@@ -77,7 +77,7 @@ public final class Gateway implements AutoCloseable {
         config.oidcFile() == null
             ? null
             : new ClinicianChecker(
-                new IdentityProvider(config.oidcFile()),
+                new IdentityProvider(config.oidcFile(), runtime.getClock()),
                 runtime.getCluster(),
                 new ClusterSecret(config.clusterSecret()),
                 () -> OutboundTasks.isReadyLeader(runtime));

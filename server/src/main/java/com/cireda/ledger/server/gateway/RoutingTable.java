@@ -102,7 +102,8 @@ final class RoutingTable {
                         meters,
                         admission,
                         healthChecks,
-                        new CertificateExpiry(config.tls()))
+                        new CertificateExpiry(config.tls()),
+                        config.oidcFile() != null)
                     .getRoutes()),
             confirmation.wrapRoutes(new OperationsRoutes(runtime).getRoutes()),
             confirmation.wrapRoutes(new FingerprintRoutes(config.resolveHistoryId()).getRoutes()),

@@ -170,7 +170,10 @@ final class NodeServices implements NodeRuntime {
                     peer, PeerRequest.newBuilder().setScrub(request), ScrubReply::parseFrom));
     audit = new DigestAudit(nodeId, reports, scrubber);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
-    backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
+    var accessJournals = resources.add(new AccessJournals(config, replicas));
+    backups =
+        resources.add(
+            new Backups(config, log, writer, engine, fetcher, context, accessJournals::startFile));
     logBudgetBytes = (long) config.logRetentionMiB() << 20;
     health = new NodeHealth(config, log, replicas, reports, secretFingerprint);
     peerAuthenticator = new PeerAuthenticator(log.getMonitor(), transport, secretFingerprint);
@@ -201,15 +204,8 @@ final class NodeServices implements NodeRuntime {
             resources);
     archive.startTasks(resources);
     var tasks = resources.add(new BackgroundTasks());
-    var accessJournals = new AccessJournals(config);
     tasks.schedulePeriodicTask(
-        "access-journal",
-        Duration.ofMillis(250),
-        () -> {
-          if (replicas.isCatalogServing()) {
-            accessJournals.updateFile(replicas.getCatalog(), backups.hasCompletedBackup());
-          }
-        });
+        "access-journal", Duration.ofMillis(250), accessJournals::updateFile);
     tasks.schedulePeriodicTask(
         "responders",
         Duration.ofMillis(25),
@@ -349,7 +345,10 @@ final class NodeServices implements NodeRuntime {
     if (!isRestoreRecorded && replicas.isCaughtUp()) {
       OptionalLong lostAfter = RestoredData.findLostAfter(config.dataDir());
       if (lostAfter.isPresent()) {
-        var _ = new Ledger(cluster).getSetup().recordRestore(lostAfter.getAsLong());
+        var _ =
+            new Ledger(cluster)
+                .getSetup()
+                .recordRestore(lostAfter.getAsLong(), RestoredData.readHold(config.dataDir()));
         cluster.awaitCatalog(cluster.commitBarrier().index());
       }
       isRestoreRecorded = true;

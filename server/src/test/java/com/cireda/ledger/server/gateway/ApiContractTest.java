@@ -512,6 +512,8 @@ class ApiContractTest {
     node.putUser("former-user", "auditor");
     node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'user', 'id': 'former-user'}");
 
+    node.post("/v1/admin/restore/confirmation", ADMIN, "");
+
     String nextKeyId = node.get("/.well-known/jwks.json", null).getText("/keys/1/kid");
     node.post("/v1/admin/signing-keys", ADMIN, "{'generation': 1, 'revokeBefore': 1}");
     String header = node.post(SYNC, deviceToken, "{}").getText("/packages/0/protected");

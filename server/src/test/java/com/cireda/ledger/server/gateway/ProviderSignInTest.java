@@ -3,10 +3,18 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.backup.Restore;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.gateway.oidc.ClinicianChecker;
+import com.cireda.ledger.server.gateway.oidc.IdentityProvider;
+import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.testing.Polling;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -31,16 +39,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +64,9 @@ class ProviderSignInTest {
 
   /** The state in which the provider rotates the refresh token, and closes the connection. */
   private static final String DROPPED_REPLY = "dropped";
+
+  /** The state in which one request fails before it reaches the provider. */
+  private static final String BAD_GATEWAY = "bad_gateway";
 
   /** The state in which the provider answers 429. */
   private static final String THROTTLED = "slow_down";
@@ -196,7 +210,7 @@ class ProviderSignInTest {
     String path = "/v1/devices/" + session.getText("/id") + "/sync";
     String token = session.getText("/token");
 
-    try (TestNode restored = restoreBackup()) {
+    try (TestNode restored = restoreBackup("rehearsal", Credential.Hold.NOT_HELD)) {
       restored.post("/v1/admin/clock", ADMIN, "{'advance': 'PT167H'}");
       int expectedCount = REQUEST_COUNTS.count("restored") + 3;
       POLLING.waitUntil("three rechecks", () -> REQUEST_COUNTS.count("restored") >= expectedCount);
@@ -210,6 +224,108 @@ class ProviderSignInTest {
           .contains("has for 7 days not confirmed clinician restored");
     }
     node.post(path, token, "{}");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SIGN_INS", "TOKENS"})
+  void aRestoreThatMayLackRevocationsWaitsForItsConfirmation(Credential.Hold hold)
+      throws Exception {
+    String username = "held-" + hold;
+    Response session = signInTablet(username);
+    String path = "/v1/devices/" + session.getText("/id");
+    String token = session.getText("/token");
+    String uploadGrant = node.post(path + "/storage-key", token, "").getText("/uploadGrant");
+    Map<String, String> tokensByRole =
+        Map.of(
+            "device",
+            token,
+            "admin",
+            node.putUser(username, "admin"),
+            "source",
+            node.putSource(username, "lab"));
+    String signIn = "{'kind': 'user', 'idToken': '%s'}".formatted(signIdToken(username, "admins"));
+
+    try (TestNode restored = restoreBackup(username, hold)) {
+      restored.tryPost("/v1/oidc/sessions", null, signIn).assertProblem(503, "restoreUnconfirmed");
+      assertThat(restored.get("/v1/status", ADMIN).json().get("warnings").toString())
+          .contains("restore/confirmation");
+      for (OpenApi.Operation operation : restored.openApi.operations) {
+        for (String role : operation.getRoles()) {
+          if (hold == Credential.Hold.TOKENS && tokensByRole.containsKey(role)) {
+            String uri =
+                operation
+                    .path()
+                    .replace("{deviceId}", session.getText("/id"))
+                    .replaceAll("\\{\\w+}", username);
+            restored
+                .send(
+                    operation.method(),
+                    uri,
+                    tokensByRole.get(role),
+                    operation.method().equals("POST") ? "{}" : null)
+                .assertProblem(503, "restoreUnconfirmed");
+          }
+        }
+      }
+      restored.post(
+          "/v1/sealed-actions", null, "{'uploadGrant': '" + uploadGrant + "', 'actions': []}");
+
+      restored.post("/v1/admin/restore/confirmation", ADMIN, "");
+
+      restored.post("/v1/oidc/sessions", null, signIn);
+      restored.post(path + "/sync", token, "{}");
+      assertThat(restored.get("/v1/status", ADMIN).json().get("warnings").toString())
+          .doesNotContain("restore/confirmation");
+    }
+  }
+
+  /** The node's clock is an hour behind the provider's and the cluster's. */
+  @Test
+  void anIdTokenIsCheckedByTheClustersClock() throws Exception {
+    Instant now = Instant.now().plusSeconds(3600);
+    var verifier = new IdentityProvider(node.config.oidcFile(), InstantSource.fixed(now));
+    String outdated = signIdToken("skewed", "admins");
+    CLAIMS.put("skewed", Map.of("iat", now.getEpochSecond(), "exp", now.getEpochSecond() + 300));
+
+    assertThat(verifier.verifyIdToken(signIdToken("skewed", "admins")).roles()).contains("admin");
+    assertThatThrownBy(() -> verifier.verifyIdToken(outdated)).hasMessageContaining("iat and exp");
+  }
+
+  /** The next round is an hour away, and its refusal would otherwise prove nothing. */
+  @Test
+  void aCheckThatMayHaveUsedUpItsRefreshTokenIsRepeatedAtOnce(@TempDir Path directory)
+      throws Exception {
+    Path settings =
+        Files.writeString(
+            directory.resolve("oidc.json"),
+            Files.readString(node.config.oidcFile())
+                .replace("\"recheckSeconds\": 1", "\"recheckSeconds\": 3600"));
+    try (var other = new TestNode(config -> config.withSetting("partitionCount", 1))) {
+      var runtime =
+          (NodeRuntime)
+              TestNode.readField(other.findComponent(Gateway.class), "versionLoader", "runtime");
+      Principal device =
+          new Ledger(runtime.getCluster())
+              .getAccess()
+              .putProviderDevice("sso:doubted", "doubted")
+              .principal();
+      STATES.put("doubted", BAD_GATEWAY);
+      ROTATION_COUNTS.put("doubted", 1);
+      var isLeader = new AtomicBoolean();
+      try (var checker =
+          new ClinicianChecker(
+              new IdentityProvider(settings, InstantSource.system()),
+              runtime.getCluster(),
+              new ClusterSecret(other.config.clusterSecret()),
+              isLeader::get)) {
+        checker.watchDevice(device, "doubted.1");
+        other.getSystemTime(); // A barrier: the checker now sees the grant.
+        isLeader.set(true);
+
+        POLLING.waitUntil(
+            "the refresh token is redeemed", () -> ROTATION_COUNTS.get("doubted") == 2);
+      }
+    }
   }
 
   static List<Map<String, Object>> listForeignClaims() {
@@ -367,8 +483,8 @@ class ProviderSignInTest {
   }
 
   /** Starts a second cluster from a backup of {@code node}, which keeps running. */
-  private static TestNode restoreBackup() throws Exception {
-    String uri = "/v1/admin/backups/rehearsal";
+  private static TestNode restoreBackup(String name, Credential.Hold hold) throws Exception {
+    String uri = "/v1/admin/backups/" + name;
     Path backup = Path.of(node.send("PUT", uri, ADMIN, null).getText("/directory"));
     POLLING.waitUntil(
         "the backup is complete", () -> node.get(uri, ADMIN).getText("/state").equals("complete"));
@@ -378,7 +494,7 @@ class ProviderSignInTest {
               .withSetting("oidcFile", node.config.oidcFile())
               .withSetting("clusterId", "restored");
       try {
-        Restore.restoreNode(backup, config, config.clusterSecret());
+        Restore.restoreNode(backup, config, config.clusterSecret(), hold);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -406,6 +522,7 @@ class ProviderSignInTest {
     boolean isReused =
         parts.size() > 1 && !parts.getLast().equals(ROTATION_COUNTS.get(username).toString());
     String state = isReused ? "invalid_grant" : STATES.get(username);
+    STATES.replace(username, BAD_GATEWAY, "nurses");
     if (isReused) {
       REUSED_USERNAMES.add(username);
     }
@@ -425,7 +542,7 @@ class ProviderSignInTest {
       boolean isError = state.contains("_");
       exchange.getResponseHeaders().set("Retry-After", "1");
       exchange.sendResponseHeaders(
-          Map.of("temporarily_unavailable", 503, THROTTLED, 429)
+          Map.of("temporarily_unavailable", 503, THROTTLED, 429, BAD_GATEWAY, 502)
               .getOrDefault(state, isError ? 400 : 200),
           0);
       String json =

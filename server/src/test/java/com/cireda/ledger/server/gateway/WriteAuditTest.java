@@ -3,6 +3,9 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.OpenApi.Operation;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -35,12 +38,9 @@ class WriteAuditTest {
           "callPatientView",
           "callPatientViewForSource");
 
-  /**
-   * These need further nodes, a drug table or a provider. They commit as addNode and putCodeMap do.
-   */
+  /** These need further nodes or a drug table. They commit as addNode and putCodeMap do. */
   private static final Set<String> UNCALLED_WRITES =
-      Set.of(
-          "drainNode", "removeNode", "importTerminology", "replaceTerminology", "releaseAccount");
+      Set.of("drainNode", "removeNode", "importTerminology", "replaceTerminology");
 
   /** These run when no entry can be added, and name their actor in the node's log. */
   private static final Set<String> WRITES_WITHOUT_LOG = Set.of("vouchForDisk", "prepareGrowth");
@@ -55,14 +55,16 @@ class WriteAuditTest {
   }
 
   @Test
-  void everyWriteHasOneRecordInItsOwnEntry() throws IOException {
+  void everyWriteHasOneRecordInItsOwnEntry() throws Exception {
     // The ledger also commits its internal entries as root.
     checkMemberWrites("first");
     checkRuleWrites("first");
+    checkAccountWrites("first");
     token = node.putUser("ann", "admin");
     actor = "user:ann";
     checkMemberWrites("second");
     checkRuleWrites("second");
+    checkAccountWrites("second");
     checkAdministration();
 
     assertThat(node.openApi.operations)
@@ -85,8 +87,7 @@ class WriteAuditTest {
 
   /** The node is ready after the call. */
   private long countVouchRecords(boolean isReadyAtCall) throws ReflectiveOperationException {
-    Object runtime =
-        TestNode.readField(node.findComponent(Gateway.class), "versionLoader", "runtime");
+    NodeRuntime runtime = getRuntime();
     var isReady = new AtomicBoolean(isReadyAtCall);
     var auditing =
         new WriteAuditing(
@@ -220,6 +221,28 @@ class WriteAuditTest {
     checkWrite(
         "putCodeMap", "{'mappings': [{'system': 'L', 'code': 'x', 'ignore': true}]}", id + "-lab");
     checkLocalOperation("validateRules", bundle);
+  }
+
+  /** The user signed in under 0.4.0, so each write first binds their name. */
+  private void checkAccountWrites(String id) throws ReflectiveOperationException {
+    var ledger = new Ledger(getRuntime().getCluster());
+    for (String username : List.of(id + "-revoked", id + "-released")) {
+      Principal user =
+          ledger
+              .getAccess()
+              .putProviderUser("sso:" + username, Credential.Role.AUDITOR)
+              .principal();
+      ledger.getSignIn().recordProviderSignIn(user, username);
+      ledger.getAccess().revokeCredential(user, user.kind(), user.id());
+    }
+    checkWrite("revokeCredential", "{'kind': 'account', 'id': '%s-revoked'}".formatted(id));
+    checkWrite("releaseAccount", "{'username': '%s-released'}".formatted(id));
+    checkWrite("confirmRestore", null);
+  }
+
+  private NodeRuntime getRuntime() throws ReflectiveOperationException {
+    return (NodeRuntime)
+        TestNode.readField(node.findComponent(Gateway.class), "versionLoader", "runtime");
   }
 
   private void checkAdministration() throws IOException {

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.access;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Source;
@@ -306,6 +307,27 @@ public final class AccessService {
         .systemTime();
   }
 
+  /** Ends the hold of a restore. The administrator has repeated the revocations that it lost. */
+  public long confirmRestore(Principal admin) {
+    return transactions
+        .commitPlan(
+            admin,
+            _ -> {
+              var proposal = new Proposal();
+              proposal
+                  .editCatalog()
+                  .setCredential(Credentials.encodeHold(Credential.Hold.NOT_HELD));
+              return proposal;
+            })
+        .systemTime();
+  }
+
+  /** Returns the hold in this node's catalog. */
+  public Credential.Hold getHold() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    return snapshot.catalog().getCredentials().getHold(snapshot.asOf());
+  }
+
   /** Returns the key generations after every acknowledged rotation. */
   public SigningKeys getSigningKeys() {
     Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
@@ -414,7 +436,7 @@ public final class AccessService {
     return switch (credential.getKind()) {
       case DEVICE -> actor + " for clinician " + credential.getClinicianId();
       case USER -> actor + " as " + credential.getRole();
-      case SOURCE, ACCOUNT, SUBJECT, UNRECOGNIZED -> actor;
+      case SOURCE, ACCOUNT, SUBJECT, RESTORE, UNRECOGNIZED -> actor;
     };
   }
 

@@ -3,40 +3,28 @@ package com.cireda.ledger.core.service.access;
 import static com.cireda.ledger.core.service.access.ProviderGrants.ID_PREFIX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.ProviderAccount;
-import com.cireda.ledger.core.partition.ListIndex;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
-import com.cireda.ledger.core.service.OrderedRows;
-import com.cireda.ledger.core.service.PageRequest;
-import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.TimeRange;
 import com.cireda.ledger.core.service.Transactions;
-import com.cireda.ledger.core.storage.Messages;
-import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds each user name of the identity provider to the person who first signed in with it, because
- * a provider can give a name to someone else.
+ * a provider can give a name to someone else. It commits what {@link AccountRules} decides.
  */
 public final class ProviderAccounts {
   /** A person, whom {@code issuer} and {@code subject} identify, with their current user name. */
@@ -61,253 +49,218 @@ public final class ProviderAccounts {
 
   /**
    * Binds the user name unless it is bound. Throws if it is another person's, or if a revocation
-   * applies to {@code person} under this or an earlier name.
+   * applies to {@code person}. A revoked person's new name is bound too, so that an administrator
+   * can admit them by it.
    *
    * @param kind of the token that the person asks for
    */
   public void bindAccount(Person person, Credential.Kind kind) {
-    Snapshot latest = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
-    checkEarlierNames(latest, person, kind);
-    for (Function<Snapshot, Credential> resolver :
-        List.<Function<Snapshot, Credential>>of(
-            snapshot -> resolveAccount(snapshot, person),
-            snapshot -> resolveNames(snapshot, person))) {
-      Credential next = resolver.apply(latest);
-      if (!next.equals(findCredential(latest, next.getKind(), next.getId()))) {
-        var _ =
-            transactions.commitExclusive(
-                Principal.ROOT,
-                Registers.formatCredential(next.getKind(), next.getId()),
-                snapshot -> planPut(resolver.apply(snapshot)));
+    AccountRules latest = bindEarlierAccount(person.username());
+    Snapshot snapshot = latest.snapshot();
+    if (snapshot.catalog().getCredentials().getHold(snapshot.asOf()) != Credential.Hold.NOT_HELD) {
+      throw Principal.createHoldException();
+    }
+    storeCredentials(latest, rules -> rules.resolveBinding(person)).checkAdmitted(person, kind);
+  }
+
+  /** Binds each name with which someone has signed in only under release 0.4.0. */
+  public void bindEarlierAccounts() {
+    AccountRules latest = readLatest();
+    ListMultimap<String, Credential> credentialsByName =
+        NameCredentials.groupByName(latest.snapshot(), name -> latest.findAccount(name) == null);
+    for (String username : credentialsByName.keySet()) {
+      List<Credential> credentials = credentialsByName.get(username);
+      if (credentials.stream().anyMatch(credential -> credential.getId().startsWith(ID_PREFIX))) {
+        var _ = bindEarlierAccount(latest, username, credentials);
       }
     }
   }
 
-  /** Ends the tokens of the name's owner, and refuses their sign-ins until it is released. */
+  /** Ends the tokens of the name's owner, and refuses their sign-ins, under all of their names. */
   public long revokeAccount(Principal admin, String username, @Nullable String requestId) {
-    Position position =
-        changeAccount(
-            admin,
-            username,
-            requestId,
-            "revoke",
-            account -> {
-              account.getAccountBuilder().clearRelease();
-              return account.setRevoked(true);
-            });
-    endTokens(username, position, "its account was revoked");
-    return position.systemTime();
+    return changeAccount(
+        admin,
+        username,
+        requestId,
+        "revoke",
+        rules -> rules.getOwner(username).toBuilder().setRevoked(true).build(),
+        revoked -> {
+          Credential account = revoked.getAccount(username);
+          Credential.Builder unreleased = account.toBuilder();
+          unreleased.getAccountBuilder().clearRelease().clearReleasedAt();
+          endRevokedTokens(revoked, account.getAccount().getSubject());
+          var _ =
+              storeCredentials(
+                  revoked,
+                  rules -> rules.isStored(account) ? List.of(unreleased.build()) : List.of());
+        });
   }
 
   /**
-   * Gives the name to whoever next signs in with it.
+   * Gives the name to whoever next signs in with it. Its owner's revocation stays.
    *
-   * @param isSamePerson whether only the owner's issuer or subject changes, so that their tokens
-   *     and storage key stay valid
+   * @param isSamePerson whether the owner is to be admitted again or, if they are not revoked,
+   *     their issuer or subject changes, so that their tokens and storage key stay valid
    */
   public long releaseAccount(
       Principal admin, String username, boolean isSamePerson, @Nullable String requestId) {
-    Position position =
-        changeAccount(
-            admin,
-            username,
-            requestId,
-            "release",
-            account -> {
-              account
-                  .getAccountBuilder()
-                  .setRelease(
-                      isSamePerson
-                          ? ProviderAccount.Release.TO_SAME_PERSON
-                          : ProviderAccount.Release.TO_SUCCESSOR);
-              return account.setRevoked(false);
-            });
-    if (!isSamePerson) {
-      endTokens(username, position, "its user name was released");
-    }
-    return position.systemTime();
+    return changeAccount(
+        admin,
+        username,
+        requestId,
+        "release",
+        rules -> {
+          Credential owner = rules.getOwner(username);
+          if (isSamePerson && (owner.getRevoked() || owner.getIsConsoleRevoked())) {
+            return owner.toBuilder().clearRevoked().clearIsConsoleRevoked().build();
+          }
+          Credential.Builder account = rules.getAccount(username).toBuilder();
+          account
+              .getAccountBuilder()
+              .setReleasedAt(rules.snapshot().asOf())
+              .setRelease(
+                  isSamePerson
+                      ? ProviderAccount.Release.TO_SAME_PERSON
+                      : ProviderAccount.Release.TO_SUCCESSOR);
+          return account.build();
+        },
+        released -> {
+          if (!isSamePerson) {
+            endOwnership(released, username);
+          }
+        });
   }
 
-  private static Credential resolveAccount(Snapshot snapshot, Person person) {
-    Credential.Builder credential =
-        findAccount(snapshot, person.username())
-            .orElseGet(() -> createAccount(person.username(), person.subject()));
-    ProviderAccount.Builder account = credential.getAccountBuilder();
-    if (!person.owns(account.build())) {
-      if (account.getRelease() == ProviderAccount.Release.NOT_RELEASED) {
-        throw new LedgerException(
-            Code.UNAUTHENTICATED,
-            "user name '%s' belongs to another account of the identity provider, until an administrator releases it"
-                .formatted(person.username()));
-      }
-      if (account.getRelease() == ProviderAccount.Release.TO_SUCCESSOR) {
-        account.setSuccessorDigest(person.computeDigest());
-      }
-    } else if (credential.getRevoked()) {
-      throw createRevokedException(person.username());
-    }
-    account.setIssuer(person.issuer()).setSubject(person.subject()).clearRelease();
-    return credential.build();
-  }
-
-  private static Credential resolveNames(Snapshot snapshot, Person person) {
-    return Credential.newBuilder()
-        .setKind(Credential.Kind.SUBJECT)
-        .setId(person.computeDigest())
-        .addAllUsernames(
-            Stream.concat(listNames(snapshot, person).stream(), Stream.of(person.username()))
-                .distinct()
-                .toList())
-        .build();
-  }
-
-  private static List<String> listNames(Snapshot snapshot, Person person) {
-    Credential subject = findCredential(snapshot, Credential.Kind.SUBJECT, person.computeDigest());
-    return subject == null ? List.of() : subject.getUsernamesList();
-  }
-
-  /** A rename at the provider must not undo a revocation or an expiry. */
-  private static void checkEarlierNames(Snapshot snapshot, Person person, Credential.Kind kind) {
-    for (String username : listNames(snapshot, person)) {
-      Credential account = findCredential(snapshot, Credential.Kind.ACCOUNT, username);
-      if (account == null || !person.owns(account.getAccount())) {
-        continue;
-      }
-      if (account.getRevoked()) {
-        throw createRevokedException(username);
-      }
-      if (kind == Credential.Kind.USER) {
-        AccessService.checkProviderUser(snapshot, ID_PREFIX + username);
-      }
+  /** The console user passes to the successor, so its restriction moves to the former owner. */
+  private void endOwnership(AccountRules released, String username) {
+    endTokens(released.snapshot(), List.of(username), "its user name was released");
+    if (released.isConsoleRestricted(username)) {
+      String subject = released.getAccount(username).getAccount().getSubject();
+      var _ =
+          storeCredentials(
+              released,
+              rules ->
+                  List.of(rules.getSubject(subject).toBuilder().setIsConsoleRevoked(true).build()));
     }
   }
 
-  private static LedgerException createRevokedException(String username) {
-    return new LedgerException(
-        Code.UNAUTHENTICATED,
-        "account '" + username + "' is revoked; an administrator must release its user name");
-  }
-
-  private Position changeAccount(
+  /** A resend runs {@code completion} again, on the state that the request's entry left. */
+  private long changeAccount(
       Principal admin,
       String username,
       @Nullable String requestId,
       String operation,
-      UnaryOperator<Credential.Builder> change) {
-    return new Transactions(cluster, requestId)
-        .commitExclusive(
-            admin,
-            Registers.formatCredential(Credential.Kind.ACCOUNT, username),
-            snapshot -> {
-              Credential account =
-                  findAccount(snapshot, username)
-                      .map(change)
-                      .orElseThrow(() ->
-                          new LedgerException(
-                              Code.NOT_FOUND, "nobody has signed in as '" + username + "'"))
-                      .build();
-              String detail = Principal.of(account).formatActor();
-              return Transactions.addAudit(
-                  planPut(account), snapshot, admin, operation, "", detail);
-            });
-  }
-
-  /** Ends the tokens that {@code username} had at {@code position}. A resend continues with it. */
-  private void endTokens(String username, Position position, String cause) {
+      Function<AccountRules, Credential> change,
+      Consumer<AccountRules> completion) {
+    var _ = bindEarlierAccount(username);
+    var position =
+        new Transactions(cluster, requestId)
+            .commitPlan(
+                admin,
+                snapshot ->
+                    Transactions.addAudit(
+                        planPut(snapshot, change.apply(new AccountRules(snapshot)))
+                            .markChanged(Registers.EPOCH),
+                        snapshot,
+                        admin,
+                        operation,
+                        "",
+                        new Principal(Credential.Kind.ACCOUNT, username, 0).formatActor()));
     try {
-      Snapshot snapshot = transactions.awaitSnapshot(position);
-      for (Credential held : listCredentials(snapshot, username)) {
-        if (held.getKind() == Credential.Kind.USER || held.getClinicianId().equals(username)) {
-          var _ =
-              transactions.commitExclusive(
-                  Principal.ROOT,
-                  Registers.formatCredential(held.getKind(), held.getId()),
-                  latest ->
-                      AccessService.planExpiry(latest, new Proposal(), Principal.of(held), cause));
-        }
-      }
+      completion.accept(new AccountRules(transactions.awaitSnapshot(position)));
     } catch (LedgerException e) {
       throw new LedgerException(
           Code.OUTCOME_UNKNOWN, "tokens of '" + username + "' may remain: " + e.getMessage());
     }
+    return position.systemTime();
   }
 
-  /** Lists the console user of {@code username}, and each device that it has ever had. */
-  private static List<Credential> listCredentials(Snapshot snapshot, String username) {
-    return snapshot
-        .catalog()
-        .getCredentials()
-        .listCredentials(
-            "",
-            credential ->
-                credential.getKind() == Credential.Kind.DEVICE
-                    ? snapshot.getAssignments(credential.getId()).hasHad(username)
-                    : credential.getKind() == Credential.Kind.USER
-                        && credential.getId().equals(ID_PREFIX + username),
-            "",
-            snapshot.asOf(),
-            Integer.MAX_VALUE);
+  /** Returns a state that has every acknowledged change. */
+  private AccountRules bindEarlierAccount(String username) {
+    AccountRules latest = readLatest();
+    return latest.findAccount(username) != null
+        ? latest
+        : bindEarlierAccount(
+            latest,
+            username,
+            NameCredentials.groupByName(latest.snapshot(), username::equals).get(username));
   }
 
   /** Release 0.4.0 stored no account, but its audit record of a sign-in has the subject. */
-  private static Optional<Credential.Builder> findAccount(Snapshot snapshot, String username) {
-    Credential stored = findCredential(snapshot, Credential.Kind.ACCOUNT, username);
-    if (stored != null) {
-      return Optional.of(stored.toBuilder());
+  private AccountRules bindEarlierAccount(
+      AccountRules unbound, String username, List<Credential> credentials) {
+    String subject =
+        NameCredentials.findLastSubject(unbound.snapshot(), username, credentials).orElse(null);
+    if (subject == null) {
+      return unbound;
     }
-    return listCredentials(snapshot, username).stream()
-        .flatMap(credential -> findLastSignIn(snapshot, credential, username).stream())
-        .max(Comparator.comparingLong(AuditRecord::getSystemTime))
-        .map(signIn -> createAccount(username, signIn.getDetail()));
+    AccountRules bound =
+        storeCredentials(
+            unbound,
+            rules ->
+                rules.findAccount(username) == null
+                    ? rules.resolveBinding(new Person("", subject, username))
+                    : List.of());
+    endRevokedTokens(bound, subject);
+    return bound;
   }
 
-  private static Optional<AuditRecord> findLastSignIn(
-      Snapshot snapshot, Credential credential, String username) {
-    String actor = Principal.of(credential).formatActor();
-    Predicate<AuditRecord> isSignIn =
-        audit ->
-            audit.getActor().equals(actor)
-                && audit.getOperation().equals(SignInService.PROVIDER_OPERATION)
-                && (credential.getKind() == Credential.Kind.USER
-                    || snapshot
-                        .getAssignments(credential.getId())
-                        .getClinicianId(audit.getSystemTime())
-                        .equals(username));
-    for (String cursor = ""; cursor != null; ) {
-      Page<AuditRecord> page =
-          OrderedRows.ofAudit(
-                  Pager.ofTimeOrderedTable(snapshot, Table.AUDIT),
-                  ListIndex.AUDIT_BY_ACTOR,
-                  List.of(actor))
-              .readPage(
-                  new PageRequest(OptionalLong.empty(), cursor, 1),
-                  new TimeRange(0, Long.MAX_VALUE, /* isNewestFirst= */ true),
-                  rows ->
-                      Messages.parseAll(AuditRecord.parser(), rows).stream()
-                          .map(audit -> Stream.of(audit).filter(isSignIn).toList())
-                          .toList());
-      if (!page.items().isEmpty()) {
-        return Optional.of(page.items().getFirst());
+  /**
+   * Stores what {@code resolver} returns, in order, since an entry changes one credential. Returns
+   * a state that has all of it.
+   */
+  private AccountRules storeCredentials(
+      AccountRules start, Function<AccountRules, List<Credential>> resolver) {
+    Function<AccountRules, Optional<Credential>> findNext =
+        rules -> resolver.apply(rules).stream().filter(next -> !rules.isStored(next)).findFirst();
+    AccountRules rules = start;
+    while (findNext.apply(rules).isPresent()) {
+      var position =
+          transactions.commitPlan(
+              Principal.ROOT,
+              snapshot ->
+                  findNext
+                      .apply(new AccountRules(snapshot))
+                      .map(next -> planPut(snapshot, next))
+                      .orElseGet(Proposal::new)
+                      .markPreliminary());
+      rules = new AccountRules(transactions.awaitSnapshot(position));
+    }
+    return rules;
+  }
+
+  private void endRevokedTokens(AccountRules rules, String subject) {
+    if (rules.getSubject(subject).getRevoked()) {
+      endTokens(
+          rules.snapshot(),
+          rules.listAccounts(subject).stream().map(Credential::getId).toList(),
+          "its account was revoked");
+    }
+  }
+
+  /** Ends the tokens that {@code usernames} had at {@code snapshot}. */
+  private void endTokens(Snapshot snapshot, List<String> usernames, String cause) {
+    for (Credential held : NameCredentials.groupByName(snapshot, usernames::contains).values()) {
+      if (held.getKind() == Credential.Kind.USER || usernames.contains(held.getClinicianId())) {
+        var _ =
+            transactions.commitExclusive(
+                Principal.ROOT,
+                Registers.formatCredential(held.getKind(), held.getId()),
+                latest ->
+                    AccessService.planExpiry(
+                        latest, new Proposal().markPreliminary(), Principal.of(held), cause));
       }
-      cursor = page.nextCursor();
     }
-    return Optional.empty();
   }
 
-  private static Credential.Builder createAccount(String username, String subject) {
-    return Credential.newBuilder()
-        .setKind(Credential.Kind.ACCOUNT)
-        .setId(username)
-        .setAccount(ProviderAccount.newBuilder().setSubject(subject));
+  private AccountRules readLatest() {
+    return new AccountRules(transactions.beginRead(Principal.ROOT, OptionalLong.empty()));
   }
 
-  private static @Nullable Credential findCredential(
-      Snapshot snapshot, Credential.Kind kind, String id) {
-    return snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf());
-  }
-
-  private static Proposal planPut(Credential credential) {
-    var proposal = new Proposal();
+  private static Proposal planPut(Snapshot snapshot, Credential credential) {
+    String register = Registers.formatCredential(credential.getKind(), credential.getId());
+    var proposal =
+        new Proposal().requireUnchanged(register, snapshot.index()).markChanged(register);
     proposal.editCatalog().setCredential(credential);
     return proposal;
   }

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.ProviderGrant;
 import com.cireda.ledger.core.model.RowWrite;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
@@ -16,13 +17,15 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import com.google.common.collect.FluentIterable;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The refresh tokens of the devices that signed in through the identity provider. */
@@ -32,6 +35,8 @@ public final class ProviderGrants {
 
   /** How long a token lasts after the provider's last acceptance, or after a restore. */
   private static final long GRACE_MICROS = TimeUnit.DAYS.toMicros(7);
+
+  private static final long RETRY_MICROS = TimeUnit.SECONDS.toMicros(10);
 
   private final Transactions transactions;
 
@@ -62,35 +67,70 @@ public final class ProviderGrants {
   }
 
   /**
-   * Gives a deadline to each provider's token that has no grant, because a restore lost it or
-   * release 0.4.0 got no refresh token. It counts from that restore, or else from now.
+   * Ends the tokens whose deadlines have passed. Returns a time before which no other does. A
+   * partition that cannot be read delays only its own devices.
    */
-  public void addMissingGrants() {
+  public long endUnconfirmedGrants() {
     Snapshot latest = transactions.getLocalSnapshot();
-    Snapshot restored = latest.rewindTo(findLastRestoreTime(latest));
-    for (Credential device :
-        latest.catalog().getCredentials().listDevices("", "", latest.asOf(), Integer.MAX_VALUE)) {
-      ProviderGrant.Builder builder =
-          ProviderGrant.newBuilder()
-              .setDeviceId(device.getId())
-              .setGeneration(device.getGeneration());
-      if (usesProvider(device) && isGrantMissing(latest, builder.build())) {
-        boolean isRestored = findDevice(restored, builder.build()) != null;
-        ProviderGrant grant = builder.setAcceptedAt(isRestored ? 0 : latest.asOf()).build();
-        commitChange(
-            grant,
-            snapshot ->
-                isGrantMissing(snapshot, grant) ? planPut(snapshot, grant) : new Proposal());
+    ListMultimap<Integer, Credential> devicesByPartition =
+        Multimaps.index(
+            latest
+                .catalog()
+                .getCredentials()
+                .listCredentials(
+                    "", ProviderGrants::usesProvider, "", latest.asOf(), Integer.MAX_VALUE),
+            device -> latest.catalog().getPartition(device.getId()));
+    long nextDeadline = latest.asOf() + GRACE_MICROS;
+    for (int partition = 0; partition < latest.catalog().getPartitionCount(); partition++) {
+      try {
+        nextDeadline =
+            Math.min(
+                nextDeadline,
+                latest.cluster().isHalted(partition)
+                    ? latest.asOf() + RETRY_MICROS
+                    : endUnconfirmedGrants(partition, devicesByPartition.get(partition)));
+      } catch (LedgerException _) {
+        nextDeadline = Math.min(nextDeadline, getSystemTime() + RETRY_MICROS);
       }
     }
+    return nextDeadline;
   }
 
-  /** Ends the tokens whose deadlines have passed. Returns a time before which no other does. */
-  public long endUnconfirmedGrants() {
+  /**
+   * Gives a deadline to a provider's token that has no grant, because a restore lost it or release
+   * 0.4.0 got no refresh token. It counts from that restore, or else from now.
+   */
+  private ProviderGrant addMissingGrant(Credential device) {
+    Snapshot latest = transactions.getLocalSnapshot();
+    ProviderGrant.Builder builder =
+        ProviderGrant.newBuilder()
+            .setDeviceId(device.getId())
+            .setGeneration(device.getGeneration());
+    boolean isRestored =
+        findDevice(latest.rewindTo(findLastRestoreTime(latest)), builder.build()) != null;
+    ProviderGrant grant = builder.setAcceptedAt(isRestored ? 0 : latest.asOf()).build();
+    if (isGrantMissing(latest, grant)) {
+      commitChange(
+          grant,
+          snapshot -> isGrantMissing(snapshot, grant) ? planPut(snapshot, grant) : new Proposal());
+    }
+    return grant;
+  }
+
+  private long endUnconfirmedGrants(int partition, List<Credential> devices) {
     long now = getSystemTime();
     long restoreTime = findLastRestoreTime();
     long nextDeadline = now + GRACE_MICROS;
-    for (ProviderGrant grant : scanGrants()) {
+    var grantsByToken = new LinkedHashMap<Principal, ProviderGrant>();
+    for (ProviderGrant grant : scanGrants(partition)) {
+      grantsByToken.put(getToken(grant), grant);
+    }
+    for (Credential device : devices) {
+      if (!device.getRevoked() && !Principal.hasExpired(device, now)) {
+        grantsByToken.computeIfAbsent(Principal.of(device), _ -> addMissingGrant(device));
+      }
+    }
+    for (ProviderGrant grant : grantsByToken.values()) {
       long deadline = Math.max(grant.getAcceptedAt(), restoreTime) + GRACE_MICROS;
       // A grant that has changed meanwhile needs another scan.
       if (deadline > now || !endGrant(grant, "has for 7 days not confirmed")) {
@@ -101,8 +141,9 @@ public final class ProviderGrants {
   }
 
   private static boolean usesProvider(Credential device) {
-    return device.getUsesProvider()
-        || (device.getId().startsWith(ID_PREFIX) && !device.getIssuedByAdmin());
+    return device.getKind() == Credential.Kind.DEVICE
+        && (device.getUsesProvider()
+            || (device.getId().startsWith(ID_PREFIX) && !device.getIssuedByAdmin()));
   }
 
   /** Whether the token of {@code grant} is valid, and no stored grant is for that token. */
@@ -124,12 +165,6 @@ public final class ProviderGrants {
   }
 
   /** Reads on demand, without a barrier. */
-  public Iterable<ProviderGrant> scanGrants() {
-    int partitionCount = transactions.getLocalSnapshot().catalog().getPartitionCount();
-    return FluentIterable.from(IntStream.range(0, partitionCount).boxed().toList())
-        .transformAndConcat(this::scanGrants);
-  }
-
   public Iterable<ProviderGrant> scanGrants(int partition) {
     return RowScanner.parseRows(
         ProviderGrant.parser(),
@@ -211,8 +246,11 @@ public final class ProviderGrants {
   }
 
   private static @Nullable Credential findDevice(Snapshot snapshot, ProviderGrant grant) {
-    return new Principal(Credential.Kind.DEVICE, grant.getDeviceId(), grant.getGeneration())
-        .findValidCredential(snapshot);
+    return getToken(grant).findValidCredential(snapshot);
+  }
+
+  private static Principal getToken(ProviderGrant grant) {
+    return new Principal(Credential.Kind.DEVICE, grant.getDeviceId(), grant.getGeneration());
   }
 
   private static Proposal planPut(Snapshot snapshot, ProviderGrant grant) {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.catalog.Credentials;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.ClaimKeys;
@@ -97,15 +99,29 @@ public final class SetupService {
         admin, _ -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH));
   }
 
-  /** Ends the lost interval that began at {@code backupTime}, unless it has ended. */
-  public long recordRestore(long backupTime) {
-    return commitChange(
-        Principal.ROOT,
-        _ -> {
-          var proposal = new Proposal();
-          proposal.editCatalog().setRestoredBackupTime(backupTime);
-          return proposal;
-        });
+  /**
+   * Ends the lost interval that began at {@code backupTime}, unless it has ended. Only that entry
+   * starts the {@code hold}, so that a node which starts late does not undo its confirmation.
+   */
+  public long recordRestore(long backupTime, Credential.Hold hold) {
+    return transactions
+        .commitExclusive(
+            Principal.ROOT,
+            Registers.formatCredential(Credential.Kind.RESTORE, ""),
+            snapshot -> {
+              var proposal = new Proposal();
+              proposal.editCatalog().setRestoredBackupTime(backupTime);
+              if (hold != Credential.Hold.NOT_HELD
+                  && snapshot.catalog().getLostIntervals().listIntervals(snapshot.asOf()).stream()
+                      .noneMatch(interval -> interval.backupTime() == backupTime)) {
+                proposal
+                    .markChanged(Registers.EPOCH)
+                    .editCatalog()
+                    .setCredential(Credentials.encodeHold(hold));
+              }
+              return proposal;
+            })
+        .systemTime();
   }
 
   private long commitChange(Principal principal, Function<Snapshot, Proposal> planner) {

@@ -47,6 +47,7 @@ public final class AccessRoutes {
         Route.post("/v1/users", Access.ADMIN, this::putUser),
         Route.post("/v1/credentials/revocations", Access.ADMIN, this::revokeCredential)
             .withPriority(Priority.IDENTITY),
+        Route.post("/v1/admin/restore/confirmation", Access.ADMIN, this::confirmRestore),
         Route.post("/v1/admin/signing-keys", Access.ADMIN, this::rotateSigningKeys));
   }
 
@@ -165,6 +166,10 @@ public final class AccessRoutes {
                 .getAccounts()
                 .revokeAccount(request.getCaller(), body.id(), request.computeRequestId())
             : getAccess(request).revokeCredential(request.getCaller(), body.kind(), body.id()));
+  }
+
+  private Reply confirmRestore(Request request) {
+    return Replies.ofCommit(getAccess(request).confirmRestore(request.getCaller()));
   }
 
   private Reply rotateSigningKeys(Request request) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
@@ -33,6 +34,7 @@ public final class NodeRoutes {
   private final Admission admission;
   private final HealthChecks healthChecks;
   private final CertificateExpiry certificates;
+  private final boolean hasProvider;
 
   public NodeRoutes(
       Ledger ledger,
@@ -40,7 +42,9 @@ public final class NodeRoutes {
       PrometheusMeterRegistry meters,
       Admission admission,
       HealthChecks healthChecks,
-      CertificateExpiry certificates) {
+      CertificateExpiry certificates,
+      boolean hasProvider) {
+    this.hasProvider = hasProvider;
     this.ledger = ledger;
     this.runtime = runtime;
     this.meters = meters;
@@ -109,6 +113,13 @@ public final class NodeRoutes {
           "the active rules are edited, and lack this release's corrections: merge the edits into `cireda rules show --bundled`, or run `cireda rules upgrade --replace`");
     }
     if (status.ready()) {
+      Credential.Hold hold = ledger.getAccess().getHold();
+      if (hold == Credential.Hold.TOKENS || (hold == Credential.Hold.SIGN_INS && hasProvider)) {
+        warnings.add(
+            "%s wait since the restore: repeat the revocations that it lost, then call POST /v1/admin/restore/confirmation"
+                .formatted(
+                    hold == Credential.Hold.TOKENS ? "all tokens but adminToken" : "sign-ins"));
+      }
       warnings.addAll(RefusalReporter.listWarnings(runtime.getCluster().getCatalog()));
       if (EarlierLosses.isScanPending(
           new Transactions(runtime.getCluster(), null).getLocalSnapshot())) {

@@ -84,9 +84,11 @@ public final class OidcRoutes {
     }
     String consoleUrl = getProvider().getAuthorizationUrl(/* isForTablet= */ false);
     String tabletUrl = getProvider().getAuthorizationUrl(/* isForTablet= */ true);
+    String logoutUrl = getProvider().findLogoutUrl().orElse("");
     return Reply.ofJson(json -> {
       json.put("authorizationUrl", consoleUrl);
       json.put("tabletAuthorizationUrl", tabletUrl);
+      json.putIfNotEmpty("logoutUrl", logoutUrl);
     });
   }
 

@@ -51,7 +51,7 @@ public record Access(Set<Role> roles) {
           case DEVICE -> Role.DEVICE;
           case SOURCE -> Role.SOURCE;
           case USER -> Role.valueOf(caller.getRole().name());
-          case ACCOUNT, SUBJECT, UNRECOGNIZED -> throw toProblem();
+          case ACCOUNT, SUBJECT, RESTORE, UNRECOGNIZED -> throw toProblem();
         };
     if (!roles.contains(role)) {
       throw toProblem();

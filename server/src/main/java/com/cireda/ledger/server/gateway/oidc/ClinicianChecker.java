@@ -37,6 +37,7 @@ public final class ClinicianChecker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClinicianChecker.class);
   private static final int MAX_CONCURRENT_CHECK_COUNT = 8;
   private static final int MAX_THROTTLED_ATTEMPT_COUNT = 5;
+  private static final Duration DOUBT_DELAY = Duration.ofSeconds(2);
 
   private final IdentityProvider provider;
   private final Cluster cluster;
@@ -142,7 +143,12 @@ public final class ClinicianChecker implements AutoCloseable {
     runningDeviceIds.add(grant.getDeviceId());
     Thread.startVirtualThread(() -> {
       try {
-        checkDevice(grant);
+        ProviderGrant doubted = checkDevice(grant);
+        // The provider may still accept the refresh token, and only then does a refusal count.
+        if (doubted != null) {
+          Thread.sleep(DOUBT_DELAY);
+          var _ = checkDevice(doubted);
+        }
       } catch (RuntimeException | InterruptedException e) {
         lastFailure.set(e.toString());
       } finally {
@@ -152,25 +158,26 @@ public final class ClinicianChecker implements AutoCloseable {
     });
   }
 
-  private void checkDevice(ProviderGrant grant) throws InterruptedException {
+  /** Returns the new grant if this check may have used up its refresh token unnoticed. */
+  private @Nullable ProviderGrant checkDevice(ProviderGrant grant) throws InterruptedException {
     Credential device = grants.findDevice(grant);
     if (device == null) {
       grants.deleteGrant(grant);
-      return;
+      return null;
     }
     // The original cluster may have used a restored refresh token, and in a rehearsal still needs
     // it.
     if (grant.getSealedRefreshToken().isEmpty()
         || grant.getAcceptedAt() < grants.findLastRestoreTime()) {
-      return;
+      return null;
     }
     String refreshToken = unsealToken(grant);
     if (refreshToken == null) {
-      return;
+      return null;
     }
     ProviderGrant marked = grant.toBuilder().setMayBeUsed(!grant.getIsReusable()).build();
     if (!grants.replaceGrant(grant, marked)) {
-      return;
+      return null;
     }
     Recheck recheck = requestRecheck(device.getClinicianId(), refreshToken);
     ProviderGrant.Builder next = marked.toBuilder();
@@ -186,14 +193,16 @@ public final class ClinicianChecker implements AutoCloseable {
     if (recheck.verdict() == Recheck.Verdict.REFUSED
         && (recheck.nextRefreshToken() != null || !grant.getMayBeUsed())) {
       grants.endGrant(marked, recheck.cause());
-      return;
+      return null;
     }
     if (recheck.verdict() == Recheck.Verdict.ACCEPTED) {
       next.setAcceptedAt(grants.getSystemTime());
     } else {
       lastFailure.set(recheck.cause());
     }
-    var _ = grants.replaceGrant(marked, next.build());
+    return grants.replaceGrant(marked, next.build()) && next.getMayBeUsed() && !grant.getMayBeUsed()
+        ? next.build()
+        : null;
   }
 
   /** A throttled check keeps its permit while it waits, which slows the whole round. */

@@ -36,6 +36,7 @@ import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
+import com.nimbusds.openid.connect.sdk.LogoutRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
@@ -54,6 +55,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +76,7 @@ public final class IdentityProvider {
   /** Nobody waits for a recheck, and a lost reply can lose the refresh token. */
   private static final Duration RECHECK_TIMEOUT = Duration.ofMinutes(1);
 
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
   private static final int MAX_RETRY_SECONDS = 60;
   private static final int DEFAULT_RETRY_SECONDS = 5;
   private static final int MIN_KEY_FETCH_INTERVAL_MILLIS = 1000;
@@ -125,6 +128,7 @@ public final class IdentityProvider {
   private record Discovery(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
 
   private final Path settingsFile;
+  private final InstantSource clock;
   private final OidcSettings settings;
   private final ClientID clientId;
   private final SSLContext tls;
@@ -133,7 +137,8 @@ public final class IdentityProvider {
   /** A failure is not cached. Concurrent first requests do not wait for each other's timeouts. */
   private volatile @Nullable Discovery discovery;
 
-  public IdentityProvider(Path settingsFile) throws IOException {
+  public IdentityProvider(Path settingsFile, InstantSource clock) throws IOException {
+    this.clock = clock;
     this.settingsFile = settingsFile;
     settings = OidcSettings.read(settingsFile);
     clientId = new ClientID(settings.clientId());
@@ -158,6 +163,13 @@ public final class IdentityProvider {
         .build()
         .toURI()
         .toString();
+  }
+
+  /** Returns the page that ends a browser's session at the provider, if it has one. */
+  public Optional<String> findLogoutUrl() {
+    return Optional.ofNullable(getDiscovery().metadata().getEndSessionEndpointURI())
+        .map(endpoint ->
+            new LogoutRequest(endpoint, null, null, clientId, null, null, null).toURI().toString());
   }
 
   public Identity redeemCode(String code, String redirectUri, String codeVerifier, String nonce) {
@@ -276,6 +288,11 @@ public final class IdentityProvider {
       throw toUnavailableProblem(e);
     } catch (java.text.ParseException | BadJOSEException | JOSEException e) {
       throw createTokenProblem(e.getMessage());
+    }
+    Instant now = clock.instant();
+    if (now.isAfter(claims.getExpirationTime().toInstant().plus(MAX_CLOCK_SKEW))
+        || now.isBefore(claims.getIssueTime().toInstant().minus(MAX_CLOCK_SKEW))) {
+      throw createTokenProblem("the cluster's time " + now + " is not between its iat and exp");
     }
     for (String name : CLIENT_CLAIMS) {
       if (claims.getClaim(name) != null && !clientId.getValue().equals(claims.getClaim(name))) {
@@ -420,7 +437,10 @@ public final class IdentityProvider {
               .build();
       // The family has only asymmetric algorithms.
       var selector = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys);
-      return new Discovery(metadata, new IDTokenValidator(issuer, clientId, selector, null));
+      var validator = new IDTokenValidator(issuer, clientId, selector, null);
+      // It compares with this node's clock, and validateIdToken with the cluster's.
+      validator.setMaxClockSkew(Integer.MAX_VALUE);
+      return new Discovery(metadata, validator);
     } catch (IOException | GeneralException e) {
       throw toUnavailableProblem(e);
     }
