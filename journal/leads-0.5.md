@@ -24,4 +24,4 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes and RD19's rule are restored. The simulation's partly checked runs, the checker's partial dates and late confirmations, and `online`'s alert delay are not.
 - Wrong withdrawals that 0.4.0 stored are not repaired at the upgrade.
-- The fixes' cost in speed is unmeasured.
+- The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.
