@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.PatientGrade;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -101,12 +102,12 @@ public final class MatchIndexes {
 
     void applyChange(Set<Identifier> newCharts) {
       applyLinks();
-      change.getMembersList().forEach(this::applyMember);
       for (String memberId : change.getMatchProgress().getEarlierMemberIdsList()) {
         indexMember(
             Member.getDefaultInstance(),
             Objects.requireNonNull(directory.readMember(memberId, systemTime - 1)));
       }
+      change.getMembersList().forEach(this::applyMember);
       applyPatients(newCharts);
       for (PatientGrade next : change.getMatchProgress().getGradesList()) {
         PatientGrade previous = grades.findGrade(next.getIdentifier());
@@ -165,7 +166,8 @@ public final class MatchIndexes {
           Objects.requireNonNullElse(
               directory.readMember(member.getMemberId(), systemTime - 1),
               Member.getDefaultInstance());
-      boolean hasOtherDemographics = !member.getDemographics().equals(previous.getDemographics());
+      boolean hasOtherDemographics =
+          !PlainNames.listSpellings(member).equals(PlainNames.listSpellings(previous));
       if (hasOtherDemographics) {
         indexMember(previous, member);
       }

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.catalog;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.cireda.ledger.core.patient.matching.Comparison;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
 import com.cireda.ledger.core.patient.matching.Person;
@@ -79,9 +80,8 @@ public record MemberIdentity(Member member, List<String> memberIds, List<Person>
         member,
         mergeTree.stream().map(Member::getMemberId).toList(),
         mergeTree.stream()
-            .map(merged ->
-                Person.of(merged.getDemographics(), strongIds)
-                    .addDetails(middleName, isMultipleBirth))
+            .flatMap(merged -> PlainNames.listSpellings(merged).stream())
+            .map(spelling -> Person.of(spelling, strongIds).addDetails(middleName, isMultipleBirth))
             .distinct()
             .toList());
   }

@@ -53,8 +53,7 @@ public final class MemberIndex {
             members.containsKey(posting.memberId)
                 ? null
                 : directory.readMember(posting.memberId, asOf);
-        if (member != null
-            && MemberQuery.listIndexKeys(member.getDemographics()).contains(indexKey)) {
+        if (member != null && MemberQuery.listIndexKeys(member).contains(indexKey)) {
           members.put(posting.memberId, member);
           if (++memberCount == MAX_MEMBERS_PER_KEY) {
             break;
@@ -114,7 +113,7 @@ public final class MemberIndex {
   }
 
   void addMember(Member member, KeyValueWriter writer) {
-    List<String> indexKeys = MemberQuery.listIndexKeys(member.getDemographics());
+    List<String> indexKeys = MemberQuery.listIndexKeys(member);
     for (String indexKey : indexKeys) {
       writer.put(Table.MEMBER_INDEX, Keys.encode(indexKey, member.getMemberId()), NO_VALUE);
     }

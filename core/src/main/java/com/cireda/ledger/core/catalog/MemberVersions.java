@@ -9,8 +9,8 @@ public final class MemberVersions {
   private MemberVersions() {}
 
   /**
-   * Returns whether the versions differ in nothing but the probable patients and the statements and
-   * disputes about the date of death, which the ledger maintains.
+   * Returns whether the versions differ in nothing but the probable patients, the plain name and
+   * the statements and disputes about the date of death, which the ledger maintains.
    */
   public static boolean haveSameContent(@Nullable Member first, @Nullable Member second) {
     if (first == null || second == null) {
@@ -20,12 +20,14 @@ public final class MemberVersions {
         .clearProbablePatients()
         .clearDeathStatements()
         .clearDeathDisputes()
+        .clearPlainName()
         .build()
         .equals(
             second.toBuilder()
                 .clearProbablePatients()
                 .clearDeathStatements()
                 .clearDeathDisputes()
+                .clearPlainName()
                 .build());
   }
 }

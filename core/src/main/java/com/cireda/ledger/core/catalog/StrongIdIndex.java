@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.patient.matching.Person;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -109,9 +110,8 @@ public final class StrongIdIndex {
 
     /** The index may lack {@code previous}, if an earlier release stored it. */
     void replaceNamesake(Member previous, Member member) {
-      Optional<String> nextKey =
-          BlockingKeys.findNamesakeKey(Person.of(member.getDemographics(), List.of()));
-      BlockingKeys.findNamesakeKey(Person.of(previous.getDemographics(), List.of()))
+      Optional<String> nextKey = findNamesakeKey(member);
+      findNamesakeKey(previous)
           .filter(key -> !nextKey.equals(Optional.of(key)))
           .ifPresent(key -> editHolders(key).memberIds.remove(member.getMemberId()));
       nextKey.ifPresent(key -> {
@@ -120,6 +120,11 @@ public final class StrongIdIndex {
           editHolders(key).memberIds.add(member.getMemberId());
         }
       });
+    }
+
+    private static Optional<String> findNamesakeKey(Member member) {
+      return BlockingKeys.findNamesakeKey(
+          Person.of(PlainNames.listSpellings(member).getLast(), List.of()));
     }
 
     private <T> void replaceHolder(

@@ -58,7 +58,10 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
 
   /** Whether both have a given and a family name, and share neither. */
   public static boolean hasUnrelatedNames(Demographics first, Demographics second) {
-    return compareNames(first.getName(), second.getName()) == Agreement.DIFFERENT
+    return compareNames(
+                PlainNames.findPlainName(first.getName()).orElse(first.getName()),
+                PlainNames.findPlainName(second.getName()).orElse(second.getName()))
+            == Agreement.DIFFERENT
         && splitName(first.getName()).size() > 1
         && splitName(second.getName()).size() > 1;
   }

@@ -7,7 +7,6 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
-import com.cireda.ledger.core.patient.matching.MemberQuery;
 import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,23 +26,6 @@ class OpenIdentityIssuesTest {
   void enrollMember() {
     scenario.enrollMember("m");
     match.putMember("m", RUTH);
-  }
-
-  @Test
-  @KnownIssue(value = "REP13", failure = "members named Sorensen")
-  void aSearchIgnoresStrokes() {
-    match.putMember("stroked", "Łucja Sørensen; 1950-02-03");
-    match.runMatcher();
-
-    assertThat(
-            scenario
-                .ledger
-                .getCandidates()
-                .searchMembers(
-                    ROOT, MemberQuery.of("Lucja Sorensen", ""), "", ScenarioLedger.FIRST_PAGE)
-                .items())
-        .as("members named Sorensen")
-        .hasSize(1);
   }
 
   @Test

@@ -4,14 +4,28 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.PatientDescription;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The descriptions that can make a patient a candidate, and link nobody. */
 public final class Hints {
   private static final int MAX_HINT_COUNT = 12;
 
   private Hints() {}
+
+  /** Lists the statement's aliases, and its name in plain letters. */
+  public static List<PatientDescription> listAliases(PatientStatement statement) {
+    return Stream.concat(
+            statement.aliases().stream(),
+            PlainNames.findPlainName(statement.demographics().getName()).stream()
+                .map(name ->
+                    PatientDescription.newBuilder()
+                        .setDemographics(Demographics.newBuilder().setName(name))
+                        .build()))
+        .toList();
+  }
 
   /**
    * Returns {@code known} with a hint for each alias, and with {@code includesSelf}, for this
@@ -23,7 +37,7 @@ public final class Hints {
     for (PatientDescription alias :
         Iterables.concat(
             includesSelf ? List.of(PatientDescription.getDefaultInstance()) : List.of(),
-            statement.aliases())) {
+            listAliases(statement))) {
       Demographics described =
           statement.demographics().toBuilder()
               .clearDeceasedAt()

@@ -1,7 +1,9 @@
 package com.cireda.ledger.core.patient.matching;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.PlainNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -16,8 +18,21 @@ public record MemberQuery(List<String> words, String birthDate) {
     return new MemberQuery(PersonName.parse(name).words(), birthDate);
   }
 
+  /** Returns the query with its words in plain letters. */
+  public MemberQuery toPlainQuery() {
+    return new MemberQuery(
+        words.stream().map(word -> PlainNames.findPlainName(word).orElse(word)).toList(),
+        birthDate);
+  }
+
+  public static List<String> listIndexKeys(Member member) {
+    return PlainNames.listSpellings(member).stream()
+        .flatMap(spelling -> listIndexKeys(spelling).stream())
+        .toList();
+  }
+
   /** A member is also indexed without a name, so that the birth date alone finds it. */
-  public static List<String> listIndexKeys(Demographics demographics) {
+  private static List<String> listIndexKeys(Demographics demographics) {
     String date = demographics.getBirthDate();
     var stated = new Person(PersonName.parse(demographics.getName()), date, "", List.of(), false);
     var keys = new ArrayList<>(BlockingKeys.listKeys(stated));
@@ -57,7 +72,11 @@ public record MemberQuery(List<String> words, String birthDate) {
             .toList();
   }
 
-  public boolean matchesMember(Demographics demographics) {
+  public boolean matchesMember(Member member) {
+    return PlainNames.listSpellings(member).stream().anyMatch(this::matchesSpelling);
+  }
+
+  private boolean matchesSpelling(Demographics demographics) {
     if (!demographics.getBirthDate().startsWith(birthDate)) {
       return false;
     }

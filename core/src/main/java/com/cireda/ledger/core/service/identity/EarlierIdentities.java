@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -50,6 +51,10 @@ public final class EarlierIdentities {
 
   /** {@code earlier} is a member of {@code beforeUpgrade}. */
   public void checkMember(Member earlier) {
+    if (PlainNames.findPlainName(earlier.getDemographics().getName()).isPresent()) {
+      // Its update adds the plain name.
+      changedMembers.putIfAbsent(earlier.getMemberId(), snapshot.getMember(earlier.getMemberId()));
+    }
     if (!earlier.getMergedInto().isEmpty()) {
       return;
     }

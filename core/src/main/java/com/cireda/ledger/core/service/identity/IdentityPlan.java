@@ -12,6 +12,7 @@ import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.LifeDates;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -84,9 +85,14 @@ public record IdentityPlan(
         .findFirst();
   }
 
-  /** Sends {@code update} to its partition, and its member and {@code linked} to the catalog. */
+  /** Sends {@code planned} to its partition, and its member and {@code linked} to the catalog. */
   static void addUpdate(
-      Snapshot snapshot, MemberUpdate update, List<Identifier> linked, Proposal proposal) {
+      Snapshot snapshot, MemberUpdate planned, List<Identifier> linked, Proposal proposal) {
+    Member named =
+        snapshot.getEnvironment().engineVersion() < 5
+            ? planned.getMember()
+            : PlainNames.updateMember(planned.getMember());
+    MemberUpdate update = planned.toBuilder().setMember(named).build();
     String memberId = update.getMember().getMemberId();
     if (!linked.isEmpty() || update.getImportsCount() > 0) {
       checkLinkCount(snapshot, update.getMember());

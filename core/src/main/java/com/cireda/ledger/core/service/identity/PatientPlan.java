@@ -68,7 +68,8 @@ final class PatientPlan {
     PatientOutcome outcome = applyStatement(statement);
     boolean isUnsaved =
         statement.purpose() == Purpose.HINT || outcome.status() == Status.CONTRADICTED;
-    if (statement.purpose() != Purpose.LOOKUP && (isUnsaved || !statement.aliases().isEmpty())) {
+    if (statement.purpose() != Purpose.LOOKUP
+        && (isUnsaved || !Hints.listAliases(statement).isEmpty())) {
       addHints(statement, outcome.patientId(), isUnsaved);
     }
     return outcome.cause().isEmpty() ? outcome : addDeathDispute(statement, outcome);

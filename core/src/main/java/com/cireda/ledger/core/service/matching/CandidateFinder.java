@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.patient.PlainNames;
 import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.patient.matching.Comparison;
 import com.cireda.ledger.core.patient.matching.MatchPolicy;
@@ -100,8 +101,10 @@ final class CandidateFinder {
             .listMembers(blockingKeys, snapshot.asOf())) {
       comparisonCount++;
       // Reading a member's strong identifiers takes a lookup per source, and can now only lower it.
-      Person own = Person.of(member.getDemographics(), List.of());
-      if (descriptions.stream().anyMatch(person -> isCandidate(Comparison.of(own, person)))) {
+      if (PlainNames.listSpellings(member).stream()
+          .map(spelling -> Person.of(spelling, List.of()))
+          .anyMatch(own ->
+              descriptions.stream().anyMatch(person -> isCandidate(Comparison.of(own, person))))) {
         memberIds.add(
             member.getMergedInto().isEmpty()
                 ? member.getMemberId()

@@ -37,9 +37,16 @@ final class MemberSearch {
   private int examinedCount;
   private long byteCount;
 
-  MemberSearch(Snapshot snapshot, MemberQuery query, String idPrefix, PageRequest page) {
+  MemberSearch(Snapshot snapshot, MemberQuery requested, String idPrefix, PageRequest page) {
     this.snapshot = snapshot;
-    this.query = query;
+    // From then on, the members of earlier releases have their plain names too.
+    query =
+        snapshot
+                .catalog()
+                .getIndexBuilds()
+                .isComplete(IndexBuild.Index.EARLIER_MEMBERS, snapshot.asOf())
+            ? requested.toPlainQuery()
+            : requested;
     this.idPrefix = idPrefix;
     this.page = page;
     directory = snapshot.catalog().getDirectory();
@@ -95,7 +102,7 @@ final class MemberSearch {
   }
 
   private Optional<Position> findPosition(Member member) {
-    List<String> indexKeys = MemberQuery.listIndexKeys(member.getDemographics());
+    List<String> indexKeys = MemberQuery.listIndexKeys(member);
     for (int index = 0; index < keyPrefixes.size(); index++) {
       String prefix = keyPrefixes.get(index);
       Optional<String> firstKey =
@@ -128,8 +135,7 @@ final class MemberSearch {
 
   /** Returns whether the page ends with {@code member}. */
   private boolean examineMember(Member member) {
-    if (member.getMemberId().startsWith(idPrefix)
-        && query.matchesMember(member.getDemographics())) {
+    if (member.getMemberId().startsWith(idPrefix) && query.matchesMember(member)) {
       members.add(member);
       byteCount += member.getSerializedSize();
     }
