@@ -7,6 +7,7 @@ import {
   formatFactValue,
   formatLabel,
 } from "./format";
+import { StartTime } from "./recommendations";
 import type { Schemas } from "./schemas";
 
 export type SectionName = keyof Schemas["Chart"];
@@ -134,7 +135,7 @@ function ItemLine({ item, groupName }: { item: Schemas["ChartItem"]; groupName: 
     <li>
       {TYPE_LABELS[item.type ?? ""]?.[item.negated ? 1 : 0] ?? (item.negated && "Not done")}{" "}
       {!isDrug && <strong>{formatFactValue(item)} </strong>}
-      {item.validFrom && <Time value={item.validFrom} />}
+      <StartTime fact={item} />
       {item.validTo && !item.author && (
         <>
           {" "}
@@ -193,6 +194,10 @@ export function ChartPanel(props: {
           <div>
             <h3>
               {name} {hasDisagreement(group) && <Badge tone="warning">Sources disagree</Badge>}
+              {group.every(isDenial) &&
+                group.every(({ type }) => type !== "lab" && type !== "vital") && (
+                  <Badge>Not current</Badge>
+                )}
             </h3>
             <ul class="facts">
               {group.map((item) => (

@@ -12,6 +12,17 @@ import {
 } from "./format";
 import type { Schemas } from "./schemas";
 
+/** What the FHIR importer stores for a problem without a date. */
+const UNKNOWN_START = "1900-01-01";
+
+export function StartTime({ fact: { validFrom } }: { fact: { validFrom?: string } }) {
+  return validFrom === UNKNOWN_START ? (
+    "without a date"
+  ) : validFrom ? (
+    <Time value={validFrom} />
+  ) : null;
+}
+
 export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
   return (
     <>
@@ -19,7 +30,7 @@ export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
       {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
       <small>
         {fact.type && `${formatLabel(fact.type)} · `}
-        {fact.validFrom && <Time value={fact.validFrom} />}
+        <StartTime fact={fact} />
         {fact.validTo && !(fact.author && isClinicianReading()) && (
           <>
             {" "}

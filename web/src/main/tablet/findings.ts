@@ -270,10 +270,12 @@ export function listAllergens(
   findings: OwnFinding[],
 ): { certain: string[]; inReview: string[]; denials: string[] } {
   const statements = [
-    ...listGroups(section).map((group) => ({
-      item: findSubject(group),
-      isInReview: group.every(({ disputed, negated }) => disputed || negated),
-    })),
+    ...listGroups(section)
+      .filter((group) => group.some(({ negated }) => !negated))
+      .map((group) => ({
+        item: findSubject(group),
+        isInReview: group.every(({ disputed, negated }) => disputed || negated),
+      })),
     ...findings
       .filter(({ observation: { type, negated } }) => type === "allergy" && !negated)
       .map(({ observation, isInReview }) => ({ item: observation, isInReview })),

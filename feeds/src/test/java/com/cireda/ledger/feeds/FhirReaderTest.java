@@ -11,7 +11,6 @@ import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.load.ExportWatermark;
 import com.cireda.ledger.feeds.load.ImportPlan;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -463,15 +462,33 @@ class FhirReaderTest {
         .isEqualTo("mmol/L");
   }
 
-  @Test
-  @KnownIssue(value = "VC7", failure = "the allergy has its reaction")
-  void keepsTheReactionOfAnAllergy() throws IOException {
-    String fields =
-        "'code': {'text': 'Latex'}, 'reaction': [{'manifestation': [{'text': 'Anaphylaxis'}]}]";
-    assertThat(
-            readLines(createResource("AllergyIntolerance", fields)).getSingleEffective().toString())
-        .as("the allergy has its reaction")
-        .contains("Anaphylaxis");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          AllergyIntolerance | 'criticality': 'high', 'reaction': [{'manifestation': [{'text': 'Anaphylaxis'}, {'text': 'Hives'}], 'severity': 'severe'}] | Anaphylaxis, Hives (severe); Criticality high
+          AllergyIntolerance | 'type': 'intolerance', 'verificationStatus': {'coding': [{'code': 'unconfirmed'}]}, 'note': [{'text': 'As a child'}] | Intolerance; Unconfirmed; As a child
+          AllergyIntolerance | 'type': 'allergy' |
+          Observation | 'status': 'preliminary', 'interpretation': [{'coding': [{'code': 'HH'}]}], 'referenceRange': [{'low': {'value': 3.5}, 'high': {'value': 5.1}}] | Preliminary; Critical high; Reference 3.5 to 5.1
+          Observation | 'status': 'final', 'dataAbsentReason': {'text': 'Clotted'}, 'note': [{'text': 'Recollect'}] | No value: Clotted; Recollect
+          Observation | 'status': 'final', 'interpretation': [{'text': 'Low'}], 'component': [{'code': {'text': 'Part'}, 'interpretation': [{'text': 'High'}]}] | High
+          Observation | 'status': 'final' |
+          MedicationRequest | 'status': 'active', 'authoredOn': '2026', 'note': [{'text': 'Hold if dizzy'}] | Hold if dizzy
+          MedicationStatement | 'status': 'active', 'dateAsserted': '2026', 'note': [{'text': 'Takes half'}] | Takes half
+          MedicationDispense | 'status': 'completed', 'whenHandedOver': '2026', 'note': [{'text': 'Partial fill'}] | Partial fill
+          """)
+  void keepsWhatQualifiesAFact(String type, String fields, String expectedDetails)
+      throws IOException {
+    String subject =
+        switch (type) {
+          case "AllergyIntolerance" -> "'code': " + DRUG + ", ";
+          case "Observation" -> RESULT;
+          default -> "'medicationCodeableConcept': " + DRUG + ", ";
+        };
+    assertThat(readLines(createResource(type, subject + fields)).getEffective().getLast().details())
+        .isEqualTo(expectedDetails);
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -439,7 +438,6 @@ class Hl7ReaderTest {
   }
 
   @Test
-  @KnownIssue(value = "VC7", failure = "the fill has its directions")
   void keepsTheDirectionsOfAFill() throws IOException {
     String fill =
         "ORC|RE|p1\rRXE||855332^^RXNORM|||||^Half a tablet\rRXD|1|855332^^RXNORM|20260304|30|||rx1";
@@ -447,5 +445,48 @@ class Hl7ReaderTest {
             translateMessages(createMessage("RDS^O13", 1, fill)).getSingleEffective().directions())
         .as("the fill has its directions")
         .contains("Half a tablet");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          ADT^A08 # AL1|1|DA|7984^^RXNORM|SV|Hives~Anaphylaxis # Hives, Anaphylaxis (severe)
+          ADT^A08 # AL1|1|DA|7984^^RXNORM|U #
+          ADT^A60 # IAM|1|DA|7984^^RXNORM|H^High|Nausea|A|||IN||||||||S>NTE|1||As a child>IAR|^Rash|MI # Nausea (High); Rash (mild); Intolerance; Suspect; As a child
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|NM|2823-3^^LN||6.8||3.5-5.1|HH|||P # Preliminary; Critical high; Reference 3.5-5.1
+          ORU^R01 # OBR|1||o||||20260304>NTE|1||Drawn above>NTE|2||an IV>OBX|1|NM|2823-3^^LN||6.8||||||F>PRT|1>NTE|1||Repeated. # Repeated. Drawn above an IV
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|TX|1^^L||See note||||||F>NTE|1||Over 10^5 colonies # Over 10^5 colonies
+          ORU^R01 # OBR|1||o||||20260304|||||||||||||||||||630-4^1^E. coli>OBX|1|ST|18864-9^^LN|||||R|||F # Resistant; For E. coli
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|630-4^Bacteria^LN|1|^E. coli||||||F>OBX|2|CE|630-4^Bacteria^LN|2|^Proteus||||||F>OBX|3|ST|18864-9^^LN|1||||S|||F # Susceptible; For E. coli
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|ST|5778-6^Color^LN|1|Yellow||||||F>OBX|2|NM|5803-2^^LN|1|6||||||F #
+          RDE^O11 # ORC|NW|p1>RXE||855332^^RXNORM>NTE|1||Hold if INR is over 3>OBX|1|NM|8302-2^^LN||1||||||N>NTE|1||Stated # Hold if INR is over 3
+          RDS^O13 # ORC|RE|p1>RXD|1|855332^^RXNORM|20260304|30|||rx1||Partial fill # Partial fill
+          """)
+  void keepsWhatQualifiesAFact(String type, String segments, String expectedDetails)
+      throws IOException {
+    Translated result = translateMessages(createMessage(type, 1, segments.replace('>', '\r')));
+    assertThat(result.getEffective().getLast().details()).isEqualTo(expectedDetails);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"855332, Half a tablet", "855288, Ordered as 855288; Half a tablet"})
+  void namesTheDrugOfAFillsDirectionsIfAnotherWasOrdered(String code, String expectedDirections)
+      throws IOException {
+    String fill =
+        "ORC|RE|p1\rRXO|%s^^RXNORM||||||^Half a tablet\rRXD|1|855332^^RXNORM|20260304|30|||rx1"
+            .formatted(code);
+    assertThat(
+            translateMessages(createMessage("RDS^O13", 1, fill)).getSingleEffective().directions())
+        .isEqualTo(expectedDirections);
+  }
+
+  @Test
+  void readsTheNumberBeforeAFlagInAText() throws IOException {
+    String result = "OBR|1||o||||20260304\rOBX|1|ST|2823-3^^LN||6.8^H||||||F";
+    assertThat(translateMessages(createMessage("ORU^R01", 1, result)).getSingleEffective())
+        .extracting(Observation::value, Observation::details)
+        .containsExactly(new BigDecimal("6.8"), "Sent as 6.8^H");
   }
 }

@@ -201,6 +201,7 @@ final class ListReducer extends Reducer {
         && row.getCode().equals(previous.getCode())
         && row.getQualifiersList().equals(previous.getQualifiersList())
         && row.getNegated() == previous.getNegated()
+        && (row.getDetails().isEmpty() || row.getDetails().equals(previous.getDetails()))
         && !previous.hasValidTo()
         && Lists.transform(previous.getOtherCodingsList(), Coding::getCode)
             .containsAll(Lists.transform(row.getOtherCodingsList(), Coding::getCode))

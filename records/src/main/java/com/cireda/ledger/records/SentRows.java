@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The rows of one {@link RowLog}, with equal content stored once. */
@@ -144,16 +145,63 @@ public final class SentRows {
             !earlier.getTimeZone().equals(sending.getTimeZone())
                 || !stored.getFact().equals(row.getFact());
         if (isReread && OrderingKey.of(earlier, zone).second() == second) {
-          removeSending(stored.getFact(), earlier);
-          addRow(
-              row.toBuilder()
-                  .setSendings(0, earlier.toBuilder().setValidFrom(sending.getValidFrom()))
-                  .build());
+          moveSending(stored.getFact(), earlier, row);
           return true;
         }
       }
     }
     return false;
+  }
+
+  /**
+   * Gives the sending of an earlier importer's partial reading of {@code row} to {@code row}, so
+   * that its order stays as it was. Of several, the one with the longest label is meant.
+   */
+  public void replacePartialReading(
+      SentRow row, ZoneId zone, BiPredicate<Fact, Fact> hasSameInput) {
+    Fact content = row.getFact();
+    long second = OrderingKey.of(row.getSendings(0), zone).second();
+    Predicate<Sending> hasSameTime = sending -> OrderingKey.of(sending, zone).second() == second;
+    List<SentRow> candidates =
+        listRows().stream()
+            .filter(stored ->
+                stored.getFact().getRecordId().equals(content.getRecordId())
+                    && stored.getFact().getPatientId().equals(content.getPatientId())
+                    && hasSameInput.test(stored.getFact(), content)
+                    && stored.getSendingsList().stream().anyMatch(hasSameTime))
+            .toList();
+    if (candidates.stream().noneMatch(stored -> stored.getFact().equals(content))) {
+      candidates.stream()
+          .max(
+              Comparator.comparingInt(
+                  stored -> stored.getFact().getFiling().getInstance().getLabel().length()))
+          .ifPresent(stored ->
+              moveSending(
+                  stored.getFact(),
+                  stored.getSendingsList().stream().filter(hasSameTime).findFirst().orElseThrow(),
+                  row));
+    }
+  }
+
+  private void moveSending(Fact storedContent, Sending sending, SentRow row) {
+    removeSending(storedContent, sending);
+    Sending sent = row.getSendings(0);
+    // Several rows of one message may have been read as one content.
+    List<Sending.Position> positions =
+        sending.getPositionsList().stream()
+            .map(position ->
+                position.toBuilder().setRowIndex(sent.getPositions(0).getRowIndex()).build())
+            .distinct()
+            .toList();
+    addRow(
+        row.toBuilder()
+            .setSendings(
+                0,
+                sending.toBuilder()
+                    .setValidFrom(sent.getValidFrom())
+                    .clearPositions()
+                    .addAllPositions(positions))
+            .build());
   }
 
   /** Adds {@code content} as an event that follows every stored one, at the latest one's time. */

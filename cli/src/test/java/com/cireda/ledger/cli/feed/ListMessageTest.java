@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the type and the times of an HL7 message affect its allergy list. */
@@ -66,6 +67,21 @@ class ListMessageTest {
     importRecords(feed, "01 ADT^A08 a AL1 3=pen", "02 RDE a AL1 3=NKDA / ORC 1=NW 2=% / RXE 2=met");
 
     assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("pen", "met");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AL1 3=pen 5=Rash / AL1 3=pen 5=Shock, AL1 3=pen 5=Shock / AL1 3=pen 5=Rash, Rash Shock",
+    "AL1 3=pen, AL1 3=pen 5=Shock, Shock",
+    "AL1 3=pen 5=Shock, AL1 3=pen, Shock",
+    "AL1 3=pen 5=Rash, AL1 3=pen 5=Shock, Shock"
+  })
+  void aRepeatedListKeepsOrCorrectsTheReactions(String first, String second, String expected)
+      throws IOException {
+    importRecords(feed, "01 ADT^A08 a " + first, "02 ADT^A08 a " + second);
+
+    assertThat(feed.readFactField("@a", "details")).containsExactlyInAnyOrder(expected.split(" "));
     assertThat(feed.readQuarantine()).isEmpty();
   }
 }

@@ -50,6 +50,7 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
             .validFrom(start.minusSeconds(60).toString())
             .directions("Twice daily")
             .prescriber("The family doctor")
+            .details("Hold before a scan with contrast")
             .build());
     client.sendFacts("lab", facts.createEgfr("examined", 1, 24));
     client.sendFacts(

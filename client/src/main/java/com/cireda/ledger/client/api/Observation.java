@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param inherits start if {@code validFrom} is an upper bound; content for a retraction that only
  *     ends the record at {@code validTo}
  * @param sentPatientId the patient number in the source's message, if it is not {@code patientId}
+ * @param details what else a reader must know, such as a reaction or a comment on a result
  */
 public record Observation(
     String patientId,
@@ -58,9 +59,10 @@ public record Observation(
     @Nullable String sentPatientId,
     @Nullable String directions,
     @Nullable String prescriber,
-    @Nullable Relation relation) {
+    @Nullable Relation relation,
+    @Nullable String details) {
 
-  /** Creates a row without a relation. */
+  /** Creates a row without a relation or details. */
   public Observation(
       String patientId,
       String recordId,
@@ -133,6 +135,7 @@ public record Observation(
         sentPatientId,
         directions,
         prescriber,
+        null,
         null);
   }
 
@@ -632,7 +635,8 @@ public record Observation(
         sentPatientId,
         directions,
         prescriber,
-        relation);
+        relation,
+        details);
   }
 
   /** Sets the optional fields by name. */
@@ -668,6 +672,7 @@ public record Observation(
     private @Nullable Event event;
     private @Nullable String directions;
     private @Nullable String prescriber;
+    private @Nullable String details;
     private @Nullable Relation relation;
 
     private Builder(String patientId, String recordId, long revision) {
@@ -764,6 +769,11 @@ public record Observation(
       return this;
     }
 
+    public Builder details(@Nullable String details) {
+      this.details = details;
+      return this;
+    }
+
     public Builder prescriber(@Nullable String prescriber) {
       this.prescriber = prescriber;
       return this;
@@ -856,7 +866,8 @@ public record Observation(
           null,
           directions,
           prescriber,
-          relation);
+          relation,
+          details);
     }
   }
 }

@@ -53,7 +53,8 @@ public record Recommendation(
       @Nullable String directions,
       @Nullable String prescriber,
       @Nullable String author,
-      List<Coding> otherCodings) {
+      List<Coding> otherCodings,
+      @Nullable String details) {
     public Evidence {
       otherCodings = Json.getOrEmpty(otherCodings);
     }

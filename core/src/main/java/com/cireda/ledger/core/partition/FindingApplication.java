@@ -19,7 +19,6 @@ import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.ImmutableList;
@@ -127,12 +126,7 @@ abstract sealed class FindingApplication
   private void decideFindings(MemberStore.Head head, Timeline timeline) {
     Revalidation revalidation = createRevalidation(FlatState.of(head.state()));
     var recorder =
-        new FindingRecorder(
-            authors,
-            context,
-            deviceId,
-            memberId,
-            Findings.listEffective(timeline.getRecords().values()));
+        new FindingRecorder(authors, context, deviceId, memberId, timeline.getRecords().values());
     Iterator<DecidedAction> findings =
         sync.unpackFindings(Collections.nCopies(verdicts.length, Verdict.getDefaultInstance()))
             .iterator();

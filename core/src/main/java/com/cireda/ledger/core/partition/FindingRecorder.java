@@ -4,10 +4,12 @@ import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.summary.FindingCodes;
 import com.cireda.ledger.core.timeline.EffectiveFindings;
 import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.FindingRetraction;
 import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +23,8 @@ final class FindingRecorder {
   /** The chart's findings and markers after the actions so far. */
   private final EffectiveFindings effective;
 
+  private final FindingCodes codes;
+
   /** Not yet returned by {@link #drainFacts}. */
   private final List<Fact> addedFacts = new ArrayList<>();
 
@@ -29,12 +33,13 @@ final class FindingRecorder {
       ApplyContext context,
       String deviceId,
       String memberId,
-      List<Fact> effective) {
+      Iterable<RecordHistory> records) {
     this.authors = authors;
     this.context = context;
     this.deviceId = deviceId;
     this.memberId = memberId;
-    this.effective = new EffectiveFindings(effective);
+    effective = new EffectiveFindings(Findings.listEffective(records));
+    codes = new FindingCodes(context.environment(), () -> records);
   }
 
   /** Returns the facts that were added since the last call. */
@@ -110,13 +115,15 @@ final class FindingRecorder {
   }
 
   private Fact createFinding(Action action) {
-    return Findings.createFact(
-            action,
-            deviceId,
-            findAuthor(action),
-            getIssueTime(action),
-            context.systemTime(),
-            context.environment().engineVersion())
+    return codes
+        .addCodeSource(
+            Findings.createFact(
+                action,
+                deviceId,
+                findAuthor(action),
+                getIssueTime(action),
+                context.systemTime(),
+                context.environment().engineVersion()))
         .setPatientId(action.getMemberId().isEmpty() ? memberId : action.getMemberId())
         .setSystemTime(context.systemTime())
         .build();

@@ -85,7 +85,7 @@ record Classifier(
     if (!format.usesTerminology()) {
       return classifyLiterally(fact);
     }
-    LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
+    LocalCodes localCodes = vocabulary.findLocalCodes(fact);
     if (fact.getQualifiersCount() > 0
         || (engineVersion >= 4
             && fact.getOtherCodingsCount() > 0

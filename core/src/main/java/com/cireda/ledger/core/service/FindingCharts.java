@@ -4,6 +4,7 @@ import com.cireda.ledger.core.catalog.RoutedFacts;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.summary.FindingCodes;
 import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -77,6 +78,13 @@ final class FindingCharts {
     addedByHolder.put(holderId, fact.clearSystemTime().setRevision(highestRevision + 1).build());
   }
 
+  Fact.Builder addCodeSource(String holderId, Fact.Builder finding) {
+    return new FindingCodes(
+            snapshot.getEnvironment(),
+            () -> readRecords(holderId, fact -> fact.getCode().equals(finding.getCode())))
+        .addCodeSource(finding);
+  }
+
   void writeFacts() {
     Environment environment = snapshot.getEnvironment();
     addedByHolder
@@ -92,13 +100,17 @@ final class FindingCharts {
 
   private List<RecordHistory> readRecords(String memberId) {
     proposal.claimExclusive(ClaimKeys.hashMember(memberId));
+    return readRecords(memberId, fact -> fact.getSourceId().equals(Findings.SOURCE_ID));
+  }
+
+  private List<RecordHistory> readRecords(String memberId, Predicate<Fact> filter) {
     return snapshot.readChart(
         memberId,
         chart ->
             List.copyOf(
                 Timeline.ofBlocks(
                         chart.parseBlocks(snapshot.asOf()),
-                        fact -> fact.getSourceId().equals(Findings.SOURCE_ID),
+                        filter,
                         snapshot.getEnvironment().engineVersion())
                     .getRecords()
                     .values()));

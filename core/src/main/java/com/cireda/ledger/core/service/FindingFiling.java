@@ -165,7 +165,7 @@ final class FindingFiling {
           .setActionTime(reviewed.systemTime())
           .setMemberId(reviewed.getMemberId())
           .setVerdict(reviewed.verdict().toByteString());
-      charts.addFact(targetId, finding.setPatientId(targetId));
+      charts.addFact(targetId, charts.addCodeSource(targetId, finding).setPatientId(targetId));
       for (String id : retractionIds) {
         charts.addFact(
             targetId,

@@ -173,7 +173,8 @@ final class Candidate {
         fact.toBuilder()
             .setCodeName(rules.findCodeName(fact))
             .setDisplay(abridgeText(fact.getDisplay()))
-            .setValueText(abridgeText(fact.getValueText()));
+            .setValueText(abridgeText(fact.getValueText()))
+            .setDetails(abridgeText(fact.getDetails()));
     abridged
         .getOtherCodingsBuilderList()
         .forEach(coding -> coding.setDisplay(abridgeText(coding.getDisplay())));

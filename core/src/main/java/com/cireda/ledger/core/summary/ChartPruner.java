@@ -143,7 +143,8 @@ final class ChartPruner {
           .addAllQualifiers(fact.getQualifiersList())
           .setComparator(fact.getComparator())
           .setValueText(fact.getValueText())
-          .setDirections(fact.getDirections());
+          .setDirections(fact.getDirections())
+          .setDetails(fact.getDetails());
       if (fact.hasValue()) {
         content.setValue(fact.getValue());
       }

@@ -40,9 +40,20 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
     if (section == ChartSection.CONDITIONS) {
       section = findDiagnosisSection(fact);
     } else if (section == ChartSection.RESULTS || section == ChartSection.VITALS) {
-      section = isVitalSign(fact) ? ChartSection.VITALS : section;
+      section = findMeasurementSection(fact, section);
     }
     return section == null ? null : Placement.placeFact(fact, section, asOf, 5);
+  }
+
+  /** A reader takes the type from the message, so an ADT's potassium arrives as a vital sign. */
+  private ChartSection findMeasurementSection(Fact fact, ChartSection sectionOfType) {
+    if (isVitalSign(fact)) {
+      return ChartSection.VITALS;
+    }
+    boolean isResult =
+        sectionOfType == ChartSection.RESULTS
+            || (fact.getAuthor().isEmpty() && rules.describeFact(fact).isListed());
+    return isResult ? ChartSection.RESULTS : ChartSection.VITALS;
   }
 
   private @Nullable ChartSection findDiagnosisSection(Fact fact) {
@@ -129,6 +140,7 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
       appendText(key, fact.getSystem());
       appendText(key, fact.hasValue() ? fact.getComparator() + fact.getValue() : "");
       appendText(key, fact.getUnit());
+      appendText(key, fact.getDetails());
       ChartKeys.appendStatement(key, fact);
     }
     return ChartKeys.hashKey(key.toString());

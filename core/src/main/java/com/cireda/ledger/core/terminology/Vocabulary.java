@@ -18,8 +18,18 @@ public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localC
     return findTarget(fact, system, code) != null;
   }
 
+  /** Returns the source whose codes {@code fact} has. A finding may repeat another's. */
+  public static String getCodeSourceId(Fact fact) {
+    String sourceId = fact.getOrigin().getCodeSourceId();
+    return sourceId.isEmpty() ? fact.getSourceId() : sourceId;
+  }
+
+  public @Nullable LocalCodes findLocalCodes(Fact fact) {
+    return localCodesBySource.get(getCodeSourceId(fact));
+  }
+
   private @Nullable Code findTarget(Fact fact, String system, String code) {
-    LocalCodes localCodes = localCodesBySource.get(fact.getSourceId());
+    LocalCodes localCodes = findLocalCodes(fact);
     return localCodes == null
         ? null
         : localCodes.findTarget(LocalCodes.Key.of(system, code, fact.getType()));

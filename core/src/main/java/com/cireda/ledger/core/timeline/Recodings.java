@@ -2,6 +2,7 @@ package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,7 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Finds the variants of one record that another variant repeats with further codings. */
+/**
+ * Finds the variants of one record that another variant repeats with further codings or details.
+ */
 final class Recodings {
   /** Bounds the comparisons per fact. Further variants of one statement contradict each other. */
   private static final int MAX_COMPARED_COUNT = 16;
@@ -28,15 +31,16 @@ final class Recodings {
             .clearCode()
             .clearDisplay()
             .clearOtherCodings()
+            .clearDetails()
             .clearFormerReading()
             .build()
             .toByteString();
     List<Fact> unreplaced =
         unreplacedByStatement.computeIfAbsent(statement, _ -> new ArrayList<>(1));
-    if (unreplaced.stream().anyMatch(other -> addsCodings(other, fact))) {
+    if (unreplaced.stream().anyMatch(other -> isExtension(other, fact))) {
       return List.of(fact);
     }
-    List<Fact> replaced = unreplaced.stream().filter(other -> addsCodings(fact, other)).toList();
+    List<Fact> replaced = unreplaced.stream().filter(other -> isExtension(fact, other)).toList();
     unreplaced.removeAll(replaced);
     if (unreplaced.size() < MAX_COMPARED_COUNT) {
       unreplaced.add(fact);
@@ -44,10 +48,16 @@ final class Recodings {
     return replaced;
   }
 
-  private static boolean addsCodings(Fact extended, Fact original) {
-
-    return extended.getOtherCodingsCount() > original.getOtherCodingsCount()
-        && collectCodes(extended).containsAll(collectCodes(original));
+  private static boolean isExtension(Fact extended, Fact original) {
+    int addedCodingCount = extended.getOtherCodingsCount() - original.getOtherCodingsCount();
+    boolean addsDetails =
+        extended.getDetails().length() > original.getDetails().length()
+            && extended.getDisplay().equals(original.getDisplay());
+    return (addedCodingCount > 0 || (addedCodingCount == 0 && addsDetails))
+        && collectCodes(extended).containsAll(collectCodes(original))
+        && Splitter.on("; ")
+            .splitToStream(original.getDetails())
+            .allMatch(extended.getDetails()::contains);
   }
 
   private static Set<Code> collectCodes(Fact fact) {

@@ -31,13 +31,13 @@ public final class RecordHistory {
   /** The revisions without their system times; built only once one may be a redelivery. */
   private @Nullable Set<ByteString> contents;
 
-  /** The contents that were sent again with further codings, which replace them. */
+  /** The contents that were sent again with further codings or details, which replace them. */
   private @Nullable Set<ByteString> recodedContents;
 
-  /** Built once a revision may have variants, and one has several codings. */
+  /** Built once a revision may have variants, and one has several codings or details. */
   private @Nullable Recodings recodings;
 
-  private boolean hasOtherCodings;
+  private boolean hasExtensions;
 
   /** The record whose id is the longest retracted prefix of this one's. */
   private @Nullable RecordHistory coveringRecord;
@@ -95,8 +95,8 @@ public final class RecordHistory {
       return false;
     }
     revisions.add(fact);
-    hasOtherCodings |= fact.getOtherCodingsCount() > 0;
-    if (contents != null && hasOtherCodings) {
+    hasExtensions |= fact.getOtherCodingsCount() > 0 || !fact.getDetails().isEmpty();
+    if (contents != null && hasExtensions) {
       detectRecoding(fact);
     }
     if (fact.hasFormerReading()) {
@@ -216,13 +216,20 @@ public final class RecordHistory {
         || (restatementTimes != null
             && isRestoration(fact)
             && fact.getSystemTime() < restatementTimes.getOrDefault(fact.getRevision(), 0L))
-        || (withdrawnReadings != null
-            && withdrawnReadings.contains(
-                new Reading(fact.getRevision(), FormerReadings.computeDigest(fact))))
+        || (withdrawnReadings != null && isWithdrawnReading(fact, withdrawnReadings))
         || (formerReadings != null
             && fact.getSystemTime()
                 < formerReadings.getOrDefault(
                     new Reading(fact.getRevision(), FormerReadings.computeDigest(fact)), 0L));
+  }
+
+  /** A steward's withdrawal also covers a fuller reading of the same input. */
+  private boolean isWithdrawnReading(Fact fact, Set<Reading> withdrawn) {
+    return withdrawn.contains(new Reading(fact.getRevision(), FormerReadings.computeDigest(fact)))
+        || (engineVersion >= 5
+            && fact.hasFormerReading()
+            && withdrawn.contains(
+                new Reading(fact.getRevision(), fact.getFormerReading().getDigest())));
   }
 
   /** Returns whether the source sent the revision of {@code fact} with other content too. */

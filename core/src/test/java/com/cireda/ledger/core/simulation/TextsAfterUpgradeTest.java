@@ -12,7 +12,6 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.legacy.EarlierTexts;
 import com.cireda.ledger.core.service.reads.ReadService;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +66,6 @@ class TextsAfterUpgradeTest {
   }
 
   @Test
-  @KnownIssue(value = "VC6", failure = "the text completes the number")
   void completesATextThatWasStoredAsItsLeadingNumber() {
     assertThat(
             EarlierTexts.mayHaveSameInput(

@@ -152,6 +152,7 @@ class ChartCompletenessTest {
           a allergy sct:419199007 9 display=Latex; b allergy sct:419199007 5 display=Peanut negated | ALLERGIES | b0 a1
           a allergy sct:300916003 5 display=Latex; b allergy sct:300916003 9 display=Rubber negated | ALLERGIES | a0
           a allergy local:UNK 9 display=Latex; b allergy local:UNK 5 display=Peanut negated | ALLERGIES | a0
+          a vital loinc:2823-3 9 value=6.8; b lab loinc:2823-3 5 value=4; c vital loinc:8280-0 1 value=9 | RESULTS | b0 a0
           a claim rx:308191 9 | ALLERGIES | ''
           a order rx:860975 1; b statement rx:860975 @2027-01-06 negated | MEDICATIONS | a0 b0
           a fill rx:860975 60 supply=90 to=45 qualifier=stopped | MEDICATIONS | ''

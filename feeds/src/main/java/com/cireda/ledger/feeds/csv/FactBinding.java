@@ -3,6 +3,8 @@ package com.cireda.ledger.feeds.csv;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.Course;
+import com.cireda.ledger.feeds.Details;
+import com.cireda.ledger.feeds.Directions;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
@@ -56,6 +58,9 @@ final class FactBinding {
   private final Cell negated;
   private final Cell qualifiers;
   private final Cell disposition;
+  private final Cell directions;
+  private final Cell prescriber;
+  private final Cell details;
 
   /** {@code number} replaces {@code #} in column names. */
   FactBinding(
@@ -85,6 +90,9 @@ final class FactBinding {
     negated = binder.apply(columns.negated());
     qualifiers = binder.apply(columns.qualifiers());
     disposition = binder.apply(columns.disposition());
+    directions = binder.apply(columns.directions());
+    prescriber = binder.apply(columns.prescriber());
+    details = binder.apply(columns.details());
     perLine = columns.perLine();
     slot = code.name();
   }
@@ -111,7 +119,10 @@ final class FactBinding {
             route,
             negated,
             qualifiers,
-            disposition)
+            disposition,
+            directions,
+            prescriber,
+            details)
         .map(cell -> cell.readValue(row))
         .toList();
   }
@@ -133,7 +144,10 @@ final class FactBinding {
         readCoding(row)
             .startObservation(factType, patientId, recordId, revision)
             .validFrom(start)
-            .validTo(dates.findTime(validTo, row));
+            .validTo(dates.findTime(validTo, row))
+            .directions(Directions.joinSteps(Stream.of(directions.readValue(row))))
+            .prescriber(Directions.joinName(Stream.of(prescriber.readValue(row))))
+            .details(Details.joinParts(Stream.of(details.readValue(row)), List.of()));
     if (!value.readValue(row).isEmpty()) {
       readValue(row).applyTo(fact, unit.readValue(row));
       if (dates.isAmbiguous(validFrom, row)) {

@@ -62,8 +62,8 @@ public record Mapping(
                 .map(layout -> Arrays.asList(layout.patientId(), layout.recordId(), layout.facts()))
                 .toList())
         .toString()
-        // Earlier releases stored digests of this text, which had no such setting.
-        .replaceAll(", disposition=(null|\\$\\w+\\?)", "");
+        // Earlier releases stored digests of this text, which had no such settings.
+        .replaceAll(", (disposition|directions|prescriber|details)=(null|\\$\\w+\\?)", "");
   }
 
   /** What a row does to its record, in ascending precedence. */
@@ -127,6 +127,9 @@ public record Mapping(
       @Nullable String negated,
       @Nullable String qualifiers,
       @Nullable String disposition,
+      @Nullable String directions,
+      @Nullable String prescriber,
+      @Nullable String details,
       boolean perLine) {
     public FactColumns {
       requireField(type, "type");

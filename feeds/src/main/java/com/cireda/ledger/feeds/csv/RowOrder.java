@@ -216,6 +216,9 @@ final class RowOrder {
             .build();
     // Every release has read the other rows alike.
     return observation.qualifiers() != null
+            || observation.directions() != null
+            || observation.prescriber() != null
+            || observation.details() != null
             || (version.tie() != null && version.time() == null)
             || (observation.validTo() != null && observation.daysSupply() != null)
         ? observation.withEarlierReading(new Observation.EarlierReading(null, null))

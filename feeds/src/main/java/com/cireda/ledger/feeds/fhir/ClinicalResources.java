@@ -23,12 +23,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.AllergyIntolerance;
-import org.hl7.fhir.r4.model.Annotation;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Condition;
 import org.hl7.fhir.r4.model.Encounter;
 import org.hl7.fhir.r4.model.IntegerType;
+import org.hl7.fhir.r4.model.Observation.ObservationComponentComponent;
 import org.hl7.fhir.r4.model.Procedure;
 import org.hl7.fhir.r4.model.Quantity;
 import org.hl7.fhir.r4.model.Type;
@@ -69,33 +69,36 @@ final class ClinicalResources {
         facts.addRetraction(suffix);
         continue;
       }
-      CodeableConcept code =
-          index == 0 ? result.getCode() : result.getComponent().get(index - 1).getCode();
+      ObservationComponentComponent part =
+          index == 0 ? convertToComponent(result) : result.getComponent().get(index - 1);
       Observation.Builder fact =
           facts
-              .startFact(type, stage, facts.getNamedCoding(code), suffix)
+              .startFact(type, stage, facts.getNamedCoding(part.getCode()), suffix)
+              .details(DetailTexts.formatResult(result, part))
               .validFrom(
                   getTime(
                       "effective[x] or issued", result.getEffective(), result.getIssuedElement()));
-      setValue(
-          fact,
-          index == 0 ? result.getValue() : result.getComponent().get(index - 1).getValue(),
-          facts);
+      setValue(fact, part.getValue(), facts);
       if (index > 0) {
         fact.groupPrefix(facts.recordId + "#");
       }
       if (status.equals("registered")) {
         fact.qualifier(Qualifiers.PENDING);
       }
-      if (Hemolysis.isReported(listNotes(result.getNote()))) {
+      if (Hemolysis.isReported(DetailTexts.listNotes(result.getNote()))) {
         fact.qualifier(Qualifiers.HEMOLYZED);
       }
       facts.addFact(fact);
     }
   }
 
-  private static List<String> listNotes(List<Annotation> notes) {
-    return notes.stream().map(Annotation::getText).filter(Objects::nonNull).toList();
+  private static ObservationComponentComponent convertToComponent(
+      org.hl7.fhir.r4.model.Observation result) {
+    return new ObservationComponentComponent(result.getCode())
+        .setValue(result.getValue())
+        .setDataAbsentReason(result.getDataAbsentReason())
+        .setInterpretation(result.getInterpretation())
+        .setReferenceRange(result.getReferenceRange());
   }
 
   private static void setValue(
@@ -122,6 +125,7 @@ final class ClinicalResources {
         "condition",
         condition.getCode(),
         List.of(),
+        /* details= */ null,
         Stream.of("unconfirmed", "provisional", "differential")
             .filter(status -> hasCode(condition.getVerificationStatus(), status))
             .toList(),
@@ -178,6 +182,7 @@ final class ClinicalResources {
         allergy.getReaction().stream()
             .flatMap(reaction -> Stream.ofNullable(reaction.getSubstance().getText()))
             .toList(),
+        DetailTexts.formatAllergy(allergy),
         qualifiers,
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
@@ -192,6 +197,7 @@ final class ClinicalResources {
       String type,
       CodeableConcept code,
       List<String> substanceTexts,
+      @Nullable String details,
       List<String> qualifiers,
       CodeableConcept verification,
       CodeableConcept clinicalStatus,
@@ -231,6 +237,7 @@ final class ClinicalResources {
             .startFact(
                 type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, coding, "")
             .validFrom(start)
+            .details(details)
             .negated(refuted);
     qualifiers.forEach(fact::qualifier);
     if (ended && !refuted) {

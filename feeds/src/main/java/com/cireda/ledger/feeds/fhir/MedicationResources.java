@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.hl7.fhir.r4.model.Annotation;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Dosage;
 import org.hl7.fhir.r4.model.Medication;
@@ -70,6 +71,7 @@ final class MedicationResources {
           Boolean.TRUE.equals(request.getDoNotPerformElement().getValue()),
           request.getMedication(),
           request.getDosageInstruction(),
+          request.getNote(),
           Directions.joinName(Stream.ofNullable(request.getRequester().getDisplay())),
           start,
           findOrderEnd(
@@ -168,6 +170,7 @@ final class MedicationResources {
             status.equals("not-taken"),
             statement.getMedication(),
             statement.getDosage(),
+            statement.getNote(),
             /* prescriber= */ null,
             start,
             end != null || status.equals("stopped") || status.equals("on-hold")
@@ -208,6 +211,7 @@ final class MedicationResources {
                 isPartial ? Stage.PROVISIONAL : Stage.CURRENT,
                 dispense.getMedication(),
                 dispense.getDosageInstruction(),
+                dispense.getNote(),
                 /* prescriber= */ null)
             .validFrom(filledAt)
             .daysSupply(
@@ -239,6 +243,7 @@ final class MedicationResources {
       boolean negated,
       @Nullable Type medication,
       List<Dosage> dosages,
+      List<Annotation> notes,
       @Nullable String prescriber,
       String start,
       @Nullable String plannedEnd,
@@ -257,7 +262,8 @@ final class MedicationResources {
         ended && !status.equals("on-hold")
             ? Stage.ENDED
             : ended || negated ? Stage.AMENDED : Stage.CURRENT;
-    Observation.Builder fact = startFact(facts, type, stage, medication, dosages, prescriber);
+    Observation.Builder fact =
+        startFact(facts, type, stage, medication, dosages, notes, prescriber);
     // Without the qualifier, a negated statement says that the drug was not taken.
     if (!negated && (end == null ? ended && type.equals("medicationStatement") : interrupted)) {
       fact.qualifier(Qualifiers.STOPPED);
@@ -277,11 +283,14 @@ final class MedicationResources {
       Stage stage,
       @Nullable Type medication,
       List<Dosage> dosages,
+      List<Annotation> notes,
       @Nullable String prescriber) {
     List<Coding> drugs = listDrugs(medication, facts, new HashSet<>());
     Optional<Coding> mixture = drugs.getFirst().addIngredients(drugs);
     Observation.Builder fact = facts.startFact(type, stage, mixture.orElse(drugs.getFirst()), "");
-    fact.directions(DosageTexts.formatDirections(dosages)).prescriber(prescriber);
+    fact.directions(DosageTexts.formatDirections(dosages))
+        .details(DetailTexts.formatNotes(notes))
+        .prescriber(prescriber);
     if (mixture.isPresent()) {
       fact.qualifier(Qualifiers.MIXTURE);
     }

@@ -61,11 +61,12 @@ final class ListSegments {
             + (segment.name().equals("DG1") ? VisitSegments.getVisitId(context) + "/" : "");
   }
 
-  static void translateItem(Hl7Segment segment, MessageContext context) {
-    new ListSegments(segment, context).addItem();
+  static void translateItem(
+      Hl7Segment segment, List<Hl7Segment> following, MessageContext context) {
+    new ListSegments(segment, context).addItem(following);
   }
 
-  private void addItem() {
+  private void addItem(List<Hl7Segment> following) {
     if (!ACTION_CODES.contains(actionCode)) {
       throw new InvalidRecordException(
           segment.name() + " has the action code '" + actionCode + "'; expected A, D, S, U or X");
@@ -108,6 +109,7 @@ final class ListSegments {
         coding
             .startObservation(layout.type(), context.getPatientId(), recordId, revision)
             .instance(instance)
+            .details(isAllergy ? SegmentDetails.formatAllergy(segment, following) : null)
             .validFrom(start.orElse(recordedAt))
             .inherits(start.isEmpty() ? "start" : null)
             .validTo(isEnded ? recordedAt : null);

@@ -231,7 +231,7 @@ final class MessageTranslator {
               case "RXA", "RXG", "PRB" ->
                   throw new InvalidRecordException(
                       segment.name() + " has clinical content that is not read");
-              case "AL1", "IAM" -> ListSegments.translateItem(segment, context);
+              case "AL1", "IAM" -> ListSegments.translateItem(segment, following, context);
               case "PV1" -> {
                 if (type.equals("ADT")) {
                   VisitSegments.translateVisit(segment, context);
@@ -240,7 +240,7 @@ final class MessageTranslator {
               // With an order or a result, these give its reason, which may only be suspected.
               case "DG1", "PR1" -> {
                 if (type.equals("ADT")) {
-                  ListSegments.translateItem(segment, context);
+                  ListSegments.translateItem(segment, following, context);
                 }
               }
               default -> {}

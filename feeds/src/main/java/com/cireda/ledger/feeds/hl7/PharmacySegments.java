@@ -98,6 +98,7 @@ final class PharmacySegments {
               context);
       addRoute(fact, following, context);
       fact.directions(OrderDirections.formatDirections(order, drug, listGroup(following)))
+          .details(SegmentDetails.formatDrug(Stream.empty(), listGroup(following)))
           .prescriber(Directions.joinName(Stream.of(order.getText(12, 3), order.getText(12, 2))));
       boolean statesEnd =
           setPeriod(
@@ -299,9 +300,30 @@ final class PharmacySegments {
             .namespace(namespace)
             .relation(Observation.Relation.of(rank == 0 ? "sibling" : "change", prefix))
             .validFrom(filledAt)
+            .directions(formatFillDirections(drug, order, ordered))
+            .details(
+                SegmentDetails.formatDrug(
+                    Stream.concat(dispense.streamCodedTexts(9), dispense.streamCodedTexts(15)),
+                    Stream.concat(ordered.stream(), listGroup(following).stream()).toList()))
             .daysSupply(findDaysSupply(dispense, filledAt, order, ordered));
     addRoute(fact, following, context);
     context.addFact(fact.clock(context.createClock(order, 9)), revision, isTimeRepeated);
+  }
+
+  /** The prescriber's RXO may be for another strength than the dispensed {@code drug}. */
+  private static @Nullable String formatFillDirections(
+      Coding drug, Hl7Segment order, List<Hl7Segment> ordered) {
+    Hl7Segment encoded = findLast(ordered, "RXE");
+    Hl7Segment requested = findLast(ordered, "RXO");
+    if (encoded.segment() != null || requested.segment() == null) {
+      return OrderDirections.formatDirections(order, encoded, ordered);
+    }
+    String directions = OrderDirections.formatDirections(order, requested, ordered);
+    return directions == null || requested.getText(1).equals(drug.code())
+        ? directions
+        : Directions.joinSteps(
+            Stream.of(
+                Directions.joinWords("Ordered as", requested.getCodedText(1, 0)), directions));
   }
 
   private static void addRoute(
@@ -332,8 +354,14 @@ final class PharmacySegments {
 
   /** Returns the group's last segment of that name, or an empty one. */
   private static Hl7Segment findInGroup(List<Hl7Segment> following, String name) {
-    List<Hl7Segment> segments = listInGroup(following, name);
-    return segments.isEmpty() ? new Hl7Segment(name, null, null) : segments.getLast();
+    return findLast(listGroup(following), name);
+  }
+
+  private static Hl7Segment findLast(List<Hl7Segment> segments, String name) {
+    return segments.reversed().stream()
+        .filter(segment -> segment.name().equals(name))
+        .findFirst()
+        .orElseGet(() -> new Hl7Segment(name, null, null));
   }
 
   /**

@@ -1,7 +1,10 @@
 package com.cireda.ledger.feeds.hl7;
 
+import static com.cireda.ledger.feeds.Directions.addLabel;
+
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Details;
 import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
@@ -15,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,7 +29,18 @@ import org.jspecify.annotations.Nullable;
 final class ResultSegments {
   private static final Set<String> FINAL_STATUSES = Set.of("F", "U", "V", "B");
 
+  /** The segments that may separate an OBX from its NTE. */
+  private static final Set<String> PARTS_BEFORE_COMMENTS = Set.of("PRT", "TCD", "SID");
+
   private static final Pattern EXPONENT = Pattern.compile("\\d(/.*)?");
+
+  /** A number whose text has further components, such as a flag, and no exponent. */
+  private static final Pattern NUMBER_WITH_SUFFIX =
+      Pattern.compile("([<>=]{0,2} ?[+-]?\\d+(?:\\.\\d+)?) ?\\^+\\p{L}.*");
+
+  /** Matches the name of a test whose value is an organism. */
+  private static final Pattern ISOLATE_TEST =
+      Pattern.compile("(?i)organism|bacteri|isolate|fung|culture");
 
   private record OrderNumber(
       String value, Observation.@Nullable Namespace namespace, boolean isPlacerNumber) {}
@@ -47,8 +62,11 @@ final class ResultSegments {
   /** The OBX-14 of each result of the current order, by code and sub-id. */
   private final Map<List<String>, Multiset<String>> timesByCode = new HashMap<>();
 
-  /** Whether a comment on the current order says so. */
-  private boolean isOrderHemolyzed;
+  /** The comments on the current order. */
+  private List<String> orderComments = List.of();
+
+  /** The organisms of the current order, by their OBX-4. */
+  private final Map<String, String> isolates = new HashMap<>();
 
   ResultSegments(MessageContext context, String factType) {
     this.context = context;
@@ -58,8 +76,10 @@ final class ResultSegments {
   /** A cancelled order may come without OBX segments. */
   void translateOrder(Hl7Segment order, List<Hl7Segment> following) {
     timesByCode.clear();
-    isOrderHemolyzed =
-        reportsHemolysis(following.stream().takeWhile(segment -> segment.name().equals("NTE")));
+    isolates.clear();
+    orderComments =
+        SegmentDetails.listComments(
+            following.stream().takeWhile(segment -> segment.name().equals("NTE")));
     following.stream()
         .takeWhile(segment -> !segment.name().equals("OBR") && !segment.name().equals("PID"))
         .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
@@ -148,9 +168,7 @@ final class ResultSegments {
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
     }
-    if (isHemolyzed(result, following)) {
-      fact.qualifier(Qualifiers.HEMOLYZED);
-    }
+    addDetails(fact, result, following);
     if (findTimeField(result, following).filter(TimeField::isAmbiguous).isPresent()) {
       fact.qualifier(Qualifiers.REPEATED_HOUR);
     }
@@ -343,26 +361,60 @@ final class ResultSegments {
     if (!Set.of("NM", "SN", "ST", "TX", "").contains(valueType)) {
       return Optional.of(new ResultValue(text, null));
     }
-    return Optional.of(ResultValue.parse(text));
+    Matcher suffixed = NUMBER_WITH_SUFFIX.matcher(text);
+    return Optional.of(ResultValue.parse(suffixed.matches() ? suffixed.group(1) : text));
   }
 
-  /** Reads the comments on this result and the condition of its order's specimen. */
-  private boolean isHemolyzed(Hl7Segment result, List<Hl7Segment> following) {
-    return (isOrderHemolyzed && context.hasSegment("OBR"))
-        || reportsHemolysis(
+  /** Reads the flags and comments of this result, and those of its order and specimen. */
+  private void addDetails(Observation.Builder fact, Hl7Segment result, List<Hl7Segment> following) {
+    List<String> comments =
+        SegmentDetails.listComments(
             following.stream()
+                .filter(segment -> !PARTS_BEFORE_COMMENTS.contains(segment.name()))
                 .takeWhile(segment ->
                     segment.name().equals("NTE")
                         || (segment.name().equals("OBX")
                             && segment.getText(11).isEmpty()
-                            && segment.getText(3).equals(result.getText(3)))))
+                            && segment.getText(3).equals(result.getText(3)))));
+    List<String> sharedComments = context.hasSegment("OBR") ? orderComments : List.of();
+    if (Hemolysis.isReported(comments)
+        || Hemolysis.isReported(sharedComments)
         || streamSpecimens(following)
             .flatMap(specimen -> specimen.streamRepetitions(24))
-            .anyMatch("HEM"::equalsIgnoreCase);
+            .anyMatch("HEM"::equalsIgnoreCase)) {
+      fact.qualifier(Qualifiers.HEMOLYZED);
+    }
+    String text = result.getFreeText(5, 0);
+    boolean hasSuffix =
+        Set.of("ST", "TX").contains(result.getCode(2))
+            && NUMBER_WITH_SUFFIX.matcher(text).matches();
+    fact.details(
+        Details.formatResult(
+            Set.of("P", "R", "S").contains(result.getCode(11)),
+            result.streamCodedTexts(8),
+            result.getFreeText(7, 0),
+            Stream.concat(
+                Stream.of(addLabel("For", findIsolate(result)), hasSuffix ? "Sent as " + text : ""),
+                streamSpecimens(following)
+                    .flatMap(specimen -> specimen.streamCodedTexts(24))
+                    .map(condition -> addLabel("Specimen", condition))),
+            Stream.concat(comments.stream(), sharedComments.stream()).toList()));
   }
 
-  private static boolean reportsHemolysis(Stream<Hl7Segment> comments) {
-    return Hemolysis.isReported(comments.flatMap(ResultSegments::streamComments).toList());
+  /**
+   * Returns the organism that {@code result} is about, or empty text. OBR-26 names it, or else an
+   * earlier result with the same OBX-4.
+   */
+  private String findIsolate(Hl7Segment result) {
+    String subId = result.getText(4);
+    if (!subId.isEmpty()
+        && Set.of("CE", "CWE", "CNE", "ST").contains(result.getCode(2))
+        && ISOLATE_TEST.matcher(result.getFreeText(3, 0)).find()
+        && isolates.putIfAbsent(subId, result.getCodedText(5, 0)) == null) {
+      return "";
+    }
+    return MessageContext.getFirstNonEmpty(
+        context.getSegment("OBR").getFreeText(26, 0, 3), isolates.getOrDefault(subId, ""));
   }
 
   private Stream<Hl7Segment> streamSpecimens(List<Hl7Segment> following) {
@@ -371,12 +423,6 @@ final class ResultSegments {
         : following.stream()
             .takeWhile(segment -> !Set.of("OBR", "ORC", "PID").contains(segment.name()))
             .filter(segment -> segment.name().equals("SPM"));
-  }
-
-  /** A coded comment has its text in the second component. */
-  private static Stream<String> streamComments(Hl7Segment segment) {
-    int field = segment.name().equals("NTE") ? 3 : 5;
-    return segment.streamCodedTexts(field).map(text -> text.replace("\\.br\\", "\n"));
   }
 
   private String getRole(String status) {

@@ -27,6 +27,9 @@ layouts:
         negated: $negated?
         qualifiers: $qualifiers?
         disposition: $disposition?
+        directions: $directions?
+        prescriber: $prescriber?
+        details: $details?
 
   - name: rif-beneficiary
     patientId: $BENE_ID

@@ -1,11 +1,15 @@
 package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.records.FactContents;
 import com.google.common.base.Splitter;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Importers up to 0.4.0 read only a part of some texts. Importing such a record again completes the
@@ -13,6 +17,9 @@ import java.util.Set;
  */
 public final class EarlierTexts {
   private static final Set<String> REREAD_QUALIFIERS = Set.of("hemolyzed", "ongoing", "unknownEnd");
+
+  private static final Pattern NUMBER_BEFORE_DELIMITER =
+      Pattern.compile("[<>=≤≥]{0,2}\\s*([+-]?\\d*\\.?\\d+)\\s*[&^]");
 
   private EarlierTexts() {}
 
@@ -25,16 +32,49 @@ public final class EarlierTexts {
   public static boolean mayHaveSameInput(Fact stored, Fact row) {
     return FactContents.isActive(stored)
         && FactContents.isActive(row)
-        && containsText(row.getDisplay(), stored.getDisplay())
-        && containsText(row.getValueText(), stored.getValueText())
-        && Splitter.on("; ")
-            .splitToStream(stored.getDirections())
-            .allMatch(step -> containsText(row.getDirections(), step))
-        && removeRereadFields(stored).equals(removeRereadFields(row));
+        && containsParts(row.getDisplay(), stored.getDisplay())
+        && containsParts(row.getValueText(), stored.getValueText())
+        && containsParts(row.getDirections(), stored.getDirections())
+        && containsParts(row.getPrescriber(), stored.getPrescriber())
+        && (stored.getDetails().isEmpty() || stored.getDetails().equals(row.getDetails()))
+        && removeRereadFields(isCutAfterNumber(stored, row) ? removeNumber(stored) : stored)
+            .equals(removeRereadFields(row));
   }
 
-  private static boolean containsText(String text, String part) {
-    return text.toLowerCase(Locale.ROOT).contains(part.toLowerCase(Locale.ROOT));
+  /** As {@link #mayHaveSameInput}, for the rows of an order or a list, which have their filing. */
+  public static boolean mayHaveSameEvent(Fact stored, Fact row) {
+    String storedLabel = stored.getFiling().getInstance().getLabel();
+    String label = row.getFiling().getInstance().getLabel();
+    // The label of a local allergen is its display.
+    boolean hasSameLabel =
+        label.equals(storedLabel)
+            || (row.getType() == Fact.Type.ALLERGY
+                && !storedLabel.isEmpty()
+                && Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(storedLabel) + "(?!\\w)")
+                    .matcher(label)
+                    .find());
+    return hasSameLabel
+        && removeRereadFields(stored.getFiling()).equals(removeRereadFields(row.getFiling()))
+        && mayHaveSameInput(stored, row);
+  }
+
+  /** Each repetition of an HL7 field was cut separately. */
+  private static boolean containsParts(String text, String parts) {
+    String lowerCaseText = text.toLowerCase(Locale.ROOT);
+    return Splitter.on("; ")
+        .splitToStream(parts.toLowerCase(Locale.ROOT))
+        .allMatch(lowerCaseText::contains);
+  }
+
+  private static boolean isCutAfterNumber(Fact stored, Fact row) {
+    Matcher number = NUMBER_BEFORE_DELIMITER.matcher(row.getValueText());
+    return stored.hasValue()
+        && number.lookingAt()
+        && Double.parseDouble(number.group(1)) == stored.getValue();
+  }
+
+  private static Fact removeNumber(Fact fact) {
+    return fact.toBuilder().clearValue().clearComparator().build();
   }
 
   private static Fact removeRereadFields(Fact fact) {
@@ -43,6 +83,8 @@ public final class EarlierTexts {
             .clearDisplay()
             .clearValueText()
             .clearDirections()
+            .clearDetails()
+            .clearPrescriber()
             .clearQualifiers()
             .addAllQualifiers(
                 fact.getQualifiersList().stream()
@@ -55,6 +97,17 @@ public final class EarlierTexts {
       content.clearValidTo().clearValidToDate();
     } else if (fact.getRecordId().contains("/procedure/")) {
       content.clearSystem();
+    }
+    return content.build();
+  }
+
+  private static Filing removeRereadFields(Filing filing) {
+    Filing.Builder content = filing.toBuilder();
+    content.getInstanceBuilder().clearLabel();
+    RecordEvent.Builder event = content.getEventBuilder().clearTransactionTime().clearSupplyDays();
+    if (event.getKind() == RecordEvent.Kind.LIST
+        && event.getAction() == RecordEvent.Action.MENTION) {
+      event.setAction(RecordEvent.Action.SNAPSHOT);
     }
     return content.build();
   }

@@ -139,6 +139,7 @@ public final class FactJson {
       case "daysSupply" -> fact.setDaysSupply((int) reader.getLong(0, MAX_DAYS_SUPPLY));
       case "comparator" -> fact.setComparator(parseComparator(reader.getString()));
       case "directions" -> fact.setDirections(Texts.checkNote(reader.getString()));
+      case "details" -> fact.setDetails(Texts.checkNote(reader.getString()));
       case "prescriber" -> fact.setPrescriber(Texts.checkLabel(reader.getString()));
       case "negated" -> fact.setNegated(reader.getBoolean());
       case "display" -> fact.setDisplay(Texts.checkNote(reader.getString()));
@@ -254,6 +255,7 @@ public final class FactJson {
     }
     json.putIfNotEmpty("directions", fact.getDirections());
     json.putIfNotEmpty("prescriber", fact.getPrescriber());
+    json.putIfNotEmpty("details", fact.getDetails());
     json.putIfNotEmpty("author", fact.getAuthor());
   }
 

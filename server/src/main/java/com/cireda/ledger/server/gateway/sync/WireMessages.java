@@ -91,6 +91,7 @@ final class WireMessages {
     setIfNotEmpty(fact.getUnit(), wire::setUnit);
     setIfNotEmpty(fact.getDirections(), wire::setDirections);
     setIfNotEmpty(fact.getPrescriber(), wire::setPrescriber);
+    setIfNotEmpty(fact.getDetails(), wire::setDetails);
     setIfNotEmpty(fact.getAuthor(), wire::setAuthor);
     fact.getQualifiersList().forEach(wire::addQualifiers);
     for (Coding coding : fact.getOtherCodingsList()) {

@@ -271,9 +271,8 @@ public final class RowLogs {
         compactLog(log, logs);
       }
       if (log.getRows().hasCapacityFor(sent)) {
-        if (!completeEarlierRow(log, row, sent)) {
-          log.addRow(sent);
-        }
+        completeEarlierRow(log, row, sent);
+        log.addRow(sent);
         seeds
             .findDecidedItemId(row)
             .ifPresent(itemId -> RecordConflicts.proposeResolution(itemId, row, proposal));
@@ -294,12 +293,12 @@ public final class RowLogs {
     logs.forEach(log -> compactLog(log, logs));
   }
 
-  /** Returns whether {@code row} has replaced an earlier importer's partial reading of it. */
-  private boolean completeEarlierRow(RowLogEditor log, Fact row, SentRow sent) {
-    return row.getFiling().hasEarlierReading()
-        && !(row.getDirections().isEmpty() && row.getDisplay().isEmpty())
-        && TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond()) < textUpgradeTime
-        && log.getRows().correctTimes(sent, context.zone(), EarlierTexts::mayHaveSameInput);
+  /** Replaces an earlier importer's partial reading of {@code row}, if the log has one. */
+  private void completeEarlierRow(RowLogEditor log, Fact row, SentRow sent) {
+    if (row.getFiling().hasEarlierReading()
+        && TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond()) < textUpgradeTime) {
+      log.getRows().replacePartialReading(sent, context.zone(), EarlierTexts::mayHaveSameEvent);
+    }
   }
 
   private SentRow createSentRow(Fact row) {
