@@ -25,20 +25,24 @@ public final class EarlierFindings {
     transactions = new Transactions(cluster, null);
   }
 
-  /** Flags the members of the next page of open reviews. */
-  public void flagNextReviews() {
-    Snapshot snapshot = transactions.getLocalSnapshot();
+  public static boolean isPending(Snapshot snapshot) {
     Environments environments = snapshot.catalog().getEnvironments();
-    long upgradeTime = environments.findEngineStartTime(5);
-    if (snapshot.getEnvironment().engineVersion() < 5
-        || environments.findEngineStartTime(4) >= upgradeTime
-        || snapshot
+    return snapshot.getEnvironment().engineVersion() >= 5
+        && environments.findEngineStartTime(4) < environments.findEngineStartTime(5)
+        && snapshot
             .catalog()
             .getAppliedRequests()
             .findSystemTime(REQUEST_ID, snapshot.asOf())
-            .isPresent()) {
+            .isEmpty();
+  }
+
+  /** Flags the members of the next page of open reviews. */
+  public void flagNextReviews() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    if (!isPending(snapshot)) {
       return;
     }
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
     Page<StoredReview> page =
         ReviewService.readPage(
             snapshot.rewindTo(upgradeTime),

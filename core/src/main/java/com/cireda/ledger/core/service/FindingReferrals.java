@@ -68,7 +68,7 @@ final class FindingReferrals {
 
   private static boolean mayBeIssued(Snapshot snapshot, String deviceId, HeldPackage cited) {
     long issuedAt = PackageIds.parseSystemTime(cited.packageId());
-    if (snapshot.catalog().getLostIntervals().findInterval(issuedAt, snapshot.asOf()) != null) {
+    if (snapshot.isLost(issuedAt)) {
       return true;
     }
     MemberEvent event =

@@ -123,7 +123,7 @@ public final class NewsDetector {
 
   private boolean hasNews(Watch watch, Snapshot snapshot) {
     Credential credential = watch.device.findValidCredential(snapshot);
-    if (credential == null) {
+    if (credential == null || snapshot.isLost(watch.afterTime)) {
       return true;
     }
     Schedule schedule = snapshot.catalog().getSchedule();

@@ -55,7 +55,8 @@ final class NoticeReader {
     this.deviceId = deviceId;
     this.clinicianId = clinicianId;
     followsClinician = request.inbox().followsClinician();
-    afterTime = request.noticesAfter();
+    // A lost time does not tell where its history forked, which can precede the backup.
+    afterTime = snapshot.isLost(request.noticesAfter()) ? 0 : request.noticesAfter();
     ReviewIndex index = snapshot.catalog().getReviewIndex();
     long asOf = snapshot.asOf();
     deviceAfterTime =

@@ -143,7 +143,7 @@ final class Recalls {
   /** A restore lost the record of such a package, but not the device's copy. */
   private static boolean isLost(Snapshot snapshot, String packageId) {
     long issuedAt = PackageIds.parseSystemTime(packageId);
-    return snapshot.catalog().getLostIntervals().findInterval(issuedAt, snapshot.asOf()) != null;
+    return snapshot.isLost(issuedAt);
   }
 
   private static boolean hasIdentityChanged(Snapshot snapshot, String memberId, long issuedAt) {

@@ -51,6 +51,11 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     return new Snapshot(cluster, catalog, index, systemTime);
   }
 
+  /** Whether a restore has lost the history that had {@code systemTime}. */
+  public boolean isLost(long systemTime) {
+    return catalog.getLostIntervals().findInterval(systemTime, asOf) != null;
+  }
+
   public Environment getEnvironment() {
     return catalog.getEnvironments().get(asOf);
   }

@@ -157,7 +157,7 @@ public final class TabletService {
     latest.authenticateUploader(carrier);
     Assignments assignments = latest.getAssignments(deviceId);
     boolean isRegistered = !assignments.history().isEmpty();
-    if (actions.isEmpty() && !(isRegistered && isLost(latest, lastVerdictTime))) {
+    if (actions.isEmpty() && !(isRegistered && latest.isLost(lastVerdictTime))) {
       return SyncReply.ofIncomplete(latest.asOf(), new SavedActions(latest, deviceId).readCursor());
     }
     if (!isRegistered) {
@@ -172,7 +172,7 @@ public final class TabletService {
       }
       if (issuedAt != 0
           && !isOwnUpload
-          && !isLost(latest, issuedAt)
+          && !latest.isLost(issuedAt)
           && !assignments.getClinicianId(issuedAt).equals(authored.clinicianId())) {
         throw new LedgerException(
             Code.INVALID_REQUEST,
@@ -206,7 +206,7 @@ public final class TabletService {
   private static Action addAuthor(Snapshot snapshot, AuthoredAction authored) {
     Action action = authored.action();
     return snapshot.getEnvironment().engineVersion() >= 5
-            && isLost(snapshot, PackageIds.parseSystemTime(action.getPackageId()))
+            && snapshot.isLost(PackageIds.parseSystemTime(action.getPackageId()))
         ? action.toBuilder().setAuthor(authored.clinicianId()).build()
         : action;
   }
@@ -262,9 +262,5 @@ public final class TabletService {
 
   private Snapshot readLatest() {
     return transactions.beginRead(Principal.ROOT, OptionalLong.empty());
-  }
-
-  private static boolean isLost(Snapshot snapshot, long systemTime) {
-    return snapshot.catalog().getLostIntervals().findInterval(systemTime, snapshot.asOf()) != null;
   }
 }

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
@@ -68,6 +69,18 @@ class NewsDetectorTest {
             .setIntoMemberId("duplicate")
             .addAllIdentifiers(identifiers);
     scenario.ledger.getIdentity().commitChange(ROOT, split.build());
+
+    assertThat(readNews()).accepts(watch);
+  }
+
+  @Test
+  void aRestoreIsSignalledToAWatchOfTheLostHistory() {
+    Watch watch = startWatch();
+
+    scenario
+        .ledger
+        .getSetup()
+        .recordRestore(scenario.getTime() - IdentityLedger.HOUR, Credential.Hold.NOT_HELD);
 
     assertThat(readNews()).accepts(watch);
   }

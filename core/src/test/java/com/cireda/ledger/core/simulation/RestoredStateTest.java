@@ -55,6 +55,22 @@ class RestoredStateTest {
         .contains("sent after " + Transactions.formatTime(backupTime));
   }
 
+  /** The cursor is from a cluster that was restored to a time before the correction. */
+  @Test
+  void aCursorOfALostHistoryGetsTheNoticesFromBeforeTheBackup() {
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "d order rx:860975 30; e lab loinc:33914-3 5 value=24");
+    scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
+    scenario.ingestFacts("m", "e lab loinc:33914-3 5 value=80 revision=2");
+    assertThat(scenario.syncDevice("tablet", List.of(), 0).notices()).hasSize(1);
+    long backupTime = scenario.getTime();
+    scenario.advanceClock(0);
+    scenario.ledger.getSetup().recordRestore(backupTime, Credential.Hold.NOT_HELD);
+
+    assertThat(scenario.syncDevice("tablet", List.of(), backupTime).notices()).isEmpty();
+    assertThat(scenario.syncDevice("tablet", List.of(), backupTime + 1).notices()).hasSize(1);
+  }
+
   /** A restore keeps a later registration, which is in the catalog, without its grant. */
   @Test
   void eachProviderTokenWithoutItsGrantGetsOneThatWasNeverAccepted() {

@@ -60,12 +60,13 @@ final class SuspensionPlanner {
     return topology.withSuspensions(planned);
   }
 
-  /** Returns the failure of all reachable replicas, if they are a majority. */
+  /** Returns the failure of all reachable replicas that can replay, if they are a majority. */
   private static @Nullable EvaluationFailure findCommonFailure(
       Topology.Placement placement, int partition, Reports reports) {
     List<EvaluationFailure> failures =
         placement.replicas().stream()
             .filter(reports::isReachable)
+            .filter(id -> !reports.getLast(id).getUnreplayablePartitionsList().contains(partition))
             .map(id ->
                 reports
                     .getLast(id)

@@ -11,10 +11,9 @@ import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.ingestion.EarlierDeathDisputes;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
-import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
+import com.cireda.ledger.core.service.legacy.UpgradeSteps;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
@@ -307,6 +306,7 @@ final class NodeServices implements NodeRuntime {
             .setChecksTokens(health.canCheckTokens())
             .setSecretFingerprint(secretFingerprint)
             .putAllEvaluationFailures(supervisor.getEvaluationFailures())
+            .addAllUnreplayablePartitions(supervisor.listUnreplayablePartitions())
             .setLogFull(isLogFull)
             .setLacksLeader(health.lacksLeader())
             .setLacksStorage(!storage.listProblems().isEmpty() || supervisor.hasFailedCatalog())
@@ -371,9 +371,7 @@ final class NodeServices implements NodeRuntime {
               UUID.randomUUID().toString());
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
-      new IndexBuilder(cluster).indexUnlinkedCharts();
-      new EarlierSplits(cluster).repairSplits();
-      EarlierDeathDisputes.markItems(cluster);
+      UpgradeSteps.runBlockingSteps(cluster);
       health.markStarted();
       new BootstrapMarker(config).writeMarker();
     }

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count consecutive failures without serving in between
  */
-record Fault(String description, RecoveryAction recoveryAction, int count, long retryAtNanos) {
+record Fault(
+    String description,
+    RecoveryAction recoveryAction,
+    int count,
+    long retryAtNanos,
+    boolean isMemberFailure) {
   private static final Duration RETRY_STEP = Duration.ofMillis(250);
   private static final int MAX_RETRY_STEP_COUNT = 20;
 
@@ -37,7 +42,11 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
     int count = previous == null ? 1 : previous.count + 1;
     long delayNanos = RETRY_STEP.toNanos() * Math.min(count - 1, MAX_RETRY_STEP_COUNT);
     return new Fault(
-        describeCause(cause), chooseRecoveryAction(cause), count, System.nanoTime() + delayNanos);
+        describeCause(cause),
+        chooseRecoveryAction(cause),
+        count,
+        System.nanoTime() + delayNanos,
+        failure instanceof MemberException && !(cause instanceof StoreException));
   }
 
   boolean isDue() {
@@ -45,7 +54,7 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
   }
 
   Fault withRecoveryAction(RecoveryAction next) {
-    return new Fault(description, next, count, retryAtNanos);
+    return new Fault(description, next, count, retryAtNanos, isMemberFailure);
   }
 
   private static RecoveryAction chooseRecoveryAction(Throwable cause) {

@@ -210,6 +210,14 @@ public final class ReplicaSupervisor implements AutoCloseable {
     return Map.copyOf(evaluationFailures);
   }
 
+  public List<Integer> listUnreplayablePartitions() {
+    return IntStream.range(0, context.partitionCount())
+        .filter(id -> replicas.findPartition(id) == null && recovery.isUnreplayable(id))
+        .filter(id -> !evaluationFailures.containsKey(id))
+        .boxed()
+        .toList();
+  }
+
   private void closeAll(ApplyLoop applyLoop) {
     applyLoop.stop();
     replicas.setApplyLoop(null);

@@ -202,6 +202,12 @@ final class StoreRecovery implements AutoCloseable {
     return fault != null && fault.count() >= PERSISTENT_FAULT_COUNT;
   }
 
+  /** Whether the store keeps failing before it can show the outcome of a member's evaluation. */
+  boolean isUnreplayable(int storeId) {
+    Fault fault = faults.get(storeId);
+    return fault != null && !fault.isMemberFailure() && hasPersistentFault(storeId);
+  }
+
   /** Describes what a store that is not serving waits for. */
   String describeStatus(int storeId) {
     Fault fault = faults.get(storeId);

@@ -43,6 +43,20 @@ class HaltedPartitionTest {
   }
 
   @Test
+  void onlyAReplicaThatCanReplayDelaysASuspension() {
+    NodeReport.Builder replaying = NodeReport.newBuilder().setNodeId("n3");
+    reportFailure("n1", 100);
+    reports.recordReport(replaying.clone().addUnreplayablePartitions(0).build());
+    assertThat(planSuspensions(0)).isEmpty();
+
+    reportFailure("n2", 100);
+    assertThat(planSuspensions(0)).containsExactly(SUSPENSION);
+
+    reports.recordReport(replaying.build());
+    assertThat(planSuspensions(0)).isEmpty();
+  }
+
+  @Test
   void suspendedMemberIsSuspendedAgainOnlyForItsChart() {
     reportFailure("n1", 150, true);
     reportFailure("n2", 150, true);

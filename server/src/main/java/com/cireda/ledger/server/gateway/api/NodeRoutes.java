@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.RefusalReporter;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.legacy.EarlierLosses;
+import com.cireda.ledger.core.service.legacy.UpgradeSteps;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -121,8 +123,12 @@ public final class NodeRoutes {
                     hold == Credential.Hold.TOKENS ? "all tokens but adminToken" : "sign-ins"));
       }
       warnings.addAll(RefusalReporter.listWarnings(runtime.getCluster().getCatalog()));
-      if (EarlierLosses.isScanPending(
-          new Transactions(runtime.getCluster(), null).getLocalSnapshot())) {
+      Snapshot snapshot = new Transactions(runtime.getCluster(), null).getLocalSnapshot();
+      if (UpgradeSteps.hasPendingChecks(snapshot)) {
+        warnings.add(
+            "the upgrade's check of earlier links, deaths and findings is unfinished, so the quarantine lists are incomplete");
+      }
+      if (EarlierLosses.isScanPending(snapshot)) {
         warnings.add(
             "the scan for earlier releases' losses is unfinished, so the quarantine lists lack those of members who have had no advice since the upgrade");
       }

@@ -1,0 +1,77 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.EarlierFindings;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.legacy.IndexBuilder;
+import com.cireda.ledger.core.service.legacy.UpgradeSteps;
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UpgradeStepsTest {
+  private static final String PERSON = "Margaret Okafor; 1941-11-23; female; 4HX2KM7WP19";
+
+  @Test
+  void theEngineVersionRisesBeforeServingAlthoughNoRulesAreReplaced() throws IOException {
+    Cluster gateway =
+        new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")).cluster.connectGateway(_ -> {});
+
+    UpgradeSteps.runBlockingSteps(gateway);
+
+    Snapshot snapshot = readLatest(gateway);
+    assertThat(snapshot.getEnvironment().engineVersion()).isEqualTo(Environment.ENGINE_VERSION);
+    assertThat(
+            snapshot
+                .catalog()
+                .getAppliedRequests()
+                .findSystemTime("earlier-death-disputes", snapshot.asOf()))
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksArePendingUntilTheLinksAndTheFindingsAreChecked(boolean checksFindingsFirst)
+      throws IOException {
+    var match = new MatchLedger(new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")));
+    match.putMember("m", PERSON);
+    match.sendPatient("p", PERSON);
+    match.runMatcher();
+    Cluster gateway = match.scenario.cluster.connectGateway(_ -> {});
+    UpgradeSteps.runBlockingSteps(gateway);
+    Runnable checkFindings = new EarlierFindings(gateway)::flagNextReviews;
+    Runnable checkLinks =
+        () -> {
+          match.runMatcher();
+          var builder = new IndexBuilder(gateway);
+          while (builder.advanceMatchIndexes()) {
+            match.runMatcher();
+          }
+        };
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isTrue();
+
+    (checksFindingsFirst ? checkFindings : checkLinks).run();
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isTrue();
+
+    (checksFindingsFirst ? checkLinks : checkFindings).run();
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  @Test
+  void aNewClusterHasNoPendingChecks() {
+    Cluster gateway = new ScenarioLedger().cluster.connectGateway(_ -> {});
+
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  private static Snapshot readLatest(Cluster gateway) {
+    return new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+  }
+}
