@@ -87,4 +87,4 @@ groups:
       - alert: CiredaCriticalUndelivered
         expr: max(cireda_undelivered_critical_age_seconds) > 86400
         labels: {severity: warning}
-        annotations: {summary: "A critical recommendation has reached no device for a day; see the worklist"}
+        annotations: {summary: "A critical recommendation has waited a day, and no device holds it; see the worklist"}

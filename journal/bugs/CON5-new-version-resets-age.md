@@ -6,8 +6,8 @@
 
 **Cause.** Age and order came from the current version's key, which for a version of 0.3.0 had the time of its announcement.
 
-**Fix.** A critical version that replaces an undecided critical one stores the first version of that run, and is listed at that version's key. The first evaluation after an upgrade from before the feed indexes the standing versions at their own times. A run starts no earlier than the version that stood at the upgrade to 0.5.0. A cluster that came from 0.3.0 through 0.4.0 keeps those keys: `waitingSince` is right, but the order and the gauge are not until those versions end.
+**Fix.** A critical version that replaces an undecided critical one stores the first version of that run, and is listed at that version's key. The first evaluation after an upgrade from before the feed indexes the standing versions at their own times. A run starts no earlier than the version that stood at the upgrade to 0.5.0. In a cluster that came from 0.3.0 through 0.4.0, each member's first evaluation under 0.5.0 does the same. Its state records that, so earlier answers keep the announced keys.
 
 **Cost.** One field in a version, and one read of the replaced version when a critical one is reissued.
 
-**Test.** `WorklistTest#newEvidenceKeepsTheAgeAndThePositionUntilADecision`, `#anUpgradeKeepsTheOrderAndSaysFromWhenDecisionsCount`.
+**Test.** `WorklistTest#newEvidenceKeepsTheAgeAndThePositionUntilADecision`, `#anUpgradeKeepsTheOrderAndSaysFromWhenDecisionsCount`, `#twoUpgradesKeepTheOrder`.

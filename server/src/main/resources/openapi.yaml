@@ -152,7 +152,7 @@ paths:
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/SealingKey"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SealingKeyReply"}}}
         default: {$ref: "#/components/responses/Problem"}
   /.well-known/jwks.json:
     get:
@@ -2262,6 +2262,19 @@ components:
       required: [sealingKey]
       properties:
         sealingKey: {type: string, description: "Base64 of an X25519 public key."}
+    SealingKeyReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/SealingKey"}]
+      properties:
+        lostIntervals:
+          description: The system times that restores have lost, so that a tablet whose grants have ended can count its lost actions.
+          type: array
+          items:
+            type: object
+            required: [after, before]
+            properties:
+              after: {$ref: "#/components/schemas/SystemTime"}
+              before: {$ref: "#/components/schemas/SystemTime"}
     StorageKey:
       description: The keys and relayGrant are base64, and outlive tokens, a change of clusterSecret and a restore. After a change of adminToken, relayGrant only checks for a restore.
       type: object
@@ -2294,6 +2307,7 @@ components:
         sealedPackages:
           type: string
           description: A JSON object with a sync's held and cited, sealed as an action is, but with packages instead of action in the info.
+        packagesErased: {type: boolean, description: "The grant's device has erased its packages. The worklist then counts none as held, but it confirms no recall."}
     SealedUploadReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
@@ -3359,7 +3373,8 @@ components:
         cause: {enum: [conflict, split, retraction, restore, sequenceReuse, undecryptable]}
         omittedCount: {type: integer, description: "Earlier undermined actions that have no event."}
         resolution: {$ref: "#/components/schemas/Resolution"}
-        task: {type: object, description: "An accepted recommendation as a FHIR R4 Task, whose id is actionId."}
+        task: {type: object, description: "An accepted recommendation as a FHIR R4 Task, whose id is the acceptance's actionId."}
+        replacedTask: {type: object, description: "The cancelled Task of the acceptance that this acceptance replaces."}
     EventPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]
@@ -3408,7 +3423,7 @@ components:
         memberName: {type: string}
         disposition: {enum: [open, accepted, dismissed, deferred]}
         delivered: {type: boolean, description: "It is not open, or a device holds it for a visit that is due."}
-        waitingSince: {$ref: "#/components/schemas/SystemTime", description: "The time of the version, or of the first of the undecided critical versions that it has replaced."}
+        waitingSince: {$ref: "#/components/schemas/SystemTime", description: "The time of the version, or of the first of the open critical versions that it has replaced, also in another member."}
         stale: {type: boolean, description: "As in the member's own recommendations. Absent, like waitingSince, as of a time before release 0.5.0."}
         staleAt: {$ref: "#/components/schemas/Time"}
         staleReasons: {type: array, items: {$ref: "#/components/schemas/StaleReason"}}

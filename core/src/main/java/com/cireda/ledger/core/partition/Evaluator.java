@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Brings members' recommendations up to date. */
@@ -195,29 +195,29 @@ final class Evaluator {
                     input.timeline(),
                     input.relevantFacts(),
                     input.causes(),
-                    /* inheritsUnreadEvidence= */ false,
+                    UnaryOperator.identity(),
                     context)),
         head);
   }
 
   /**
    * Evaluates a member whose profile or links changed in this entry, by which it inherits {@code
-   * inherited}.
+   * imports}.
    */
   MemberStore.Head evaluateChanged(
       MemberStore.Head head,
       Timeline timeline,
-      List<AppliedAction> inherited,
+      Imports imports,
       Cause cause,
       ApplyContext context) {
     return evaluateUnlessSuspended(
-        head, context, () -> evaluateTimeline(head, timeline, inherited, cause, context));
+        head, context, () -> evaluateTimeline(head, timeline, imports, cause, context));
   }
 
   private MemberStore.Head evaluateTimeline(
       MemberStore.Head head,
       Timeline timeline,
-      List<AppliedAction> inherited,
+      Imports imports,
       Cause cause,
       ApplyContext context) {
     pending.remove(head.member().getMemberId(), context.writer());
@@ -225,12 +225,19 @@ final class Evaluator {
     // The store does not show this entry's writes yet.
     boolean inheritsUnreadEvidence =
         context.environment().engineVersion() >= 3
-            && inherited.stream()
+            && imports.actions().stream()
                 .anyMatch(action ->
                     UnreadEvidence.containsUnread(
                         action.getSupportingList(), timeline, context.environment()));
     return evaluateMember(
-        head, timeline, facts, EnumSet.of(cause), inheritsUnreadEvidence, context);
+        head, timeline, facts, EnumSet.of(cause), result -> {
+          EvaluationResult.Builder amended = result.toBuilder();
+          InheritedWaits.applyWaits(imports.waitingVersions(), amended);
+          if (inheritsUnreadEvidence) {
+            amended.getStateBuilder().getEvaluationBuilder().setHasUnreadEvidence(true);
+          }
+          return amended.build();
+        }, context);
   }
 
   /**
@@ -264,19 +271,14 @@ final class Evaluator {
       Timeline timeline,
       List<Fact> facts,
       Set<Cause> causes,
-      boolean inheritsUnreadEvidence,
+      UnaryOperator<EvaluationResult> addInheritance,
       ApplyContext context) {
     Freshness freshness = context.getFreshness(head.member());
     EvaluationResult result =
         new MemberEvaluation(context.environment(), freshness, store, head, timeline, causes)
             .run(facts);
     context.reviews().addAfterRetractions(head, result.getState(), timeline);
-    if (inheritsUnreadEvidence) {
-      EvaluationResult.Builder marked = result.toBuilder();
-      marked.getStateBuilder().getEvaluationBuilder().setHasUnreadEvidence(true);
-      result = marked.build();
-    }
-    MemberState state = writeResult(head.member().getMemberId(), result, freshness, context);
+    MemberState state = writeResult(head.member().getMemberId(), addInheritance.apply(result), freshness, context);
     return new MemberStore.Head(head.member(), state);
   }
 
@@ -304,11 +306,11 @@ final class Evaluator {
             ? state.getEvaluation()
             : state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
-    if (!state.getIsInFeed()
-        && state.getRecommendationsCount() > 0
-        && context.writer() instanceof FeedIndexer feed) {
+    if (state.getRecommendationsCount() > 0
+        && context.writer() instanceof FeedIndexer feed
+        && !(feed.engineVersion() >= 5 ? state.getIsListedByWait() : state.getIsInFeed())) {
       announceStanding(memberId, result, feed);
-      state.setIsInFeed(true);
+      state.setIsInFeed(true).setIsListedByWait(feed.engineVersion() >= 5);
     }
     scanner.recordEvaluation(memberId, evaluation);
     pending.recordEvaluation(memberId, evaluation);
@@ -330,14 +332,20 @@ final class Evaluator {
           result.getVersionsList().stream()
               .filter(version -> version.getRuleId().equals(item.getRuleId()))
               .findFirst();
-      if (issued.isEmpty()) {
+      if (issued.isEmpty() && !result.getState().getIsInFeed()) {
         feed.putStanding(memberId, item);
       }
       int earlierNumber =
           issued.map(RecommendationVersion::getFirstWaitingVersion).orElse(item.getVersion());
       if (earlierNumber != 0 && feed.engineVersion() >= 5) {
-        feed.putEarlierVersion(
-            store.getVersion(memberId, item.toBuilder().setVersion(earlierNumber).build()));
+        RecommendationVersion earlier =
+            store.getVersion(memberId, item.toBuilder().setVersion(earlierNumber).build());
+        FeedKey key =
+            FeedKey.ofVersion(
+                earlier.getSystemTime(), VersionId.of(earlier), earlier.getSeverityValue());
+        if (!store.isInFeed(key)) {
+          feed.putEarlierKey(key);
+        }
       }
     }
   }

@@ -21,7 +21,7 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
    */
   public static final int UNDELIVERED_CRITICAL_LIST = 9;
 
-  /** Has the versions from before the feed at their own times, and is never pruned. */
+  /** Has the keys that the feed lacks, and is never pruned. */
   public static final int EARLIER_VERSION_LIST = 8;
 
   private static final byte[] NO_VALUE = new byte[0];
@@ -36,13 +36,7 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
           putKey(FeedKey.Kind.SYNC, decodeFirstId(key));
         }
       }
-      case VERSIONS ->
-          putIssue(
-              FeedKey.decodeVersionId(key),
-              (int)
-                  WireReader.findVarint(
-                      ByteSpan.of(value), RecommendationVersion.SEVERITY_FIELD_NUMBER),
-              NO_VALUE);
+      case VERSIONS -> putVersion(FeedKey.decodeVersionId(key), ByteSpan.of(value));
       case WITHDRAWALS ->
           writer.put(
               Table.FEED,
@@ -76,13 +70,22 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
         VersionId.of(memberId, state), state.getSeverityValue(), state.getDecision().toByteArray());
   }
 
-  /** Lists a version from before the feed in the worklist, at its own time. */
-  void putEarlierVersion(RecommendationVersion version) {
-    int severity = version.getSeverityValue();
-    byte[] key =
-        FeedKey.ofVersion(version.getSystemTime(), VersionId.of(version), severity).encode();
-    for (int list : new int[] {severity, EARLIER_VERSION_LIST}) {
-      writer.put(Table.WORKLIST, Bytes.concat(new byte[] {(byte) list}, key), NO_VALUE);
+  /** Lists a version in the worklist at a time before this entry's, where the feed has no key. */
+  void putEarlierKey(FeedKey key) {
+    for (int list : new int[] {key.status(), EARLIER_VERSION_LIST}) {
+      writer.put(Table.WORKLIST, Bytes.concat(new byte[] {(byte) list}, key.encode()), NO_VALUE);
+    }
+  }
+
+  private void putVersion(VersionId id, ByteSpan version) {
+    int severity = (int) WireReader.findVarint(version, RecommendationVersion.SEVERITY_FIELD_NUMBER);
+    putIssue(id, severity, NO_VALUE);
+    long waitingSince =
+        WireReader.findVarint(version, RecommendationVersion.WAITING_SINCE_FIELD_NUMBER);
+    if (waitingSince != 0
+        && WireReader.findVarint(version, RecommendationVersion.FIRST_WAITING_VERSION_FIELD_NUMBER)
+            == 0) {
+      putEarlierKey(FeedKey.ofVersion(waitingSince, id, severity));
     }
   }
 

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -21,9 +22,10 @@ import java.util.List;
  * devices applied on those facts, so that a later retraction still sends the actions to review.
  *
  * @param findings all those of a split member, and their markers
+ * @param waitingVersions see {@link InheritedWaits}
  */
 record Imports(
-    List<Fact> facts, List<AppliedAction> actions, boolean lacksActions, List<Fact> findings) {
+    List<Fact> facts, List<AppliedAction> actions, boolean lacksActions, List<Fact> findings, List<RecommendationVersion> waitingVersions) {
   /** Its timeline drops only identical rows, so every stored delivery moves. */
   private static final int EXACT_COPY_ENGINE_VERSION = 2;
 
@@ -63,6 +65,6 @@ record Imports(
     update
         .getAddedFactsList()
         .forEach(fact -> facts.add(fact.toBuilder().setSystemTime(systemTime).build()));
-    return new Imports(facts, actions.getActionsList(), actions.getIncomplete(), findings);
+    return new Imports(facts, actions.getActionsList(), actions.getIncomplete(), findings, actions.getWaitingVersionsList());
   }
 }

@@ -57,6 +57,7 @@ public record InheritanceRead(
             InheritedActions.newBuilder()
                 .addAllActions(actions.toList())
                 .setIncomplete(actions.isIncomplete())
+                .addAllWaitingVersions(engineVersion < 5 ? List.of() : InheritedWaits.listWaitingVersions(reader, source.getHolder(), systemTime, isInherited))
                 .build()
                 .toByteArray()));
   }

@@ -260,16 +260,18 @@ final class MemberEvaluation {
     return state == null ? null : versionReader.apply(state);
   }
 
-  /** Returns the field of that name for a new version with {@code severity}. */
-  private int findFirstWaitingVersion(String ruleId, Severity severity) {
+  /** Returns the version whose wait a new one with {@code severity} continues, or the default. */
+  private RecommendationVersion findWaitingVersion(String ruleId, Severity severity) {
     RecommendationState replaced = Recommendations.findStanding(previous, ruleId);
-    return environment.engineVersion() >= 5
-            && severity == Severity.CRITICAL
-            && replaced != null
-            && replaced.getSeverity() == severity
-            && !replaced.hasDecision()
-        ? Recommendations.getFirstWaitingVersion(versionReader.apply(replaced))
-        : 0;
+    if (environment.engineVersion() >= 5 && severity == Severity.CRITICAL && replaced != null) {
+      if (Recommendations.isOpenCritical(replaced, freshness.systemTime())) {
+        return versionReader.apply(replaced);
+      }
+      if (replaced.getDecision().getDeferUntil() > freshness.systemTime()) {
+        validUntil = Math.min(validUntil, replaced.getDecision().getDeferUntil());
+      }
+    }
+    return RecommendationVersion.getDefaultInstance();
   }
 
   private List<Fact> listStandingSupport(String ruleId) {
@@ -473,7 +475,7 @@ final class MemberEvaluation {
             .setRuleId(rule.id())
             .setSeverity(fires.severity())
             .setVersion(1);
-    int firstWaitingVersion = findFirstWaitingVersion(rule.id(), fires.severity());
+    RecommendationVersion waiting = findWaitingVersion(rule.id(), fires.severity());
     int index = Recommendations.findIndex(next, rule.id());
     if (index < 0) {
       next.addRecommendations(state);
@@ -491,7 +493,8 @@ final class MemberEvaluation {
         .setMemberId(member.getMemberId())
         .setRuleId(rule.id())
         .setVersion(state.getVersion())
-        .setFirstWaitingVersion(firstWaitingVersion)
+        .setFirstWaitingVersion(Recommendations.getFirstWaitingVersion(waiting))
+.setWaitingSince(Recommendations.getWaitingSince(waiting))
         .setRuleVersion(rule.version())
         .setIdentityVersion(member.getIdentityVersion())
         .setSeverity(fires.severity())

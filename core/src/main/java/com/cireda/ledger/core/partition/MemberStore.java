@@ -140,6 +140,10 @@ final class MemberStore {
         RecommendationVersion.parser(), Objects.requireNonNull(reader.get(Table.VERSIONS, key)));
   }
 
+  boolean isInFeed(FeedKey key) {
+    return reader.get(Table.FEED, key.encode()) != null;
+  }
+
   void putInheritedActions(String memberId, List<AppliedAction> actions, ApplyContext context) {
     if (!actions.isEmpty()) {
       var row =

@@ -99,7 +99,7 @@ final class MemberUpdates {
     var head = new MemberStore.Head(member, state);
     store.putState(
         memberId,
-        evaluator.evaluateChanged(head, timeline, imports.actions(), cause, context).state(),
+        evaluator.evaluateChanged(head, timeline, imports, cause, context).state(),
         context);
 
     context.writer().put(Table.PROFILES, Keys.encode(memberId), member.toByteArray());

@@ -1,11 +1,13 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Continuation;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberStateOrBuilder;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,6 +53,23 @@ public final class Recommendations {
     return version.getFirstWaitingVersion() == 0
         ? version.getVersion()
         : version.getFirstWaitingVersion();
+  }
+
+  /**
+   * Returns the system time since which {@code version} awaits a decision, or zero if that is the
+   * time of the entry that is writing it.
+   */
+  public static long getWaitingSince(RecommendationVersion version) {
+    return version.getWaitingSince() == 0 ? version.getSystemTime() : version.getWaitingSince();
+  }
+
+  /** Whether {@code state} stands, is critical, and has no decision other than an ended deferral. */
+  static boolean isOpenCritical(RecommendationState state, long systemTime) {
+    return !state.hasWithdrawal()
+        && state.getSeverity() == Severity.CRITICAL
+        && (!state.hasDecision()
+            || (state.getDecision().getKind() == Action.Kind.DEFER
+                && state.getDecision().getDeferUntil() <= systemTime));
   }
 
   static @Nullable Continuation findContinuation(MemberState state, String ruleId, int version) {

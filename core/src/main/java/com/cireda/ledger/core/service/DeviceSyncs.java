@@ -25,6 +25,12 @@ public final class DeviceSyncs {
     return new SavedActions(snapshot, deviceId).findLastDirectSync();
   }
 
+  /** As {@link #findLastDirectSync}, or a later report of an erasure, which lists no package. */
+  public static @Nullable DeviceSync findLastListing(Snapshot snapshot, String deviceId) {
+    return new SavedActions(snapshot, deviceId)
+        .findLastSync(sync -> !sync.getRelayed() || sync.getReportsErasure());
+  }
+
   /** Adds the device id and the lists that {@code sync} shares with an earlier record. */
   public static DeviceSync resolveLists(Snapshot snapshot, String deviceId, DeviceSync sync) {
     if (sync.getListsTime() == 0) {

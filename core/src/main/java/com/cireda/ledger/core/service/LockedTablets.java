@@ -1,6 +1,8 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
 import java.util.List;
@@ -52,6 +54,31 @@ public final class LockedTablets {
         new Recalls(latest, deviceId, latest.getAssignments(deviceId), false, true, held, Map.of());
     cited.forEach(recalls::addCited);
     return recalls.readRecalls();
+  }
+
+  /** Records that the device has erased its packages, at most once after each of its syncs. */
+  public void recordErasure(String deviceId) {
+    DeviceSync listing = DeviceSyncs.findLastListing(readLatest(), deviceId);
+    if (listing == null || listing.getHeldPackageIdsCount() == 0) {
+      return;
+    }
+    DeviceSync report =
+        DeviceSync.newBuilder().setDeviceId(deviceId).setRelayed(true).setReportsErasure(true).build();
+    var _ =
+        transactions.commitPlan(
+            Principal.ROOT,
+            snapshot -> {
+              var proposal = new Proposal();
+              new SyncSlices(snapshot.catalog(), deviceId, /* includesCharts= */ false)
+                  .finishSlices(report, proposal);
+              return proposal;
+            });
+  }
+
+  /** Reads without a barrier, for a tablet that has neither a token nor a grant. */
+  public List<LostIntervals.Interval> listLostIntervals() {
+    Snapshot local = transactions.getLocalSnapshot();
+    return local.catalog().getLostIntervals().listIntervals(local.asOf());
   }
 
   private Snapshot readLatest() {

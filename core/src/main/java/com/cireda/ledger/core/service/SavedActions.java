@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,12 @@ record SavedActions(Snapshot snapshot, String deviceId) {
 
   /** Returns the last sync that was not relayed, with its lists resolved. */
   @Nullable DeviceSync findLastDirectSync() {
+    return findLastSync(sync -> !sync.getRelayed());
+  }
+
+  @Nullable DeviceSync findLastSync(Predicate<DeviceSync> filter) {
     return Streams.stream(scanSyncs(SCAN_ROW_COUNT))
-        .filter(sync -> !sync.getRelayed())
+        .filter(filter)
         .findFirst()
         .map(sync -> DeviceSyncs.resolveLists(snapshot, deviceId, sync))
         .orElse(null);

@@ -18,7 +18,7 @@ public record PackageView(
     Advice advice,
     @Nullable ChartView chart) {
   /** A tablet's 72 offline hours and a day of slack. */
-  private static final long VALIDITY_MICROS = TimeUnit.HOURS.toMicros(96);
+  public static final long VALIDITY_MICROS = TimeUnit.HOURS.toMicros(96);
 
   public PackageView(PackageRecord issued, String deviceId, String clinicianId, Advice advice) {
     this(issued, deviceId, clinicianId, advice, null);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Visit;
@@ -20,8 +21,8 @@ import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Page;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -38,7 +39,7 @@ class WorklistTest {
   private List<HeldPackage> held = List.of();
 
   @ParameterizedTest
-  @ValueSource(strings = {"cancel", "move", "revoke", "reassign", "clearStorage", "endVisits"})
+  @ValueSource(strings = {"cancel", "move", "revoke", "reassign", "clearStorage", "endVisits", "rebookAfterSync", "expirePackage"})
   void anAlertReturnsOnceNoTabletHoldsItForAVisit(String change) {
     enrollWithAlert("a");
     Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
@@ -53,22 +54,17 @@ class WorklistTest {
     assertThat(listUndeliveredIds()).isEmpty();
 
     switch (change) {
-      case "cancel", "move" ->
-          scenario
-              .ledger
-              .getSetup()
-              .putVisits(
-                  ROOT,
-                  IntStream.range(0, 4)
-                      .mapToObj(index ->
-                          Visit.newBuilder()
-                              .setVisitId("a-" + index)
-                              .setMemberId("a")
-                              .setClinicianId(change.equals("move") ? "other" : "nurse")
-                              .setStart(scenario.getTime())
-                              .setCancelled(change.equals("cancel"))
-                              .build())
-                      .toList());
+      case "cancel" -> putVisits("nurse", /* isCancelled= */ true);
+      case "move" -> putVisits("other", /* isCancelled= */ false);
+      case "rebookAfterSync" -> {
+        putVisits("nurse", /* isCancelled= */ true);
+        syncHeld(device);
+        putVisits("nurse", /* isCancelled= */ false);
+      }
+      case "expirePackage" -> {
+        scenario.advanceClock(4);
+        putVisits("nurse", /* isCancelled= */ false);
+      }
       case "revoke" ->
           scenario.ledger.getAccess().revokeCredential(ROOT, Credential.Kind.DEVICE, "tablet");
       case "reassign" -> scenario.ledger.getAccess().putDevice(ROOT, "tablet", "other");
@@ -82,6 +78,82 @@ class WorklistTest {
     assertThat(listUndeliveredIds()).containsExactly("a");
     assertThat(createWorklist().measureUndeliveredMicros()).isGreaterThanOrEqualTo(DAY);
     assertThat(listUndelivered(OptionalLong.of(deliveredAt))).isEmpty();
+  }
+
+  @Test
+  void aPackageCountsWhileItsTabletIsOffline() {
+    enrollWithHeldAlert();
+
+    scenario.advanceClock(3);
+
+    assertThat(listUndeliveredIds()).isEmpty();
+  }
+
+  @Test
+  void theGaugeCountsFromTheVersionThatReplacedAHeldOne() {
+    enrollWithHeldAlert();
+    scenario.advanceClock(2);
+    reportEgfr("a", 23);
+    assertThat(listUndeliveredIds()).containsExactly("a");
+    assertThat(measureUndeliveredDays()).isZero();
+
+    scenario.advanceClock(1);
+    reportEgfr("a", 22);
+    enrollWithAlert("b");
+
+    assertThat(measureUndeliveredDays()).isEqualTo(1);
+    assertThat(listWaitingDays()).containsExactly(3L, 0L);
+  }
+
+  @Test
+  void theGaugeLooksPastAnOlderItemThatWasJustDelivered() {
+    enrollWithHeldAlert();
+    scenario.advanceClock(1);
+    enrollWithAlert("b");
+    scenario.advanceClock(2);
+    reportEgfr("a", 23);
+
+    assertThat(listUndeliveredIds()).containsExactly("a", "b");
+    assertThat(measureUndeliveredDays()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withoutAlert", "withNewerAlert", "split"})
+  void anIdentityChangeKeepsTheAgeAndThePosition(String receiver) {
+    enrollWithAlert("old");
+    scenario.advanceClock(1);
+    enrollWithAlert("new");
+    scenario.advanceClock(1);
+    var change =
+        IdentityChange.newBuilder().setChangeId("c").setFromMemberId("old").setIntoMemberId("to");
+    switch (receiver) {
+      case "withoutAlert" -> scenario.enrollMember("to");
+      case "withNewerAlert" -> enrollWithAlert("to");
+      default ->
+          change
+              .setKind(IdentityChange.Kind.SPLIT)
+              .addAllIdentifiers(
+                  scenario.readAdvice("old").member().getIdentifiersList().stream()
+                      .filter(identifier -> !identifier.getSourceId().equals("pharmacy"))
+                      .toList());
+    }
+    long earlierTime = scenario.getTime();
+    List<Worklist.Item> earlierItems = listUndelivered(OptionalLong.of(earlierTime));
+
+    scenario.ledger.getIdentity().commitChange(ROOT, change.build());
+
+    long changeTime = scenario.getTime();
+    assertThat(listUndelivered(OptionalLong.of(earlierTime))).isEqualTo(earlierItems);
+    pruneDueKeys();
+    assertThat(listUndeliveredIds()).containsExactly("to", "new");
+    assertThat(listWaitingDays()).containsExactly(2L, 1L);
+    List<Worklist.Item> changedItems = listUndelivered(OptionalLong.of(changeTime));
+    reportEgfr("old", 20);
+    pruneKeys();
+    assertThat(listUndeliveredIds()).containsExactly("to", "new");
+    assertThat(measureUndeliveredDays()).isEqualTo(3);
+    assertThat(listUndelivered(OptionalLong.of(earlierTime))).isEqualTo(earlierItems);
+    assertThat(listUndelivered(OptionalLong.of(changeTime))).isEqualTo(changedItems);
   }
 
   @Test
@@ -106,9 +178,13 @@ class WorklistTest {
     scenario.syncDevice("tablet", List.of(deferral), 0);
     assertThat(listUndeliveredIds()).isEmpty();
 
-    scenario.advanceClock(1);
+    scenario.advanceClock(2);
 
     assertThat(listUndeliveredIds()).containsExactly("a");
+    assertThat(measureUndeliveredDays()).isEqualTo(1);
+    reportEgfr("a", 23);
+    assertThat(listWaitingDays()).containsExactly(2L);
+    assertThat(measureUndeliveredDays()).isEqualTo(1);
   }
 
   @Test
@@ -190,17 +266,36 @@ class WorklistTest {
   }
 
   @Test
-  @KnownIssue(value = "ADV10", failure = "the order after two upgrades")
   void twoUpgradesKeepTheOrder() {
     scenario = new ScenarioLedger(3, RuleBundles.readBundledSource());
     enrollWithAlert("z");
     enrollWithAlert("a");
-    for (int engineVersion : List.of(4, 5)) {
-      scenario.cluster.getLog().raiseEngineVersion(engineVersion);
-      scenario.createAcceptances("evaluator");
-    }
+    scenario.advanceClock(1);
+    scenario.cluster.getLog().raiseEngineVersion(4);
+    scenario.createAcceptances("evaluator");
+    enrollWithAlert("m");
+    var itemsByTime = new HashMap<Long, List<Worklist.Item>>();
+    Runnable recordItems =
+        () -> {
+          long asOf = scenario.getTime();
+          itemsByTime.put(asOf, listUndelivered(OptionalLong.of(asOf)));
+        };
+    recordItems.run();
+    assertThat(listUndeliveredIds()).containsExactly("a", "z", "m");
+    scenario.cluster.getLog().raiseEngineVersion(5);
+    recordItems.run();
 
-    assertThat(listUndeliveredIds()).as("the order after two upgrades").containsExactly("z", "a");
+    reportEgfr("z", 20);
+
+    recordItems.run();
+    for (int expectedDays = 1; expectedDays <= 2; expectedDays++) {
+      pruneDueKeys();
+      assertThat(listUndeliveredIds()).containsExactly("z", "a", "m");
+      assertThat(measureUndeliveredDays()).isEqualTo(expectedDays);
+      itemsByTime.forEach(
+          (asOf, items) -> assertThat(listUndelivered(OptionalLong.of(asOf))).isEqualTo(items));
+      scenario.advanceClock(1);
+    }
   }
 
   @ParameterizedTest
@@ -264,6 +359,42 @@ class WorklistTest {
     scenario.createAcceptances("evaluator");
   }
 
+  private void enrollWithHeldAlert() {
+    enrollWithAlert("a");
+    Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    syncHeld(device);
+    syncHeld(device);
+  }
+
+  /** Moves all visits of member {@code a} to the present. */
+  private void putVisits(String clinicianId, boolean isCancelled) {
+    scenario
+        .ledger
+        .getSetup()
+        .putVisits(
+            ROOT,
+            IntStream.range(0, 4)
+                .mapToObj(index ->
+                    Visit.newBuilder()
+                        .setVisitId("a-" + index)
+                        .setMemberId("a")
+                        .setClinicianId(clinicianId)
+                        .setStart(scenario.getTime())
+                        .setCancelled(isCancelled)
+                        .build())
+                .toList());
+  }
+
+  private long measureUndeliveredDays() {
+    return createWorklist().measureUndeliveredMicros() / DAY;
+  }
+
+  private List<Long> listWaitingDays() {
+    return listUndelivered(OptionalLong.empty()).stream()
+        .map(item -> (scenario.getTime() - item.waitingSince()) / DAY)
+        .toList();
+  }
+
   private void reportEgfr(String memberId, int value) {
     scenario.ingestFacts(
         memberId,
@@ -289,6 +420,10 @@ class WorklistTest {
   /** Advances the clock by a day, so that the outdated keys are due. */
   private void pruneKeys() {
     scenario.advanceClock(1);
+    pruneDueKeys();
+  }
+
+  private void pruneDueKeys() {
     Worklist worklist = createWorklist();
     IntStream.range(0, 32).forEach(_ -> worklist.pruneNextKeys());
   }

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,6 +25,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestNode.Resolver.class)
@@ -107,6 +109,46 @@ class OutboundApiTest {
         .map(event -> event.at("/task/status").asText())
         .containsExactly("requested", "cancelled", "");
     assertThat(events.get(1).at("/task/id")).isEqualTo(events.getFirst().get("actionId"));
+  }
+
+  /** Each step is a decision, a new result, or a correction of the first one. */
+  @ParameterizedTest
+  @CsvSource({
+    "accept accept dismiss, cancelled cancelled",
+    "accept accept, cancelled requested",
+    "accept result dismiss, cancelled",
+    "accept result result accept, cancelled requested",
+    "accept dismiss correction, cancelled",
+    "accept accept correction, cancelled on-hold",
+    "accept normal result dismiss, requested"
+  })
+  void onlyTheLastAcceptanceHasAnOpenTask(String steps, String expectedStatuses) {
+    int resultCount = 0;
+    int sequence = 0;
+    for (String step : steps.split(" ", -1)) {
+      JsonNode payload = tablet.downloadPayload();
+      switch (step) {
+        case "result", "normal" -> patient.reportEgfr("later-" + ++resultCount, 1, step.equals("normal") ? 90 : 20, node.getSystemTime());
+        case "correction" -> patient.reportEgfr(2, 19);
+        default ->
+            tablet.sendSync(
+                "{'actions': [%s]}"
+                    .formatted(
+                        patient.formatAcceptance(++sequence, payload).replace("accept", step)));
+      }
+      tablet.sendSync("{}");
+    }
+
+    var statusesById = new LinkedHashMap<String, String>();
+    for (JsonNode event :
+        listOwnItems("/v1/events?sourceId=" + patient.labId + "&since=" + startTime, "events")) {
+      for (JsonNode task : List.of(event.path("replacedTask"), event.path("task"))) {
+        if (!task.isMissingNode()) {
+          statusesById.put(task.get("id").asText(), task.get("status").asText());
+        }
+      }
+    }
+    assertThat(statusesById.values()).containsExactly(expectedStatuses.split(" ", -1));
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Bytes;
 import java.util.Base64;
+import java.util.List;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,24 @@ class RelayAccessTest {
         .assertProblem(403, "forbidden");
     node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'device', 'id': 'stolen'}");
     node.tryPost("/v1/sealed-actions", null, upload).assertProblem(401, "unauthenticated");
+  }
+
+  @Test
+  void aGrantUploadsAPlaceholderOnlyBeforeAnAuthoredAction() throws Exception {
+    Response keys = node.post("/v1/devices/gap/storage-key", node.putDevice("gap", "gap"), "");
+    String upload = "{'uploadGrant': '" + keys.getText("/uploadGrant") + "', 'actions': [%s]}";
+    String placeholder = "{'sequence': 1}";
+    String action = formatSealed(keys, "gap", "{}", "gap").replace("'sequence': 1", "'sequence': 2");
+    String undecryptable = "{'sequence': 1, 'clinicianId': 'gap', 'sealed': 'AAAA'}";
+
+    for (String refused : List.of(placeholder, undecryptable + ", " + action)) {
+      node.tryPost("/v1/sealed-actions", null, upload.formatted(refused))
+          .assertProblem(403, "forbidden");
+    }
+    assertThat(
+            node.post("/v1/sealed-actions", null, upload.formatted(placeholder + ", " + action))
+                .getText("/acknowledgedThrough"))
+        .isEqualTo("2");
   }
 
   private static String formatRelay(Response keys, String deviceId, String action, String authorId)

@@ -24,12 +24,12 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every event in the order of the log. A page reads all partitions at one log index, so no event
@@ -51,12 +51,13 @@ public final class EventFeed {
    * An event, with what its consumer's source adds.
    *
    * @param patientIds those that the source has retired come last
+   * @param acceptances those whose Tasks it creates or changes: its own, then the one it replaces
    */
   public record Item(
       FeedEvent event,
       FeedCursor cursor,
       List<String> patientIds,
-      @Nullable Acceptance acceptance) {}
+      List<Acceptance> acceptances) {}
 
   /** {@code cursor} follows the items, and the other types' events that were skipped. */
   public record EventPage(long asOf, List<Item> items, FeedCursor cursor, boolean hasMore) {}
@@ -165,12 +166,19 @@ public final class EventFeed {
   private static Item createItem(
       Snapshot snapshot, FeedEvent event, FeedCursor cursor, String sourceId) {
     if (sourceId.isEmpty()) {
-      return new Item(event, cursor, List.of(), null);
+      return new Item(event, cursor, List.of(), List.of());
     }
     ActionView action = event.findAction();
-    Acceptance acceptance =
-        action == null ? null : Acceptance.findAcceptance(snapshot, event.type(), action);
-    ActionView dated = acceptance == null ? action : acceptance.action();
+    Snapshot atEvent = snapshot.rewindTo(event.systemTime());
+    List<Acceptance> acceptances =
+        action == null
+            ? List.of()
+            : Stream.of(
+                    Acceptance.findOwn(atEvent, event.type(), action),
+                    Acceptance.findReplaced(atEvent, event.type(), action))
+                .filter(Objects::nonNull)
+                .toList();
+    ActionView dated = acceptances.isEmpty() ? action : acceptances.getFirst().action();
     Snapshot then = snapshot.rewindTo(dated == null ? event.systemTime() : dated.systemTime());
     Member member = then.findMember(event.memberId());
     if (member != null
@@ -195,7 +203,7 @@ public final class EventFeed {
               .flatMap(isRetired -> idsByRetirement.getOrDefault(isRetired, List.of()).stream())
               .toList();
     }
-    return new Item(event, cursor, patientIds, acceptance);
+    return new Item(event, cursor, patientIds, acceptances);
   }
 
   /** Counts what an item takes from its member and its recommendation. */
@@ -205,7 +213,7 @@ public final class EventFeed {
       byteCount += issued.version().getSummaryBytes().size();
     }
     return byteCount
-        + (item.acceptance() == null ? 0 : item.acceptance().version().getSerializedSize());
+        + item.acceptances().stream().mapToLong(accepted -> accepted.version().getSerializedSize()).sum();
   }
 
   private static int countBytes(Action action) {

@@ -17,6 +17,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.PackageView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,8 +29,8 @@ import java.util.stream.Collectors;
 
 /**
  * Derives whether a device holds a standing version now, for a visit that is still due. That is so
- * if its last sync listed a package with the version, its token has been valid since, and the
- * member is in its clinician's caseload.
+ * if its last sync listed a package with the version and is no older than a package's validity, its
+ * token has been valid since, and the member is in its clinician's caseload, as it was at that sync.
  */
 final class HeldVersions {
   private static final ScanLimit EVENT_BATCH = new ScanLimit(8, 8 << 10);
@@ -40,8 +41,12 @@ final class HeldVersions {
   /** The events before {@code endTime} have not been read. */
   private record Search(RecommendationVersion version, Set<String> clinicianIds, long endTime) {}
 
+  private record Listing(long systemTime, Set<String> packageIds) {
+    static final Listing EMPTY = new Listing(0, Set.of());
+  }
+
   private final Snapshot snapshot;
-  private final Map<String, Set<String>> packageIdsByDevice = new HashMap<>();
+  private final Map<String, Listing> listingsByDevice = new HashMap<>();
 
   HeldVersions(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -51,7 +56,7 @@ final class HeldVersions {
     var held = new HashSet<VersionId>();
     List<Search> searches =
         standing.stream()
-            .map(version -> new Search(version, listClinicianIds(version), snapshot.asOf() + 1))
+            .map(version -> new Search(version, listClinicianIds(snapshot, version), snapshot.asOf() + 1))
             .filter(search -> !search.clinicianIds().isEmpty())
             .toList();
     for (int round = 0; round < MAX_ROUND_COUNT && !searches.isEmpty(); round++) {
@@ -61,7 +66,7 @@ final class HeldVersions {
       for (Search search : searches) {
         List<Row> rows = answers.next();
         if (rows.stream()
-            .anyMatch(row -> isHeld(FlatEvent.of(row.value()), search.clinicianIds()))) {
+            .anyMatch(row -> isHeld(FlatEvent.of(row.value()), search))) {
           held.add(VersionId.of(search.version()));
         } else if (EVENT_BATCH.isReachedBy(rows)) {
           unfinished.add(
@@ -76,7 +81,7 @@ final class HeldVersions {
     return held;
   }
 
-  private Set<String> listClinicianIds(RecommendationVersion version) {
+  private static Set<String> listClinicianIds(Snapshot snapshot, RecommendationVersion version) {
     return snapshot
         .catalog()
         .getSchedule()
@@ -99,23 +104,27 @@ final class HeldVersions {
         true);
   }
 
-  private boolean isHeld(FlatEvent event, Set<String> clinicianIds) {
+  private boolean isHeld(FlatEvent event, Search search) {
     if (!event.hasPackage()) {
       return false;
     }
     String deviceId = event.deviceId().decodeText();
-    return clinicianIds.contains(
-            snapshot.getAssignments(deviceId).getClinicianId(event.systemTime()))
-        && packageIdsByDevice
-            .computeIfAbsent(deviceId, this::readHeldPackageIds)
-            .contains(event.parsePackage().getPackageId());
+    String clinicianId = snapshot.getAssignments(deviceId).getClinicianId(event.systemTime());
+    if (!search.clinicianIds().contains(clinicianId)) {
+      return false;
+    }
+    Listing listing = listingsByDevice.computeIfAbsent(deviceId, this::readListing);
+    // A device deletes a package whose member has left the caseload after the sync that lists it.
+    return listing.packageIds().contains(event.parsePackage().getPackageId())
+        && listClinicianIds(snapshot.rewindTo(listing.systemTime()), search.version())
+            .contains(clinicianId);
   }
 
   /** A device erases its packages when its token ends. */
-  private Set<String> readHeldPackageIds(String deviceId) {
-    DeviceSync last = DeviceSyncs.findLastDirectSync(snapshot, deviceId);
-    if (last == null) {
-      return Set.of();
+  private Listing readListing(String deviceId) {
+    DeviceSync last = DeviceSyncs.findLastListing(snapshot, deviceId);
+    if (last == null || last.getSystemTime() + PackageView.VALIDITY_MICROS <= snapshot.asOf()) {
+      return Listing.EMPTY;
     }
     Assignments assignments = snapshot.getAssignments(deviceId);
     Credential current = assignments.getCurrent();
@@ -123,14 +132,14 @@ final class HeldVersions {
         snapshot.rewindTo(last.getSystemTime()).getAssignments(deviceId).getCurrent();
     if (!Principal.of(atSync).matchesCredential(current)
         || Principal.hasExpired(current, snapshot.asOf())) {
-      return Set.of();
+      return Listing.EMPTY;
     }
     // The sync that lists a package of an earlier clinician recalls it.
-    return last.getHeldPackageIdsList().stream()
+    return new Listing(last.getSystemTime(), last.getHeldPackageIdsList().stream()
         .filter(id ->
             assignments
                 .getClinicianId(PackageIds.parseSystemTime(id))
                 .equals(current.getClinicianId()))
-        .collect(Collectors.toSet());
+        .collect(Collectors.toSet()));
   }
 }

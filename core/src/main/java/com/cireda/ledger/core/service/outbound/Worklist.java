@@ -8,7 +8,6 @@ import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.partition.FeedIndexer;
 import com.cireda.ledger.core.partition.FeedKey;
 import com.cireda.ledger.core.partition.FlatDecision;
-import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.Cluster;
@@ -34,7 +33,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,9 +41,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +74,7 @@ public final class Worklist {
    * A standing recommendation.
    *
    * @param version without its evidence
-   * @param waitingSince the system time of its first waiting version
+   * @param waitingSince the system time since which it has been waiting for a decision
    * @param staleness null before engine version 5
    */
   public record Item(
@@ -95,15 +90,7 @@ public final class Worklist {
    */
   public record WorklistPage(Page<Item> items, @Nullable Staleness sources) {}
 
-  /** The standing version that {@code key} lists. */
-  private record Entry(
-      FeedKey key,
-      MemberState memberState,
-      RecommendationState state,
-      RecommendationVersion version,
-      long waitingSince) {}
-
-  private record Selected(Entry entry, boolean isDelivered) {}
+  private record Selected(WorklistEntry entry, boolean isDelivered) {}
 
   private final Transactions transactions;
 
@@ -144,21 +131,27 @@ public final class Worklist {
   }
 
   /**
-   * Returns how long the first critical recommendation that is open and undelivered has waited, or
+   * Returns the longest time for which a critical recommendation has been open and undelivered, or
    * zero.
    */
   public long measureUndeliveredMicros() {
     Snapshot snapshot = transactions.getLocalSnapshot();
     var filter = new Filter(Severity.CRITICAL, RecommendationView.Disposition.OPEN, false);
-    for (String cursor = ""; cursor != null; ) {
+    long earliestStart = snapshot.asOf();
+    int limit = 1;
+    for (String cursor = ""; cursor != null; limit = Math.min(2 * limit, BATCH_SIZE)) {
       Page<Selected> page =
-          readIndexedPage(snapshot, filter, new PageRequest(OptionalLong.empty(), cursor, 1));
-      if (!page.items().isEmpty()) {
-        return snapshot.asOf() - page.items().getFirst().entry().waitingSince();
+          readIndexedPage(snapshot, filter, new PageRequest(OptionalLong.empty(), cursor, limit));
+      for (Selected item : page.items()) {
+        earliestStart = Math.min(earliestStart, item.entry().findUndeliveredStart(snapshot));
+        // No later item has waited longer.
+        if (earliestStart <= item.entry().getWaitingSince()) {
+          return snapshot.asOf() - earliestStart;
+        }
       }
       cursor = page.nextCursor();
     }
-    return 0;
+    return snapshot.asOf() - earliestStart;
   }
 
   /**
@@ -193,8 +186,7 @@ public final class Worklist {
       Set<FeedKey> kept =
           list == FeedIndexer.UNDELIVERED_CRITICAL_LIST
               ? Set.of()
-              : Set.copyOf(
-                  Lists.transform(readEntries(snapshot, keys, _ -> true, true), Entry::key));
+              : WorklistEntry.selectLiveKeys(snapshot, keys);
       for (FeedKey key : Sets.difference(new LinkedHashSet<>(keys), kept)) {
         var _ =
             RowWrites.addWrite(
@@ -276,19 +268,18 @@ public final class Worklist {
 
   /** A decision shows that its version was delivered, so only the others need a search. */
   private static List<Selected> selectItems(Snapshot snapshot, List<FeedKey> keys, Filter filter) {
-    List<Entry> entries =
-        readEntries(
+    List<WorklistEntry> entries =
+        WorklistEntry.readEntries(
             snapshot,
             keys,
             state ->
                 (filter.disposition() == null
                         || getDisposition(snapshot, state) == filter.disposition())
-                    && !(Boolean.FALSE.equals(filter.isDelivered()) && isDecided(snapshot, state)),
-            false);
+                    && !(Boolean.FALSE.equals(filter.isDelivered()) && isDecided(snapshot, state)));
     List<RecommendationVersion> undecided =
         entries.stream()
             .filter(entry -> !isDecided(snapshot, entry.state()))
-            .map(Entry::version)
+            .map(WorklistEntry::version)
             .toList();
     Set<VersionId> held =
         describesPresent(snapshot)
@@ -309,74 +300,6 @@ public final class Worklist {
         : state.hasDecision();
   }
 
-  /**
-   * Returns the entries of those {@code keys} that list a standing version whose state passes
-   * {@code filter}.
-   *
-   * @param includesUnannounced whether to include keys that a later evaluation of their member
-   *     wrote
-   */
-  private static List<Entry> readEntries(
-      Snapshot snapshot,
-      List<FeedKey> keys,
-      Predicate<RecommendationState> filter,
-      boolean includesUnannounced) {
-    record Candidate(FeedKey key, MemberState memberState, RecommendationState state) {}
-    Iterator<List<Row>> states =
-        snapshot.streamRows(keys.stream().map(key -> snapshot.planStateRead(key.id())).toList());
-    var candidates = new ArrayList<Candidate>();
-    for (FeedKey key : keys) {
-      MemberState memberState = Snapshot.parseState(states.next());
-      RecommendationState state = Recommendations.findStanding(memberState, key.ruleId());
-      if (state != null
-          && (includesUnannounced || memberState.getIsInFeed())
-          && (state.getVersion() == key.version()
-              || (key.status() == Severity.CRITICAL_VALUE
-                  && state.getSeverity() == Severity.CRITICAL))
-          && filter.test(state)) {
-        candidates.add(new Candidate(key, memberState, state));
-      }
-    }
-    Map<VersionId, RecommendationVersion> versions =
-        readConclusions(
-            snapshot, candidates.stream().map(item -> VersionId.of(item.key().id(), item.state())));
-    Function<Candidate, RecommendationVersion> getStanding =
-        item -> Objects.requireNonNull(versions.get(VersionId.of(item.key().id(), item.state())));
-    candidates.removeIf(item ->
-        Recommendations.getFirstWaitingVersion(getStanding.apply(item)) != item.key().version());
-    versions.putAll(
-        readConclusions(
-            snapshot,
-            candidates.stream()
-                .map(item -> item.key().toVersionId())
-                .filter(id -> !versions.containsKey(id))));
-    long engineStartTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
-    return candidates.stream()
-        .map(item ->
-            new Entry(
-                item.key(),
-                item.memberState(),
-                item.state(),
-                getStanding.apply(item),
-                Objects.requireNonNull(versions.get(item.key().toVersionId())).getSystemTime()))
-        // Only engine version 4 listed an earlier release's version at the time of its
-        // announcement.
-        .filter(entry ->
-            entry.key().systemTime() == entry.waitingSince()
-                || entry.key().systemTime() < engineStartTime)
-        .toList();
-  }
-
-  private static Map<VersionId, RecommendationVersion> readConclusions(
-      Snapshot snapshot, Stream<VersionId> ids) {
-    var versions = new HashMap<VersionId, RecommendationVersion>();
-    snapshot
-        .streamVersions(ids.distinct().toList())
-        .forEachRemaining(version ->
-            versions.put(VersionId.of(version), Recommendations.removeEvidence(version)));
-    return versions;
-  }
-
   private static List<Item> describeItems(Snapshot snapshot, List<Selected> selected) {
     var states = new LinkedHashMap<String, MemberState>();
     selected.forEach(item -> states.put(item.entry().key().id(), item.entry().memberState()));
@@ -388,7 +311,7 @@ public final class Worklist {
             : Map.of();
     var items = new ArrayList<Item>();
     for (Selected item : selected) {
-      Entry entry = item.entry();
+      WorklistEntry entry = item.entry();
       AdviceAssembler.RuleStaleness staleness = stalenessByMember.get(entry.key().id());
       items.add(
           new Item(
@@ -396,7 +319,7 @@ public final class Worklist {
               snapshot.getMember(entry.key().id()).getDemographics().getName(),
               getDisposition(snapshot, entry.state()),
               item.isDelivered(),
-              entry.waitingSince(),
+              entry.getWaitingSince(),
               staleness == null ? null : staleness.getStaleness(entry.key().ruleId())));
     }
     return items;

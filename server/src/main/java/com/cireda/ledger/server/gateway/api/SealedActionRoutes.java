@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.service.LockedTablets;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.TabletService;
@@ -71,7 +72,18 @@ public final class SealedActionRoutes {
 
   private Reply getSealingKey() {
     String key = BASE64.encodeToString(getKeys().getSealingKey());
-    return Reply.ofJson(json -> json.put("sealingKey", key));
+    List<LostIntervals.Interval> intervals = tablets.getLockedTablets().listLostIntervals();
+    return Reply.ofJson(
+        json -> {
+          json.put("sealingKey", key);
+          json.putObjects(
+              "lostIntervals",
+              intervals,
+              (_, interval) -> {
+                json.putSystemTime("after", interval.backupTime());
+                json.putSystemTime("before", interval.restoreTime());
+              });
+        });
   }
 
   private Reply issueKeys(Request request) {
@@ -131,9 +143,15 @@ public final class SealedActionRoutes {
       getKeys().checkRelayGrant(deviceId, sealed.relayGrant(), !sealed.actions().isEmpty());
     }
     Upload upload = decryptUpload(device, deviceId, sealed);
-    if (upload.actions().stream().anyMatch(action -> action.clinicianId().isEmpty())) {
-      throw Problem.FORBIDDEN.toException(
-          "uploadGrant allows only actions that were sealed with an authorKey of this cluster");
+    for (int index = 0, count = upload.actions().size(); index < count; index++) {
+      if (upload.actions().get(index).clinicianId().isEmpty()
+          && (sealed.actions().get(index).sealed() != null || index == count - 1)) {
+        throw Problem.FORBIDDEN.toException(
+            "uploadGrant allows only actions that were sealed with an authorKey of this cluster, and placeholders before them");
+      }
+    }
+    if (sealed.reportsErasure()) {
+      tablets.getLockedTablets().recordErasure(device.id());
     }
     List<Recall> recalls = readRecalls(device, access, sealed.sealedPackages());
     SyncReply reply =

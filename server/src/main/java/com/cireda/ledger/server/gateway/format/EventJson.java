@@ -61,9 +61,9 @@ public final class EventJson {
           writeAction(json, action, version);
       case FeedEvent.Reviewed(ReviewView review) -> writeReview(json, review);
     }
-    Acceptance acceptance = item.acceptance();
-    if (acceptance != null) {
-      json.putObject("task", _ -> TaskJson.writeTask(json, item, acceptance, sourceId));
+    for (int index = 0; index < item.acceptances().size(); index++) {
+      Acceptance acceptance = item.acceptances().get(index);
+      json.putObject(index == 0 ? "task" : "replacedTask", _ -> TaskJson.writeTask(json, item, acceptance, sourceId));
     }
   }
 

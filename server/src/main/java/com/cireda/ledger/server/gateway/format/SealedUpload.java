@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploadGrant empty for a request with a token
  * @param originDeviceId empty, like {@code relayGrant}, unless it is a relay
  * @param sealedPackages empty unless the tablet asks for recalls
+ * @param reportsErasure whether the grant's device has erased its packages
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record SealedUpload(
@@ -26,7 +27,8 @@ public record SealedUpload(
     byte[] relayGrant,
     List<SealedAction> actions,
     long lastVerdictTime,
-    byte[] sealedPackages) {
+    byte[] sealedPackages,
+    boolean reportsErasure) {
   /** {@code sealed} is null for a placeholder, and {@code clinicianId} empty without an author. */
   @SuppressWarnings("ArrayRecordComponent")
   public record SealedAction(
@@ -41,6 +43,7 @@ public record SealedUpload(
     String originDeviceId = "";
     byte[] relayGrant = null;
     byte[] sealedPackages = {};
+    boolean reportsErasure = false;
     var actions = new ArrayList<SealedAction>();
     boolean hasActions = false;
     long lastVerdictTime = 0;
@@ -50,6 +53,8 @@ public record SealedUpload(
         uploadGrant = Texts.checkLabel(reader.getString());
       } else if (!hasToken && field.equals("sealedPackages")) {
         sealedPackages = decodeBase64(reader.getString());
+      } else if (!hasToken && field.equals("packagesErased")) {
+        reportsErasure = reader.getBoolean();
       } else if (field.equals("relayGrant")) {
         relayGrant = decodeBase64(Texts.checkLabel(reader.getString()));
       } else if (field.equals("originDeviceId")) {
@@ -75,7 +80,7 @@ public record SealedUpload(
         Objects.requireNonNullElse(relayGrant, new byte[0]),
         actions,
         lastVerdictTime,
-        sealedPackages);
+        sealedPackages, reportsErasure);
   }
 
   private static SealedAction readAction(JsonReader reader) throws IOException {

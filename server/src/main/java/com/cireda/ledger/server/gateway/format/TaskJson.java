@@ -17,7 +17,6 @@ import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 
 /** Writes an accepted recommendation as a FHIR R4 {@code Task}. */
 final class TaskJson {
@@ -34,24 +33,29 @@ final class TaskJson {
       throws IOException {
     ActionView action = acceptance.action();
     RecommendationVersion accepted = acceptance.version();
-    Action.Kind kind = Objects.requireNonNull(item.event().findAction()).action().getKind();
+    Action.Kind laterDecision = acceptance.laterDecision();
     json.put("resourceType", "Task");
     json.put("id", EventJson.formatActionId(action));
     json.putObjects(
         "identifier",
         List.of(EventJson.formatActionId(action)),
         (_, id) -> writeIdentifier(json, "action", id));
-    if (item.event().content() instanceof FeedEvent.Reviewed(ReviewView review)) {
+    if (laterDecision != null) {
+      writeStatus(
+          json,
+          "cancelled",
+          switch (laterDecision) {
+            case DISMISS -> "The recommendation was dismissed after its acceptance.";
+            case DEFER -> "The recommendation was deferred after its acceptance.";
+            default -> "The recommendation was accepted again, which has its own task.";
+          });
+    } else if (item.event().content() instanceof FeedEvent.Reviewed(ReviewView review)) {
       writeStatus(
           json,
           "on-hold",
           review.cause() == ReviewItem.Cause.SPLIT
               ? "The patient's identity was corrected, so the evidence may be another person's."
               : "The evidence was corrected or retracted.");
-    } else if (kind == Action.Kind.DISMISS) {
-      writeStatus(json, "cancelled", "The recommendation was dismissed after its acceptance.");
-    } else if (kind == Action.Kind.DEFER) {
-      writeStatus(json, "cancelled", "The recommendation was deferred after its acceptance.");
     } else {
       json.put("status", "requested");
     }
