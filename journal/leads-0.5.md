@@ -4,10 +4,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 
 | Part | Lead |
 |---|---|
-| Tablet app | VT1, probably a regression of TAB10's fix: after "Stopped" and a later order and fill, `isOmitted` in `findings.ts` restores the old answer for 30 days. A new "Stopped" then saves nothing, and "Taking" retracts the true stop. |
-| | A restore that ends tokens leaves a locked tablet's count at 0. A locked tablet cannot upload placeholders. |
-| Worklist | VT2, VT3: `HeldVersions` ignores a package's expiry, and a sign-out that leaves the token valid. VT5: a merge, or evidence after an ended deferral, resets an alert's age. VT6: the age includes delivered time, so a new version can fire the alert at once. VT7: a re-elected leader reports its earlier term's age. Its speed at size is unmeasured, and it now reads a chart per item. |
-| Tasks | VT4: accept, accept, dismiss leaves the first Task `requested`; so does dismissing a later version. |
+| Worklist | Its speed at size is unmeasured, and it now reads a chart per item. |
 | Findings | A retraction for a suspended member marks nothing. After a clock was set forward and corrected, the Java tablet can misdate findings. A restore that loses a reassignment and its reversal misattributes unsealed actions. |
 | Java client | Relaying saved actions whose text has half a surrogate pair renumbers them (seen once). A gateway that always answers 202 or 500 keeps its tablets. `getUnreadConflicts` omits rejections. |
 | CDS Hooks | Feedback is ordered by arrival, not by `outcomeTimestamp` (seen once). |

@@ -131,14 +131,56 @@ describe("the console's forms", { concurrency: 3 }, () => {
     await waitForText(page, "Not linked");
   });
 
-  test(
-    "a lost tablet's page names its members",
-    expectKnownIssue("TAB21", "the member's name", async (context) => {
-      const { id } = await openCaseload(context, browser);
-      const page = await openConsole(context, browser, "admin", `device/${id}`);
-      assert.match(await page.getByRole("table").innerText(), /Ruth Berger/, "the member's name");
-    }),
-  );
+  test("a lost tablet's page names its members", async (context) => {
+    const { id } = await openCaseload(context, browser);
+    const page = await openConsole(context, browser, "admin", `device/${id}`);
+    await waitForText(page.getByRole("table"), "Ruth Berger");
+  });
+
+  test("a past expiry is refused, and a kept one confirmed", async (context) => {
+    const { page, callApi, getTime, id } = await openAsAdmin(context, () => "devices");
+    await callApi("/v1/devices", { deviceId: id, clinicianId: id, expiresAt: getTime(24) });
+    await page.getByLabel("Device", { exact: true }).fill(id);
+    await page.getByLabel("For clinician").fill(id);
+    assert.match(await declineConfirmation(page, "Enrol"), /Its access still ends/);
+    await page.getByLabel("Expires").fill("2001-01-01T09:00");
+    await clickButton(page, "Enrol");
+    await waitForText(page, "Choose an expiry in the future");
+  });
+
+  test("a look-up names an unknown source, and continues a comparison", async (context) => {
+    const other = await createCaseload(context, browser);
+    const { page, id } = await openAsAdmin(context, () => `members?otherMemberId=${other.id}`);
+    await page.getByLabel("Source", { exact: true }).fill("nowhere");
+    await page.getByLabel("Patient id in that source").fill(id);
+    await clickButton(page, "Look up");
+    await waitForText(page, "No source has the id nowhere");
+    await page.getByLabel("Source", { exact: true }).fill(`lab-${id}`);
+    await clickButton(page, "Look up");
+    await page.waitForURL(new RegExp(`match/${id}\\?otherMemberId=${other.id}`));
+  });
+
+  test("filing names a merged member's survivor, and keeps the focus", async (context) => {
+    const { tablet, link, id, mergeIntoStranger } = await openCaseload(context, browser);
+    link.setConnected(false);
+    await tablet.getByRole("tab", { name: "Vitals" }).click();
+    await tablet.getByRole("textbox", { name: "Weight" }).fill("160");
+    await clickButton(tablet, "Save vitals");
+    await mergeIntoStranger(`${id}-b`);
+    link.setConnected(true);
+    await waitForText(tablet, "Nothing to send");
+    const page = await openConsole(context, browser, "steward", `reviews/${id}`);
+    await page.getByLabel("Resolution note").fill("Asked the nurse");
+    for (const [memberId, expectedText] of [
+      [id, `is merged into ${id}-b. File`],
+      [`${id}-b`, "Resolved"],
+    ] as const) {
+      await page.getByLabel("File under member").fill(memberId);
+      await page.keyboard.press("Enter");
+      await waitForText(page.getByRole("table"), expectedText);
+    }
+    assert.equal(await page.locator(":focus").innerText(), "Resolved");
+  });
 
   test(
     "a revoked session returns to the form with a reason",

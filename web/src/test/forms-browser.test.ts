@@ -4,11 +4,12 @@ import { after, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { HOUR_MS, openCaseload } from "./caseload";
-import { checkLayout, launchBrowser } from "./demo";
+import { HOUR_MS, openCaseload, openDecided } from "./caseload";
+import { recordDecision } from "./cluster";
+import { checkLayout, issueSignInFragment, launchBrowser } from "./demo";
 import { expectKnownIssue } from "./knownIssue";
 import { clearSiteData, clickButton, waitForSync, waitForText } from "./pages";
-import { editState } from "./passphrase";
+import { editState, stopUnlocking } from "./passphrase";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -232,41 +233,91 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
     assert.equal(await alert.count(), 0);
   });
 
+  test("an unsent finding is not called a decision", async (context) => {
+    const { tablet, card, link } = await openVisit(context);
+    link.setConnected(false);
+    await recordDecision(tablet, "A note");
+    await card.waitFor();
+    await openTab(tablet, "Vitals");
+    await getField(tablet, "Weight").fill("160");
+    await clickButton(tablet, "Save vitals");
+    await waitForText(tablet, "1 decision and 1 finding to send");
+  });
+
+  test("a synced decision keeps its note, and a death shows in the list", async (context) => {
+    const { tablet, card, syncTablet, callApi, id, identifiers } = await openVisit(context);
+    await waitForSync(tablet, () => recordDecision(tablet, "Called the prescriber"));
+    await waitForText(card, "Last accepted");
+    await waitForText(card, "Note: Called the prescriber");
+    const member = { memberId: id, name: "Ruth Berger", birthDate: "1949-05-02", sex: "female" };
+    const deceasedAt = new Date(Date.now() - HOUR_MS).toISOString();
+    await callApi("/v1/members", { members: [{ ...member, identifiers, deceasedAt }] });
+    await syncTablet();
+    await waitForText(tablet.getByRole("navigation"), "Deceased");
+  });
+
   test(
-    "an unsent finding is not called a decision",
-    expectKnownIssue("TAB13", "the count's noun", async (context) => {
-      const { tablet, link } = await openVisit(context);
-      link.setConnected(false);
-      await openTab(tablet, "Vitals");
-      await getField(tablet, "Weight").fill("160");
-      await clickButton(tablet, "Save vitals");
-      assert.doesNotMatch(
-        await tablet.getByText(/^1 .* to send/).innerText(),
-        /decision/,
-        "the count's noun",
-      );
+    "an answer's sync moves no later row",
+    expectKnownIssue("TAB13", "the later row's position", async (context) => {
+      const { tablet, sendFacts, syncTablet } = await openVisit(context);
+      await sendFacts("clinic", {
+        type: "medicationOrder",
+        system,
+        code: "855332",
+        display: "Warfarin",
+      });
+      await syncTablet();
+      await openTab(tablet, "Medications");
+      const rows = tablet.locator(".chart-group");
+      const before = await rows.last().boundingBox();
+      await waitForSync(tablet, () => clickButton(rows.first(), "Taking"));
+      assert.equal((await rows.last().boundingBox())?.y, before?.y, "the later row's position");
     }),
   );
 
+  test("a reload before the passphrase, and a user's link, are explained", async (context) => {
+    const { tablet, api, callApi, registerDevice, id } = await openVisit(context);
+    await callApi("/v1/users", { userId: id, role: "auditor" });
+    await tablet.goto(tablet.url() + (await issueSignInFragment(api, "user", id)));
+    await waitForText(tablet, "It is a user's link");
+    await stopUnlocking(tablet);
+    await registerDevice(`${id}-b`, `${id}-b`);
+    await tablet.goto(tablet.url() + (await issueSignInFragment(api, "device", `${id}-b`)));
+    await waitForText(tablet, "Choose a passphrase");
+    await tablet.reload();
+    await waitForText(tablet, "The sign-in ended before a passphrase was chosen");
+  });
+
+  /** Returns the text of the app after `storageTypes` were deleted while it was closed. */
+  async function loseStorageWhileClosed(context: TestContext, storageTypes: string) {
+    const { tablet } = await openDecided(context, browser, true);
+    const url = tablet.url();
+    await tablet.goto(new URL("/health", url).href);
+    await clearSiteData(tablet, storageTypes);
+    await tablet.goto(url);
+    await waitForText(tablet, "Cireda Ledger tablet");
+    return tablet.locator("main").innerText();
+  }
+
+  test("storage that was evicted while the app was closed is reported", async (context) => {
+    assert.match(
+      await loseStorageWhileClosed(
+        context,
+        "indexeddb,local_storage,cache_storage,service_workers",
+      ),
+      /was cleared, with 1 unsent/,
+    );
+  });
+
   test(
-    "storage that was deleted while the app was closed is reported",
-    expectKnownIssue("RD4", "the report of the loss", async (context) => {
-      const { tablet, card } = await openVisit(context);
-      const url = tablet.url();
-      await clickButton(tablet, "Work offline");
-      await clickButton(card, "Accept");
-      await clickButton(card, "Confirm");
-      await waitForText(tablet, "1 decision to send");
-      await tablet.goto(new URL("/health", url).href);
-      await clearSiteData(tablet);
-      await tablet.goto(url);
-      await waitForText(tablet, "Cireda Ledger tablet");
+    "a deletion of the cookies too is reported",
+    expectKnownIssue("RD4", "the report of the loss", async (context) =>
       assert.match(
-        await tablet.locator("main").innerText(),
+        await loseStorageWhileClosed(context, "all"),
         /was cleared/,
         "the report of the loss",
-      );
-    }),
+      ),
+    ),
   );
 
   test("a member who is opened below the notices comes into view", async (context) => {

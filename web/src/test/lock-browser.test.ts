@@ -25,6 +25,7 @@ import {
   signOut,
   TIMEOUT_MS,
   unlockTablet,
+  waitForSync,
   waitForText,
 } from "./pages";
 import { PASSPHRASE, stopUnlocking, waitForState } from "./passphrase";
@@ -257,13 +258,31 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     assert.doesNotMatch(await dumpStorage(tablet), /Berger/);
   });
 
-  test("an unlock asks a reachable cluster before it shows a patient", async (context) => {
-    const { tablet, callApi, id } = await openDecided(context, browser, true);
-    await Promise.all([tablet.waitForResponse("**/sealed-actions"), lockTablet(tablet)]);
-    await callApi("/v1/credentials/revocations", { kind: "device", id });
-    await unlockTablet(tablet);
-    await waitForText(tablet, "This tablet needs a new token");
-  });
+  for (const isLate of [false, true]) {
+    test(`an unlock asks a reachable cluster ${isLate ? "also after its timeout" : "before it shows a patient"}`, async (context) => {
+      const { tablet, callApi, id } = await openDecided(context, browser, true);
+      await Promise.all([tablet.waitForResponse("**/sealed-actions"), lockTablet(tablet)]);
+      await callApi("/v1/credentials/revocations", { kind: "device", id });
+      const releaseLock = await tablet.evaluateHandle(
+        () =>
+          new Promise<() => void>((resolveHeld) => {
+            void navigator.locks.request(
+              "cireda-tablet",
+              () => new Promise<void>((release) => resolveHeld(release)),
+            );
+          }),
+      );
+      if (isLate) {
+        await unlockTablet(tablet);
+        await waitForText(tablet, "Go online");
+      }
+      await releaseLock.evaluate((release) => release());
+      if (!isLate) {
+        await unlockTablet(tablet);
+      }
+      await waitForText(tablet, "This tablet needs a new token");
+    });
+  }
 
   test("an action that was uploaded while locked never counts as unsent again", async (context) => {
     const { tablet, link, callApi, id } = await openCaseload(context, browser);
@@ -295,6 +314,30 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     assert.equal(await card.count(), 0);
     assert.doesNotMatch(await dumpStorage(tablet), /etformin [^"]*eGFR|eGFR[^"]* metformin/);
   });
+
+  for (const cause of ["an offline sign-out", "a handover"]) {
+    test(`an alert is undelivered after ${cause}`, async (context) => {
+      const { tablet, id, link, callApi, signIn } = await openCaseload(context, browser);
+      const isDelivered = async () =>
+        (
+          await callApi<Schemas["WorklistPage"]>("/v1/recommendations?severity=critical")
+        ).recommendations.find(({ memberId }) => memberId === id)?.delivered;
+      await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+      assert.equal(await isDelivered(), true);
+
+      if (cause === "a handover") {
+        await signIn(`${id}-b`, `${id}-b`);
+      } else {
+        link.setConnected(false);
+        await signOut(tablet);
+        link.setConnected(true);
+      }
+
+      for (const deadlineMs = Date.now() + TIMEOUT_MS; await isDelivered(); await setTimeout(200)) {
+        assert(Date.now() < deadlineMs, "the alert stays delivered");
+      }
+    });
+  }
 
   test("a revocation erases a locked tablet", async (context) => {
     const { tablet, callApi, id } = await openCaseload(context, browser);

@@ -19,6 +19,7 @@ const SEEDS = (process.env.CIREDA_SEEDS ?? "1,2,3").split(",");
 const ROUND_COUNT = 2;
 const STEPS_PER_PHASE = 12;
 const EXPIRY_DELAY_MS = 3000;
+const UNSENT_COUNT_PATTERN = /(\d+) (?:unsent decision|(?:decision|finding)s? (?:and|to send))/g;
 
 const cluster = new TestCluster();
 
@@ -97,6 +98,11 @@ class LockSequence {
     await this.#runConnected(() => this.#checkCounts(0));
   }
 
+  async recordAndUploadLocked(): Promise<void> {
+    await this.#recordAction("finding");
+    await this.uploadLocked();
+  }
+
   /** Signs in the other clinician under the other device id. */
   async #handOver(): Promise<void> {
     this.#clinicianIds.reverse();
@@ -120,6 +126,16 @@ class LockSequence {
 
   lockOffline(): Promise<void> {
     return this.#setLocked(true);
+  }
+
+  /** Waits until a tablet whose grants have ended counts the actions that the cluster lacks. */
+  async signInAfterCounting(): Promise<void> {
+    await this.#runConnected(async () => {
+      await waitForText(this.tablet, "This tablet needs a new token");
+      await this.#checkCounts();
+    });
+    await cluster.registerDevice(this.#deviceIds[1], this.#clinicianIds[1]);
+    await this.#signIn();
   }
 
   countActions(): number {
@@ -235,7 +251,10 @@ class LockSequence {
       );
       const missingCount = this.#recorded.length - saved.length;
       const text = await this.tablet.locator("body").innerText();
-      const shownCount = Number(/(\d+) (unsent decision|decisions? to send)/.exec(text)?.[1] ?? 0);
+      const shownCount = [...text.matchAll(UNSENT_COUNT_PATTERN)].reduce(
+        (sum, [, count]) => sum + Number(count),
+        0,
+      );
       if (shownCount === missingCount && missingCount === (expectedCount ?? missingCount)) {
         return;
       }
@@ -267,5 +286,41 @@ test("a locked tablet counts its unsent actions, and sends each once after a res
     await runAll((sequence) => sequence.uploadLocked());
     await runAll((sequence) => sequence.finishSequence());
   }
+  await runAll((sequence) => sequence.prepareBackup());
+  await cluster.createBackup();
+  await runAll((sequence) => sequence.leaveEarlierOutbox());
+  await runAll((sequence) => sequence.recordAndUploadLocked());
+  await cluster.restoreBackup();
+  await runAll((sequence) => sequence.signInAfterCounting());
+  await runAll((sequence) => sequence.finishSequence());
   context.diagnostic(`actions by seed: ${sequences.map((sequence) => sequence.countActions())}`);
+});
+
+test("a locked tablet sends its lost action behind one that no tablet retains", async (context) => {
+  const ownCluster = new TestCluster();
+  const openProfile = await launchForRestores(context, ownCluster);
+  await ownCluster.createCaseload("ann");
+  await ownCluster.registerDevice("ann", "ann");
+  await ownCluster.createBackup();
+  async function decideInNewProfile(note: string): Promise<Page> {
+    const page = await openProfile();
+    await ownCluster.signIn(page, "ann", "ann");
+    await waitForSync(page, () => recordDecision(page, note));
+    return page;
+  }
+  await (await decideInNewProfile("replaced")).close();
+  const tablet = await decideInNewProfile("retained");
+  await lockTablet(tablet);
+  await ownCluster.restoreBackup("--keep-tokens");
+
+  await tablet.reload();
+
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  while (!(await ownCluster.listNotes("ann")).includes("retained")) {
+    assert(Date.now() < deadlineMs, "the locked tablet did not send its action");
+    await setTimeout(200);
+  }
+  await waitForSync(tablet, () => unlockTablet(tablet));
+  await waitForText(tablet, "Action 1");
+  assert.deepEqual(await ownCluster.listNotes("ann"), ["retained"]);
 });

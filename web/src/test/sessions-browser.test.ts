@@ -7,6 +7,7 @@ import type { LegacyState } from "../main/tablet/legacy";
 import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
+import { expectKnownIssue } from "./knownIssue";
 import { clearSiteData, clickButton, dumpStorage, signOut, waitForText } from "./pages";
 import { readState } from "./passphrase";
 
@@ -124,6 +125,18 @@ describe("the tablet's session", { concurrency: 4 }, () => {
       [[id, "Called the prescriber"]],
     );
   });
+
+  test(
+    "a decision that release 0.3.0 hid is sent under another device id",
+    expectKnownIssue("RD5", "the saved actions", async (context) => {
+      const { tablet, callApi, signIn, id } = await openDecided(context, browser, true);
+      await downgradeDatabase(tablet, true);
+      await signIn(`${id}-b`, `${id}-b`);
+      await waitForText(tablet, /Nothing to send|Not sent: 1 earlier decision/);
+      const { actions } = await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`);
+      assert.equal(actions.length, 1, "the saved actions");
+    }),
+  );
 
   test("a link that replaces a session ends the token of the earlier link", async (context) => {
     const { tablet, callApi, registerDevice, signIn, id } = await openCaseload(context, browser);

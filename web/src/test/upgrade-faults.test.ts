@@ -18,6 +18,10 @@ test("the app of 0.4.0 sends its unsent and sealed actions, upgraded or not", as
     await cluster.signIn(tablet, id, id);
     await tablet.route(UPLOAD_ROUTE, (route) => route.abort());
     await recordDecision(tablet, `note of ${id}`);
+    await tablet.getByRole("tab", { name: "Vitals" }).click();
+    await tablet.getByRole("textbox", { name: "Weight" }).fill("160");
+    await clickButton(tablet, "Save vitals");
+    await waitForText(tablet, "2 decisions to send");
     return tablet;
   }
   const released = await decideOffline("released");
@@ -25,12 +29,18 @@ test("the app of 0.4.0 sends its unsent and sealed actions, upgraded or not", as
   const locked = await decideOffline("locked");
   await stopUnlocking(locked);
   await clickButton(locked, "Lock");
-  await waitForText(locked, "1 unsent decision");
+  await waitForText(locked, "2 unsent decisions");
+  const handedOver = await decideOffline("handed-over");
+  await cluster.callApi("/v1/credentials/revocations", { kind: "device", id: "handed-over" });
+  await handedOver.route(/storage-key|redemptions/, (route) => route.continue());
+  await handedOver.goto(handedOver.url() + (await cluster.registerDevice("next", "next")));
+  await waitForText(handedOver, "Signed in as next");
 
   await cluster.runCommand("stop");
   cluster.command = JSON.parse(getVariable("CIREDA_COMMAND"));
   await cluster.runCommand("start", "--timeout=180");
-  assert.deepEqual(await cluster.listNotes("locked"), []);
+  const ids = ["released", "upgraded", "locked", "handed-over"];
+  assert.deepEqual((await Promise.all(ids.map((id) => cluster.listActions(id)))).flat(), []);
 
   await released.unroute(UPLOAD_ROUTE);
   await waitForSync(released, () => clickButton(released, "Sync now"));
@@ -41,18 +51,26 @@ test("the app of 0.4.0 sends its unsent and sealed actions, upgraded or not", as
   await waitForSync(upgraded, () => clickButton(upgraded, "Sync now"));
 
   await locked.reload();
-  await waitForText(locked, "1 unsent decision");
+  await waitForText(locked, "2 unsent decisions");
   await locked.unroute(UPLOAD_ROUTE);
-  await locked.getByText("1 unsent decision").waitFor({ state: "detached" });
+  await locked.getByText("unsent decision").waitFor({ state: "detached" });
 
-  for (const id of ["released", "upgraded", "locked"]) {
+  await handedOver.reload();
+  await waitForText(handedOver, "2 decisions to send");
+  await handedOver.unroute(UPLOAD_ROUTE);
+  await waitForSync(handedOver, () => clickButton(handedOver, "Sync now"));
+
+  for (const id of ids) {
     assert.deepEqual(
-      (await cluster.listActions(id)).map(({ clinicianId, outcome, note }) => [
+      (await cluster.listActions(id)).map(({ clinicianId, outcome, note, observation }) => [
         clinicianId,
         outcome,
-        note,
+        note ?? observation?.value,
       ]),
-      [[id, "applied", `note of ${id}`]],
+      [
+        [id, "applied", `note of ${id}`],
+        [id, "applied", 160],
+      ],
     );
   }
 });

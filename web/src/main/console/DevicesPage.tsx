@@ -1,7 +1,7 @@
 import { Field, Form, type FormValues, Panel } from "../shared/components";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { AssignmentText, ExpiryField, readExpiry } from "./credentials";
+import { AssignmentText, confirmKeptExpiry, ExpiryField, readExpiry } from "./credentials";
 import { PagedQuery } from "./queries";
 import { formatRoute, navigateTo } from "./routes";
 import { callApi, hasPermission, sendWrite } from "./session";
@@ -22,8 +22,10 @@ async function enrollDevice(values: FormValues): Promise<void> {
   ) {
     return;
   }
-  await sendWrite("/v1/devices", { deviceId, clinicianId, expiresAt: readExpiry(values) });
-  navigateTo("device", deviceId);
+  if (confirmKeptExpiry(values, existing)) {
+    await sendWrite("/v1/devices", { deviceId, clinicianId, expiresAt: readExpiry(values) });
+    navigateTo("device", deviceId);
+  }
 }
 
 export function DevicesPage({ prefix, clinicianId }: { prefix: string; clinicianId: string }) {
@@ -51,6 +53,7 @@ export function DevicesPage({ prefix, clinicianId }: { prefix: string; clinician
           {(pages) => (
             <Table
               rows={pages.flatMap((page) => page.devices)}
+              emptyText="No device matches. Ids are case-sensitive."
               columns={{
                 Device: ({ deviceId }) => <a href={formatRoute("device", deviceId)}>{deviceId}</a>,
                 Clinician: (device) => <AssignmentText {...device} />,

@@ -8,16 +8,21 @@ import { formatRoute, navigateTo, type Route } from "./routes";
 import { callApi, hasPermission } from "./session";
 import { MemberLink, Table } from "./tables";
 
-async function openLinkedMember({ getText }: FormValues): Promise<void> {
+async function openLinkedMember({ getText }: FormValues, other?: OtherSide): Promise<void> {
   const identifier = { sourceId: getText("sourceId"), patientId: getText("patientId") };
   const { links } = await callApi<Schemas["LinkList"]>("/v1/identity/lookups", {
     identifiers: [identifier],
   });
   const memberId = links[0]?.memberId;
   if (!memberId) {
-    throw new Error(`No member has patient id ${identifier.patientId} in ${identifier.sourceId}`);
+    const { sources } = await callApi<Schemas["SourceList"]>("/v1/sources");
+    throw new Error(
+      sources.some(({ sourceId }) => sourceId === identifier.sourceId)
+        ? `No member has patient id ${identifier.patientId} in ${identifier.sourceId}`
+        : `No source has the id ${identifier.sourceId}`,
+    );
   }
-  navigateTo("members", memberId);
+  navigateTo(other ? "match" : "members", memberId, other);
 }
 
 function MemberTable({
@@ -104,7 +109,7 @@ export function MemberSearchPage(route: Route) {
             Search
           </button>
         </Form>
-        <Form onSubmit={openLinkedMember}>
+        <Form onSubmit={(values) => openLinkedMember(values, other)}>
           <Field label="Source" name="sourceId" required />
           <Field label="Patient id in that source" name="patientId" required />
           <button type="submit">Look up</button>

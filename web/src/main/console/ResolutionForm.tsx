@@ -15,6 +15,13 @@ interface Props {
   children?: ComponentChildren;
 }
 
+/** The focus was in the form that `element` replaces. */
+function takeLostFocus(element: HTMLElement | null): void {
+  if (!document.activeElement?.closest("form, a, button")) {
+    element?.focus({ preventScroll: true });
+  }
+}
+
 export function ResolutionForm({ draftName, label, isResolved, onResolve, children }: Props) {
   const [draft, saveDraft] = useDraft<string>(draftName);
 
@@ -29,7 +36,7 @@ export function ResolutionForm({ draftName, label, isResolved, onResolve, childr
 
   if (isResolved) {
     return (
-      <span role="status">
+      <span role="status" tabIndex={-1} ref={takeLostFocus}>
         <Badge tone="success">Resolved</Badge>
       </span>
     );

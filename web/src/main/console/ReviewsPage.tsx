@@ -4,7 +4,7 @@ import { formatCount } from "../shared/format";
 import { ApiError, appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { ActionSummary } from "./actions";
-import { ReviewAftermath, VerdictCause } from "./conflicts";
+import { loadSurvivor, ReviewAftermath, VerdictCause } from "./conflicts";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
 import { navigateTo } from "./routes";
@@ -112,10 +112,17 @@ function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
   async function resolveReview(row: ReviewRow, note: string, { getText }: FormValues) {
     const { reviewId, memberId, asOf, key } = row;
     const updateRow = (next?: ReviewRow) => setUpdatedRows((rows) => ({ ...rows, [key]: next }));
+    const fileUnder = getText("fileUnder") || undefined;
+    const survivorId = fileUnder && (await loadSurvivor(fileUnder)).memberId;
+    if (survivorId !== fileUnder) {
+      throw new Error(
+        `Member ${fileUnder} is merged into ${survivorId}. File it under that member, or split them first.`,
+      );
+    }
     try {
       await sendWrite(encodePath`/v1/reviews/${reviewId}/resolution?asOf=${asOf}`, {
         note,
-        fileUnder: getText("fileUnder") || undefined,
+        fileUnder,
         recordId: getText("recordId") || undefined,
         discard: !!getText("discard") || undefined,
       });

@@ -3,7 +3,7 @@ import { Field, Form, type FormValues, Panel } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { ExpiryField, readExpiry, TokenControls, Validity } from "./credentials";
+import { confirmKeptExpiry, ExpiryField, readExpiry, TokenControls, Validity } from "./credentials";
 import { IdFilter } from "./IdFilter";
 import { PagedQuery } from "./queries";
 import { callApi, getSession, hasPermission, sendWrite } from "./session";
@@ -29,8 +29,10 @@ export function UsersPage({ prefix }: { prefix: string }) {
     ) {
       return;
     }
-    await sendWrite("/v1/users", { userId, role, expiresAt: readExpiry(values) });
-    recordChange();
+    if (confirmKeptExpiry(values, existing)) {
+      await sendWrite("/v1/users", { userId, role, expiresAt: readExpiry(values) });
+      recordChange();
+    }
   }
 
   return (
@@ -52,9 +54,15 @@ export function UsersPage({ prefix }: { prefix: string }) {
                   </>
                 ),
                 Role: ({ role }) => formatLabel(role),
-                Token: ({ userId, revoked }) =>
+                Token: ({ userId, revoked, expiresAt }) =>
                   !revoked && (
-                    <TokenControls key={userId} kind="user" id={userId} onRevoked={recordChange} />
+                    <TokenControls
+                      key={userId}
+                      kind="user"
+                      id={userId}
+                      expiresAt={expiresAt}
+                      onRevoked={recordChange}
+                    />
                   ),
               }}
             />

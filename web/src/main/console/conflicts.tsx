@@ -77,7 +77,7 @@ export function VerdictCause({ action }: { action: Action }) {
   ) : null;
 }
 
-async function loadSurvivor(memberId: string): Promise<Schemas["MemberReply"]> {
+export async function loadSurvivor(memberId: string): Promise<Schemas["MemberReply"]> {
   const member = await callApi<Schemas["MemberReply"]>(encodePath`/v1/members/${memberId}`);
   return member.mergedInto ? loadSurvivor(member.mergedInto) : member;
 }

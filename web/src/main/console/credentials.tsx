@@ -1,13 +1,18 @@
 import { useState } from "preact/hooks";
 import { Badge, Field, Form, type FormValues, Notice, Time } from "../shared/components";
+import { formatTime } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { callApi, hasPermission, sendWrite } from "./session";
+
+function isPast(time = ""): boolean {
+  return Date.parse(time) <= Date.now();
+}
 
 export function Validity({ revoked, expiresAt }: { revoked: boolean; expiresAt?: string }) {
   if (revoked) {
     return <Badge tone="critical">Revoked</Badge>;
   }
-  const hasExpired = Date.parse(expiresAt ?? "") <= Date.now();
+  const hasExpired = isPast(expiresAt);
   return expiresAt ? (
     <Badge tone={hasExpired ? "critical" : "neutral"}>
       {hasExpired ? "Expired" : "Valid until"} <Time value={expiresAt} />
@@ -28,7 +33,23 @@ export function ExpiryField() {
   return <Field label="Expires (optional)" name="expiresAt" type="datetime-local" />;
 }
 
+/** Asks before a registration without an expiry that would keep the `existing` one. */
+export function confirmKeptExpiry(values: FormValues, existing?: { expiresAt?: string }): boolean {
+  const expiresAt = existing?.expiresAt;
+  return (
+    !expiresAt ||
+    isPast(expiresAt) ||
+    !!values.getText("expiresAt") ||
+    confirm(
+      `Its access still ends ${formatTime(expiresAt)}. To remove that expiry, revoke it first. Keep the expiry?`,
+    )
+  );
+}
+
 export function readExpiry({ getText }: FormValues): string | undefined {
+  if (isPast(getText("expiresAt"))) {
+    throw new Error("Choose an expiry in the future, or revoke the access now.");
+  }
   return getText("expiresAt") ? new Date(getText("expiresAt")).toISOString() : undefined;
 }
 
@@ -36,11 +57,17 @@ export function readExpiry({ getText }: FormValues): string | undefined {
 export function TokenControls({
   kind,
   id,
+  expiresAt,
   onRevoked,
-}: Schemas["SignInSubject"] & { onRevoked(): void }) {
+}: Schemas["SignInSubject"] & { expiresAt?: string; onRevoked(): void }) {
   const [link, setLink] = useState("");
 
   async function createLink(): Promise<void> {
+    if (isPast(expiresAt)) {
+      throw new Error(
+        `Its access has expired. Register ${kind} ${id} again, then create the link.`,
+      );
+    }
     const reply = await callApi<{ link: string }>("/v1/sign-in-codes", { kind, id });
     setLink(location.origin + reply.link);
   }

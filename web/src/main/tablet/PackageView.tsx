@@ -124,7 +124,7 @@ export function PackageView({
           <p class="panel">This package has no recommendations.</p>
         )}
         {listCurrentItems(sorted, ownEntries, clock.systemTimeMs).map(
-          ({ recommendation, laterEntry }) => {
+          ({ recommendation, laterEntry, decidedEntry }) => {
             const { recommendationId, stale } = recommendation;
             return (
               <RecommendationCard
@@ -133,6 +133,7 @@ export function PackageView({
                 isStale={stale || explainAging(recommendation, payload, clock) !== null}
                 isDisputed={createDisputeTest(payload)}
               >
+                {decidedEntry && <ActionNotes action={decidedEntry.action} />}
                 {laterEntry && <LaterDecision entry={laterEntry} />}
                 <DecisionForm
                   member={{ memberId, packageId, memberName }}

@@ -6,6 +6,11 @@ import { UnlockForm, type UnlockProps } from "./PassphraseForms";
 import type { Credentials } from "./protocol";
 import type { InactiveSession } from "./state";
 
+/** The kinds of sealed actions are unknown. */
+function formatSealedCount(count: number): string {
+  return `${formatCount(count, "unsent decision")} or finding${count === 1 ? "" : "s"}`;
+}
+
 function explainSession(session: InactiveSession): string | undefined {
   switch (session.status) {
     case "signedOut":
@@ -17,7 +22,7 @@ function explainSession(session: InactiveSession): string | undefined {
         : "This tablet needs a new token. Its access has ended, so its patients were erased. Ask an administrator for a sign-in link, and do not clear the browser's data: if the server was restored, the next sign-in sends the lost decisions again.";
     case "storageLost":
       return session.unsentCount > 0
-        ? `The browser's data was cleared, with ${formatCount(session.unsentCount, "unsent decision")}. Sign in and repeat what is missing.`
+        ? `The browser's data was cleared, with ${formatSealedCount(session.unsentCount)}. Sign in and repeat what is missing.`
         : "The browser's data was cleared. Every decision had been sent.";
   }
 }
@@ -50,7 +55,7 @@ export function SignInPage(props: {
           <Notice tone="info">
             Kept, and sent{" "}
             {session.status === "locked" ? lockedCondition : "after the next sign-in"}:{" "}
-            {formatCount(unsentCount, "unsent decision")}.
+            {formatSealedCount(unsentCount)}.
           </Notice>
         )}
         <SingleSignOnButton kind="device" deviceId={session.deviceId} />

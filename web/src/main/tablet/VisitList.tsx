@@ -79,6 +79,7 @@ function VisitSummary(props: {
         </small>
       )}
       <span class="row">
+        {payload.member.deceasedAt && <Badge tone="warning">Deceased</Badge>}
         {open[0] && (
           <Badge tone={open[0].severity}>
             {open.length} open{criticalCount > 0 && `, ${criticalCount} critical`}

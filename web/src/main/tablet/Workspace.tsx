@@ -14,7 +14,13 @@ import type { MemberPackage } from "./packages";
 import { SyncWarnings } from "./SyncWarnings";
 import type { SyncStatus } from "./scheduler";
 import { signOut } from "./signIn";
-import { type ActiveState, countUnsent, type FindingDraft, listOwnEntries } from "./state";
+import {
+  type ActiveState,
+  countUnsent,
+  countUnsentFindings,
+  type FindingDraft,
+  listOwnEntries,
+} from "./state";
 import { lockAllTabs, updateSession } from "./storage";
 import { countUnreadNotices, UnreadNotices } from "./UnreadNotices";
 import { findCurrentVisit, listVisits, VisitList } from "./VisitList";
@@ -39,6 +45,15 @@ function useDeviceTime(): number {
     return () => clearInterval(timer);
   }, []);
   return Date.now();
+}
+
+function formatUnsent(actionCount: number, findingCount: number): string {
+  return (
+    Object.entries({ decision: actionCount - findingCount, finding: findingCount })
+      .filter(([, count]) => count > 0)
+      .map(([noun, count]) => formatCount(count, noun))
+      .join(" and ") || "Nothing"
+  );
 }
 
 /** The screen of the active state. */
@@ -152,9 +167,7 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
         )}
         <span role="status">
           <Badge tone={pendingCount > 0 ? "info" : "neutral"}>
-            {pendingCount > 0
-              ? `${formatCount(pendingCount, "decision")} to send`
-              : "Nothing to send"}
+            {formatUnsent(pendingCount, countUnsentFindings(state))} to send
           </Badge>
         </span>
         <button type="button" onClick={() => setWorksOffline(!session.worksOffline)}>

@@ -8,6 +8,8 @@ export interface CurrentItem {
   recommendation: Schemas["Recommendation"];
   /** The tablet's last decision on this version, if the package does not reflect it. */
   laterEntry?: OutboxEntry;
+  /** The entry of the package's decision, which lacks its reason and note. */
+  decidedEntry?: OutboxEntry;
 }
 
 export function listCurrentItems(
@@ -33,6 +35,12 @@ export function listCurrentItems(
     return {
       recommendation: { ...issued, disposition: isOpen ? "open" : DISPOSITIONS[kind] },
       laterEntry: later.at(-1),
+      decidedEntry: ownEntries.findLast(
+        ({ action, result }) =>
+          action.recommendationId === issued.recommendationId &&
+          result?.outcome === "applied" &&
+          result.systemTime === issued.decision?.systemTime,
+      ),
     };
   });
 }

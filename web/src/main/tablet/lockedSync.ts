@@ -5,10 +5,12 @@ import type { Schemas } from "../shared/schemas";
 import { BatchLimit } from "./batches";
 import {
   findLastVerdict,
+  isPlaceholder,
   listUnsent,
   type Outbox,
   type OutboxEntry,
   resolveReuse,
+  rewindLostTimes,
   rewindLostVerdicts,
   rewindOutbox,
 } from "./outbox";
@@ -31,13 +33,54 @@ export async function syncWithoutToken({
   }
   if (!sealingKey && outboxes.length > 0) {
     // Storing the key seals the actions that an earlier release left.
-    const reply = await sendRequest<Schemas["SealingKey"]>("/v1/sealing-key", null);
-    await updateState((state) => Object.assign(state, reply));
+    const reply = await fetchPublicState();
+    await updateState((state) => Object.assign(state, { sealingKey: reply.sealingKey }));
   }
   // The session's own device id goes first, because its reply may end the session.
   const isOwn = ({ deviceId }: Outbox) => deviceId === session.deviceId;
   for (const { deviceId } of [...outboxes.filter(isOwn), ...outboxes.filter((o) => !isOwn(o))]) {
     await drainWithGrant(deviceId);
+  }
+  await countLostActions();
+  await reportErasures();
+}
+
+function fetchPublicState(): Promise<Schemas["SealingKeyReply"]> {
+  return sendRequest("/v1/sealing-key", null);
+}
+
+/** A restore can end the grants too. The actions that it lost then wait for the next sign-in. */
+async function countLostActions(): Promise<void> {
+  const listUnchecked = (state: TabletState) =>
+    state.outboxes.filter((outbox) => outbox.entries.length > 0 && !findGrant(state, outbox));
+  if (listUnchecked(await loadState()).length === 0) {
+    return;
+  }
+  const { lostIntervals = [] } = await fetchPublicState();
+  const isLost = (systemTime = "") =>
+    lostIntervals.some(({ after, before }) => after < systemTime && systemTime < before);
+  if (lostIntervals.length > 0) {
+    await updateState((state) => {
+      for (const outbox of listUnchecked(state)) {
+        rewindLostTimes(outbox, isLost);
+      }
+    });
+  }
+}
+
+/** Returns the alerts of ended sessions to the worklist, which would count them as delivered. */
+export async function reportErasures(): Promise<void> {
+  for (const { deviceId, uploadGrant, hasUnreportedErasure } of (await loadState()).outboxes) {
+    if (hasUnreportedErasure) {
+      if (uploadGrant) {
+        await postUpload({ uploadGrant, actions: [], packagesErased: true }).catch(
+          (failure) => isTokenRefused(failure) || Promise.reject(failure),
+        );
+      }
+      await updateState((state) => {
+        getOutbox(state, deviceId).hasUnreportedErasure = false;
+      });
+    }
   }
 }
 
@@ -58,8 +101,16 @@ function findGrant({ session, outboxes }: TabletState, outbox: Outbox) {
 /** Lists the unsent entries before the first one that only a session can send. */
 export function listUploadable({ session }: TabletState, outbox: Outbox): OutboxEntry[] {
   const unsent = "worksOffline" in session && session.worksOffline ? [] : listUnsent(outbox);
-  const endIndex = unsent.findIndex(({ sealedAction }) => !sealedAction?.provesAuthor);
-  return endIndex < 0 ? unsent : unsent.slice(0, endIndex);
+  const endIndex = unsent.findIndex(
+    (entry) => !entry.sealedAction?.provesAuthor && !isPlaceholder(entry),
+  );
+  const sendable = endIndex < 0 ? unsent : unsent.slice(0, endIndex);
+  return sendable.slice(0, 1 + sendable.findLastIndex((entry) => !isPlaceholder(entry)));
+}
+
+/** Returns who is told of the actions of `deviceId` that a restore has lost for good. */
+function findOwner({ session }: TabletState, deviceId: string): string {
+  return "clinicianId" in session && session.deviceId === deviceId ? session.clinicianId : "";
 }
 
 /** The actions stay pending, so that their author gets the verdicts together with new packages. */
@@ -76,11 +127,15 @@ async function drainWithGrant(deviceId: string): Promise<void> {
     const { entries } = batch;
     const { session } = state;
     const isLocked = session.status === "locked" && session.deviceId === deviceId;
-    if (!grant || (entries.length === 0 && (isChecked || !(isLocked || outbox.entries[0])))) {
+    if (
+      !grant ||
+      (entries.length === 0 && (isChecked || !(hasSession(state, deviceId) || outbox.entries[0])))
+    ) {
       return;
     }
     const updateOutbox = (mutate: (current: Outbox) => void) =>
       updateState((current) => mutate(getOutbox(current, deviceId)));
+    const clinicianId = findOwner(state, deviceId);
     const startMs = performance.now();
     try {
       const reply = await postUpload({
@@ -105,9 +160,11 @@ async function drainWithGrant(deviceId: string): Promise<void> {
         // The next request shows whether earlier verdicts are lost too.
         await updateOutbox((current) => Object.assign(current, { lastUploaded: undefined }));
       } else if (code === "lostSystemTime") {
-        await updateOutbox((current) => rewindLostVerdicts(current, acknowledgedThrough, ""));
+        await updateOutbox((current) =>
+          rewindLostVerdicts(current, acknowledgedThrough, clinicianId),
+        );
       } else if (code === "sequenceGap") {
-        await updateOutbox((current) => rewindOutbox(current, acknowledgedThrough, ""));
+        await updateOutbox((current) => rewindOutbox(current, acknowledgedThrough, clinicianId));
       } else if (code === "sequenceReused" && entries.length > 1) {
         sendsSingly = true;
       } else if (code === "sequenceReused") {
@@ -151,7 +208,7 @@ async function recordReply(
         current.lastUploaded = last.sealedAction?.ciphertext;
         current.lastUploadTime = systemTime;
       } else if (isBehind) {
-        rewindOutbox(current, acknowledgedThrough, "");
+        rewindOutbox(current, acknowledgedThrough, findOwner(state, outbox.deviceId));
       }
       recordRecalls(state, recalls);
       if (accessEnded) {
@@ -161,10 +218,13 @@ async function recordReply(
   }
 }
 
-/** The tab may have been unlocked during the request. */
+/** The tab may have been unlocked since the sync was requested. */
+function hasSession({ session }: TabletState, deviceId: string): boolean {
+  return session.deviceId === deviceId && ["locked", "active"].includes(session.status);
+}
+
 function endSession(state: TabletState, deviceId: string, wasReassigned: boolean): void {
-  const { session } = state;
-  if (session.deviceId === deviceId && ["locked", "active"].includes(session.status)) {
+  if (hasSession(state, deviceId)) {
     closeSession(state, { status: "revoked", deviceId, wasReassigned });
   }
 }

@@ -28,6 +28,9 @@ import { LinkError } from "./transport";
 import { Workspace } from "./Workspace";
 import "./tablet.css";
 
+/** In session storage while a sign-in awaits its passphrase, because a reload discards it. */
+const UNFINISHED_SIGN_IN_KEY = "cireda-tablet-unfinished-sign-in";
+
 /** Undefined while the stored state is unknown. */
 let view: { state: TabletState; packages: MemberPackage[] } | undefined;
 /** A sign-in that awaits its passphrase. */
@@ -115,7 +118,7 @@ function setWarning(...[topic, text]: Parameters<typeof warnings.set>): void {
 /** Shows states in the order of their writes, however long each verification takes. */
 function showState(state?: TabletState, storageWarning?: string): Promise<void> {
   const updateView = async () => {
-    if (view && isActive(view.state) && state?.session.status === "locked") {
+    if (view && isActive(view.state) && state && !isActive(state)) {
       scheduler.requestSync();
     }
     view = state && {
@@ -138,16 +141,31 @@ async function checkOfflineSafety(): Promise<void> {
   }
 }
 
+function setAccepted(credentials?: AcceptedCredentials): void {
+  accepted = credentials;
+  sessionStorage.setItem(UNFINISHED_SIGN_IN_KEY, credentials ? "true" : "");
+}
+
+function discardUnfinishedSignIn(): void {
+  if (sessionStorage.getItem(UNFINISHED_SIGN_IN_KEY)) {
+    setAccepted(undefined);
+    setWarning(
+      "link",
+      "The sign-in ended before a passphrase was chosen. Sign in again, with a new link if you used one.",
+    );
+  }
+}
+
 async function completeSignIn(passphrase: string): Promise<void> {
   const completed = accepted;
   await choosePassphrase(passphrase, completed);
-  accepted = accepted === completed ? undefined : accepted;
+  setAccepted(accepted === completed ? undefined : accepted);
   renderApp();
   scheduler.requestSync();
 }
 
 async function signInAndSync(credentials: Credentials): Promise<void> {
-  accepted = await signIn(credentials);
+  setAccepted(await signIn(credentials));
   warnings.delete("error");
   setWarning("link", undefined);
   scheduler.requestSync();
@@ -186,9 +204,10 @@ addEventListener("online", () => {
   void sendPendingRevocations();
 });
 watchIdleTime(() => {
-  accepted = undefined;
+  discardUnfinishedSignIn();
   void setPassphraseKey();
 });
+discardUnfinishedSignIn();
 watchState({ onChange: showState, onUnavailable: (message) => void showState(undefined, message) });
 void sendPendingRevocations();
 signInFromProvider().catch((failure) => setWarning("link", failure.message));

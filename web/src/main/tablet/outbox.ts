@@ -37,6 +37,8 @@ export interface Outbox {
   lastUploaded?: string;
   /** The system time of that upload, by which the cluster detects that a restore has lost it. */
   lastUploadTime?: string;
+  /** Whether the cluster has yet to learn that a session of this device id has erased its packages. */
+  hasUnreportedErasure?: boolean;
   lastSequence: number;
   entries: OutboxEntry[];
 }
@@ -149,6 +151,16 @@ export function rewindLostVerdicts(
 ): void {
   const lostSequence = findLastVerdict(outbox)?.sequence ?? Infinity;
   rewindOutbox(outbox, Math.min(backupCursor, lostSequence - 1), clinicianId);
+}
+
+/** Makes every action unsent whose verdict or upload has a system time that `isLost`. */
+export function rewindLostTimes(outbox: Outbox, isLost: (systemTime?: string) => boolean): void {
+  const firstLost = outbox.entries.find(({ result }) => isLost(result?.systemTime));
+  if (firstLost) {
+    rewindOutbox(outbox, firstLost.action.sequence - 1, "");
+  } else if (isLost(outbox.lastUploadTime)) {
+    outbox.lastUploaded = undefined;
+  }
 }
 
 /**

@@ -6,7 +6,7 @@ import { syncWithoutToken } from "./lockedSync";
 import { listUnsent } from "./outbox";
 import { createPasskey, openPasskey, type Passkey } from "./passkey";
 import { type Credentials, fetchStorageKey } from "./protocol";
-import { type ActiveSession, getOutbox, isActive } from "./state";
+import { type ActiveSession, getOutbox, isActive, type TabletState } from "./state";
 import {
   loadState,
   lockAllTabs,
@@ -38,7 +38,10 @@ export async function signIn(credentials: Credentials): Promise<AcceptedCredenti
     { detail: `This is not a valid token of device ${credentials.deviceId}.` },
     0,
   );
-  if (!credentials.deviceId || !/^[!-~]+$/.test(credentials.token)) {
+  if (!credentials.deviceId) {
+    throw new ApiError(401, { detail: "It is a user's link, for the console." }, 0);
+  }
+  if (!/^[!-~]+$/.test(credentials.token)) {
     throw refusal;
   }
   const keys = await fetchStorageKey(credentials).catch((failure) => {
@@ -78,22 +81,27 @@ export async function choosePassphrase(
   }
 }
 
-/** Gives a reachable cluster the time to end the session or to recall packages before they show. */
-function syncBeforeUnlock(): Promise<unknown> {
-  return Promise.race([
-    runExclusively(async () => syncWithoutToken(await loadState())).catch(() => {}),
-    new Promise((resolve) => setTimeout(resolve, UNLOCK_SYNC_TIMEOUT_MS)),
-  ]);
+/**
+ * Gives a reachable cluster the time to end the session or to recall packages before they show.
+ * The timeout starts after `obtainKey`, which can occupy the thread for longer.
+ */
+async function syncBeforeUnlock<Key>(
+  locked: TabletState,
+  obtainKey: () => Promise<Key>,
+): Promise<Key> {
+  const sync = runExclusively(() => syncWithoutToken(locked)).catch(() => {});
+  const key = await obtainKey();
+  await Promise.race([sync, new Promise((resolve) => setTimeout(resolve, UNLOCK_SYNC_TIMEOUT_MS))]);
+  return key;
 }
 
 /** Needs no connection. Only the passphrase adds a passkey, so that an unattended tablet cannot get one. */
 export async function unlockSession(passphrase: string, addsPasskey = false): Promise<void> {
   const state = await loadState();
-  const [key] = await Promise.all([
+  const key = await syncBeforeUnlock(state, () =>
     derivePassphraseKey(passphrase, state.passphraseSalt),
-    syncBeforeUnlock(),
-  ]);
-  const { session } = unlockState(state, key);
+  );
+  const { session } = unlockState(structuredClone(state), key);
   if (session.status !== "active") {
     throw new Error("The passphrase is wrong.");
   }
@@ -112,7 +120,7 @@ export async function unlockSession(passphrase: string, addsPasskey = false): Pr
 }
 
 export async function unlockWithPasskey(passkey: Passkey): Promise<void> {
-  const [key] = await Promise.all([openPasskey(passkey), syncBeforeUnlock()]);
+  const key = await syncBeforeUnlock(await loadState(), () => openPasskey(passkey));
   if (!isActive(unlockState(await loadState(), key))) {
     throw new Error("This passkey no longer unlocks the tablet. Enter the passphrase.");
   }

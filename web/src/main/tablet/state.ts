@@ -175,6 +175,11 @@ export function countUnsent({ outboxes }: TabletState): number {
   return outboxes.flatMap(listUnsent).length;
 }
 
+/** Counts the unsent findings and retractions. The kind of a sealed action is unknown. */
+export function countUnsentFindings({ outboxes }: TabletState): number {
+  return outboxes.flatMap(listUnsent).filter(({ action }) => action.observation).length;
+}
+
 /** Returns the active clinician's decisions, which are the only ones that a screen may show. */
 export function listOwnEntries({ outboxes, session }: ActiveState): OutboxEntry[] {
   return outboxes.flatMap(({ entries }) =>

@@ -17,6 +17,7 @@ const KEY = "tablet";
 /** Keeps an earlier release, which may still run in another tab, from writing its own format. */
 const DATABASE_VERSION = 2;
 const MARKER_KEY = "cireda-tablet-marker";
+const MARKER_COOKIE_ATTRIBUTES = `Path=/tablet; Max-Age=${365 * 86_400}; Secure; SameSite=Strict`;
 const LOCK_MESSAGE = "lock";
 const LOSS_CHECK_INTERVAL_MS = 2000;
 
@@ -34,9 +35,13 @@ let passphraseKey: string | undefined;
 let listener: StorageListener | undefined;
 let connection: Promise<IDBPDatabase<Schema>> | undefined;
 
-/** What a missing record has lost. Local storage has a copy, in case only the database is deleted. */
+/**
+ * What a missing record has lost. Local storage has a copy, and so has a cookie, which a browser
+ * writes later but keeps when it evicts the others.
+ */
 let marker: { deviceId?: string; unsentCount: number } | null = JSON.parse(
-  localStorage.getItem(MARKER_KEY) ?? "null",
+  localStorage.getItem(MARKER_KEY) ??
+    decodeURIComponent(new RegExp(`${MARKER_KEY}=([^;]+)`).exec(document.cookie)?.[1] ?? "null"),
 );
 
 function openDatabase(): Promise<IDBPDatabase<Schema>> {
@@ -95,6 +100,8 @@ async function publishState(state: TabletState): Promise<void> {
     marker = { deviceId, unsentCount: countUnsent(state) };
   }
   localStorage.setItem(MARKER_KEY, JSON.stringify(marker));
+  // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous.
+  document.cookie = `${MARKER_KEY}=${encodeURIComponent(JSON.stringify(marker))}; ${MARKER_COOKIE_ATTRIBUTES}`;
   await listener?.onChange(state);
 }
 

@@ -1,6 +1,6 @@
 import { ApiError } from "../shared/http";
 import { createOffer, receiveDownload } from "./downloads";
-import { syncWithoutToken } from "./lockedSync";
+import { reportErasures, syncWithoutToken } from "./lockedSync";
 import { recordNotices } from "./notices";
 import { findLastVerdict, isSealed, listPending, recordResults, removeExpired } from "./outbox";
 import { fetchStorageKey, isPartial, openSync, sendSync } from "./protocol";
@@ -58,6 +58,7 @@ export function syncTablet(access?: PendingAccess): Promise<void> {
         .map((outbox) => outbox.deviceId);
       const relayFailure = await relayOutboxes(earlierIds);
       await drainOutbox(deviceId, (upload) => sendPlainActions(upload, access));
+      await reportErasures();
       if (relayFailure) {
         throw relayFailure;
       }
@@ -200,7 +201,8 @@ async function exchangeBatch(
       removeExpired(outbox, reply.systemTime);
     }
     current.outboxes = current.outboxes.filter(
-      (outbox) => outbox.deviceId === deviceId || outbox.entries.length > 0,
+      (outbox) =>
+        outbox.deviceId === deviceId || outbox.entries.length > 0 || outbox.hasUnreportedErasure,
     );
   };
   if (!isLast) {

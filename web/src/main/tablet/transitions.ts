@@ -70,6 +70,10 @@ export function closeSession(state: TabletState, next: InactiveSession): void {
   if (next.status !== "locked") {
     // The next user of the device may be able to confirm a passkey that is stored on it.
     state.vaults = state.vaults.map(({ passkey: _, ...vault }) => vault);
+    const { status, deviceId } = state.session;
+    for (const outbox of state.outboxes.filter((other) => other.deviceId === deviceId)) {
+      outbox.hasUnreportedErasure ||= status === "active" || status === "locked";
+    }
   }
   state.session = next;
 }
@@ -150,7 +154,11 @@ export function renewSession(state: ActiveState, token: string, keys: Schemas["S
   if (!state.outboxes.some((outbox) => outbox.deviceId === deviceId)) {
     state.outboxes.push({ deviceId, lastSequence: 0, entries: [] });
   }
-  Object.assign(getOutbox(state, deviceId), { relayGrant, uploadGrant });
+  Object.assign(getOutbox(state, deviceId), {
+    relayGrant,
+    uploadGrant,
+    hasUnreportedErasure: false,
+  });
 }
 
 /** Activates `credentials`, with the clinician's data that `keys` or `passphraseKey` opens. */

@@ -230,14 +230,19 @@ final class Evaluator {
                     UnreadEvidence.containsUnread(
                         action.getSupportingList(), timeline, context.environment()));
     return evaluateMember(
-        head, timeline, facts, EnumSet.of(cause), result -> {
+        head,
+        timeline,
+        facts,
+        EnumSet.of(cause),
+        result -> {
           EvaluationResult.Builder amended = result.toBuilder();
           InheritedWaits.applyWaits(imports.waitingVersions(), amended);
           if (inheritsUnreadEvidence) {
             amended.getStateBuilder().getEvaluationBuilder().setHasUnreadEvidence(true);
           }
           return amended.build();
-        }, context);
+        },
+        context);
   }
 
   /**
@@ -278,7 +283,8 @@ final class Evaluator {
         new MemberEvaluation(context.environment(), freshness, store, head, timeline, causes)
             .run(facts);
     context.reviews().addAfterRetractions(head, result.getState(), timeline);
-    MemberState state = writeResult(head.member().getMemberId(), addInheritance.apply(result), freshness, context);
+    MemberState state =
+        writeResult(head.member().getMemberId(), addInheritance.apply(result), freshness, context);
     return new MemberStore.Head(head.member(), state);
   }
 

@@ -78,7 +78,8 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
   }
 
   private void putVersion(VersionId id, ByteSpan version) {
-    int severity = (int) WireReader.findVarint(version, RecommendationVersion.SEVERITY_FIELD_NUMBER);
+    int severity =
+        (int) WireReader.findVarint(version, RecommendationVersion.SEVERITY_FIELD_NUMBER);
     putIssue(id, severity, NO_VALUE);
     long waitingSince =
         WireReader.findVarint(version, RecommendationVersion.WAITING_SINCE_FIELD_NUMBER);

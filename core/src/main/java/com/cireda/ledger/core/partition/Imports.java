@@ -25,7 +25,11 @@ import java.util.List;
  * @param waitingVersions see {@link InheritedWaits}
  */
 record Imports(
-    List<Fact> facts, List<AppliedAction> actions, boolean lacksActions, List<Fact> findings, List<RecommendationVersion> waitingVersions) {
+    List<Fact> facts,
+    List<AppliedAction> actions,
+    boolean lacksActions,
+    List<Fact> findings,
+    List<RecommendationVersion> waitingVersions) {
   /** Its timeline drops only identical rows, so every stored delivery moves. */
   private static final int EXACT_COPY_ENGINE_VERSION = 2;
 
@@ -65,6 +69,11 @@ record Imports(
     update
         .getAddedFactsList()
         .forEach(fact -> facts.add(fact.toBuilder().setSystemTime(systemTime).build()));
-    return new Imports(facts, actions.getActionsList(), actions.getIncomplete(), findings, actions.getWaitingVersionsList());
+    return new Imports(
+        facts,
+        actions.getActionsList(),
+        actions.getIncomplete(),
+        findings,
+        actions.getWaitingVersionsList());
   }
 }

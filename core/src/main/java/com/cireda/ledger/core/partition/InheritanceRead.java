@@ -57,7 +57,11 @@ public record InheritanceRead(
             InheritedActions.newBuilder()
                 .addAllActions(actions.toList())
                 .setIncomplete(actions.isIncomplete())
-                .addAllWaitingVersions(engineVersion < 5 ? List.of() : InheritedWaits.listWaitingVersions(reader, source.getHolder(), systemTime, isInherited))
+                .addAllWaitingVersions(
+                    engineVersion < 5
+                        ? List.of()
+                        : InheritedWaits.listWaitingVersions(
+                            reader, source.getHolder(), systemTime, isInherited))
                 .build()
                 .toByteArray()));
   }

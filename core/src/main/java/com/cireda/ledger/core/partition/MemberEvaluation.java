@@ -494,7 +494,7 @@ final class MemberEvaluation {
         .setRuleId(rule.id())
         .setVersion(state.getVersion())
         .setFirstWaitingVersion(Recommendations.getFirstWaitingVersion(waiting))
-.setWaitingSince(Recommendations.getWaitingSince(waiting))
+        .setWaitingSince(Recommendations.getWaitingSince(waiting))
         .setRuleVersion(rule.version())
         .setIdentityVersion(member.getIdentityVersion())
         .setSeverity(fires.severity())

@@ -63,7 +63,9 @@ public final class Recommendations {
     return version.getWaitingSince() == 0 ? version.getSystemTime() : version.getWaitingSince();
   }
 
-  /** Whether {@code state} stands, is critical, and has no decision other than an ended deferral. */
+  /**
+   * Whether {@code state} stands, is critical, and has no decision other than an ended deferral.
+   */
   static boolean isOpenCritical(RecommendationState state, long systemTime) {
     return !state.hasWithdrawal()
         && state.getSeverity() == Severity.CRITICAL

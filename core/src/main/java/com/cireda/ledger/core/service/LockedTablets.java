@@ -63,7 +63,11 @@ public final class LockedTablets {
       return;
     }
     DeviceSync report =
-        DeviceSync.newBuilder().setDeviceId(deviceId).setRelayed(true).setReportsErasure(true).build();
+        DeviceSync.newBuilder()
+            .setDeviceId(deviceId)
+            .setRelayed(true)
+            .setReportsErasure(true)
+            .build();
     var _ =
         transactions.commitPlan(
             Principal.ROOT,

@@ -39,7 +39,17 @@ class WorklistTest {
   private List<HeldPackage> held = List.of();
 
   @ParameterizedTest
-  @ValueSource(strings = {"cancel", "move", "revoke", "reassign", "clearStorage", "endVisits", "rebookAfterSync", "expirePackage"})
+  @ValueSource(
+      strings = {
+        "cancel",
+        "move",
+        "revoke",
+        "reassign",
+        "clearStorage",
+        "endVisits",
+        "rebookAfterSync",
+        "expirePackage"
+      })
   void anAlertReturnsOnceNoTabletHoldsItForAVisit(String change) {
     enrollWithAlert("a");
     Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();

@@ -128,7 +128,9 @@ class OutboundApiTest {
     for (String step : steps.split(" ", -1)) {
       JsonNode payload = tablet.downloadPayload();
       switch (step) {
-        case "result", "normal" -> patient.reportEgfr("later-" + ++resultCount, 1, step.equals("normal") ? 90 : 20, node.getSystemTime());
+        case "result", "normal" ->
+            patient.reportEgfr(
+                "later-" + ++resultCount, 1, step.equals("normal") ? 90 : 20, node.getSystemTime());
         case "correction" -> patient.reportEgfr(2, 19);
         default ->
             tablet.sendSync(

@@ -87,7 +87,8 @@ class RelayAccessTest {
     Response keys = node.post("/v1/devices/gap/storage-key", node.putDevice("gap", "gap"), "");
     String upload = "{'uploadGrant': '" + keys.getText("/uploadGrant") + "', 'actions': [%s]}";
     String placeholder = "{'sequence': 1}";
-    String action = formatSealed(keys, "gap", "{}", "gap").replace("'sequence': 1", "'sequence': 2");
+    String action =
+        formatSealed(keys, "gap", "{}", "gap").replace("'sequence': 1", "'sequence': 2");
     String undecryptable = "{'sequence': 1, 'clinicianId': 'gap', 'sealed': 'AAAA'}";
 
     for (String refused : List.of(placeholder, undecryptable + ", " + action)) {

@@ -49,8 +49,8 @@ public record Acceptance(
   }
 
   /**
-   * Returns the acceptance whose Task an event of {@code type} about {@code action} cancels. One from
-   * before a withdrawal or an identity change concerned other advice.
+   * Returns the acceptance whose Task an event of {@code type} about {@code action} cancels. One
+   * from before a withdrawal or an identity change concerned other advice.
    */
   static @Nullable Acceptance findReplaced(
       Snapshot atEvent, FeedEvent.Type type, ActionView action) {
@@ -90,7 +90,8 @@ public record Acceptance(
     int partition = snapshot.catalog().getPartition(first.memberId());
     return !snapshot
         .readRows(
-            new Read.Scan(partition, Table.WITHDRAWALS, first.encodeKey(), end.encodeKey(), 1, false))
+            new Read.Scan(
+                partition, Table.WITHDRAWALS, first.encodeKey(), end.encodeKey(), 1, false))
         .isEmpty();
   }
 

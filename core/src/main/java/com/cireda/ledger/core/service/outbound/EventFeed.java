@@ -54,10 +54,7 @@ public final class EventFeed {
    * @param acceptances those whose Tasks it creates or changes: its own, then the one it replaces
    */
   public record Item(
-      FeedEvent event,
-      FeedCursor cursor,
-      List<String> patientIds,
-      List<Acceptance> acceptances) {}
+      FeedEvent event, FeedCursor cursor, List<String> patientIds, List<Acceptance> acceptances) {}
 
   /** {@code cursor} follows the items, and the other types' events that were skipped. */
   public record EventPage(long asOf, List<Item> items, FeedCursor cursor, boolean hasMore) {}
@@ -213,7 +210,9 @@ public final class EventFeed {
       byteCount += issued.version().getSummaryBytes().size();
     }
     return byteCount
-        + item.acceptances().stream().mapToLong(accepted -> accepted.version().getSerializedSize()).sum();
+        + item.acceptances().stream()
+            .mapToLong(accepted -> accepted.version().getSerializedSize())
+            .sum();
   }
 
   private static int countBytes(Action action) {

@@ -30,7 +30,8 @@ import java.util.stream.Collectors;
 /**
  * Derives whether a device holds a standing version now, for a visit that is still due. That is so
  * if its last sync listed a package with the version and is no older than a package's validity, its
- * token has been valid since, and the member is in its clinician's caseload, as it was at that sync.
+ * token has been valid since, and the member is in its clinician's caseload, as it was at that
+ * sync.
  */
 final class HeldVersions {
   private static final ScanLimit EVENT_BATCH = new ScanLimit(8, 8 << 10);
@@ -56,7 +57,8 @@ final class HeldVersions {
     var held = new HashSet<VersionId>();
     List<Search> searches =
         standing.stream()
-            .map(version -> new Search(version, listClinicianIds(snapshot, version), snapshot.asOf() + 1))
+            .map(version ->
+                new Search(version, listClinicianIds(snapshot, version), snapshot.asOf() + 1))
             .filter(search -> !search.clinicianIds().isEmpty())
             .toList();
     for (int round = 0; round < MAX_ROUND_COUNT && !searches.isEmpty(); round++) {
@@ -65,8 +67,7 @@ final class HeldVersions {
       var unfinished = new ArrayList<Search>();
       for (Search search : searches) {
         List<Row> rows = answers.next();
-        if (rows.stream()
-            .anyMatch(row -> isHeld(FlatEvent.of(row.value()), search))) {
+        if (rows.stream().anyMatch(row -> isHeld(FlatEvent.of(row.value()), search))) {
           held.add(VersionId.of(search.version()));
         } else if (EVENT_BATCH.isReachedBy(rows)) {
           unfinished.add(
@@ -135,11 +136,13 @@ final class HeldVersions {
       return Listing.EMPTY;
     }
     // The sync that lists a package of an earlier clinician recalls it.
-    return new Listing(last.getSystemTime(), last.getHeldPackageIdsList().stream()
-        .filter(id ->
-            assignments
-                .getClinicianId(PackageIds.parseSystemTime(id))
-                .equals(current.getClinicianId()))
-        .collect(Collectors.toSet()));
+    return new Listing(
+        last.getSystemTime(),
+        last.getHeldPackageIdsList().stream()
+            .filter(id ->
+                assignments
+                    .getClinicianId(PackageIds.parseSystemTime(id))
+                    .equals(current.getClinicianId()))
+            .collect(Collectors.toSet()));
   }
 }

@@ -27,7 +27,10 @@ import java.util.stream.Collectors;
  * @param version without its evidence
  */
 record WorklistEntry(
-    FeedKey key, MemberState memberState, RecommendationState state, RecommendationVersion version) {
+    FeedKey key,
+    MemberState memberState,
+    RecommendationState state,
+    RecommendationVersion version) {
   /** Bounds {@link #findUndeliveredStart}. Earlier versions count as undelivered. */
   private static final int MAX_CHECKED_VERSION_COUNT = 64;
 

@@ -73,17 +73,16 @@ public final class SealedActionRoutes {
   private Reply getSealingKey() {
     String key = BASE64.encodeToString(getKeys().getSealingKey());
     List<LostIntervals.Interval> intervals = tablets.getLockedTablets().listLostIntervals();
-    return Reply.ofJson(
-        json -> {
-          json.put("sealingKey", key);
-          json.putObjects(
-              "lostIntervals",
-              intervals,
-              (_, interval) -> {
-                json.putSystemTime("after", interval.backupTime());
-                json.putSystemTime("before", interval.restoreTime());
-              });
-        });
+    return Reply.ofJson(json -> {
+      json.put("sealingKey", key);
+      json.putObjects(
+          "lostIntervals",
+          intervals,
+          (_, interval) -> {
+            json.putSystemTime("after", interval.backupTime());
+            json.putSystemTime("before", interval.restoreTime());
+          });
+    });
   }
 
   private Reply issueKeys(Request request) {

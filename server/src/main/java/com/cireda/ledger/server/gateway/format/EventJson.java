@@ -63,7 +63,9 @@ public final class EventJson {
     }
     for (int index = 0; index < item.acceptances().size(); index++) {
       Acceptance acceptance = item.acceptances().get(index);
-      json.putObject(index == 0 ? "task" : "replacedTask", _ -> TaskJson.writeTask(json, item, acceptance, sourceId));
+      json.putObject(
+          index == 0 ? "task" : "replacedTask",
+          _ -> TaskJson.writeTask(json, item, acceptance, sourceId));
     }
   }
 

@@ -80,7 +80,8 @@ public record SealedUpload(
         Objects.requireNonNullElse(relayGrant, new byte[0]),
         actions,
         lastVerdictTime,
-        sealedPackages, reportsErasure);
+        sealedPackages,
+        reportsErasure);
   }
 
   private static SealedAction readAction(JsonReader reader) throws IOException {
