@@ -202,10 +202,11 @@ final class StoreRecovery implements AutoCloseable {
     return fault != null && fault.count() >= PERSISTENT_FAULT_COUNT;
   }
 
-  /** Whether the store keeps failing before it can show the outcome of a member's evaluation. */
+  /** Whether the store awaits a copy or keeps failing, and so cannot evaluate a member. */
   boolean isUnreplayable(int storeId) {
     Fault fault = faults.get(storeId);
-    return fault != null && !fault.isMemberFailure() && hasPersistentFault(storeId);
+    return (fault == null || !fault.isMemberFailure())
+        && (copying.contains(storeId) || hasPersistentFault(storeId));
   }
 
   /** Describes what a store that is not serving waits for. */
