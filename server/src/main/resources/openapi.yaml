@@ -2738,6 +2738,7 @@ components:
         daysSupply: {type: integer, minimum: 0, maximum: 36500}
         directions: {type: string, description: How a medication is taken.}
         prescriber: {type: string}
+        details: {type: string, description: "What else a reader must know, such as an allergy's reaction, or a result's flag, range and comments. No rule reads it."}
         qualifiers: {type: array, maxItems: 32, items: {type: string}}
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
