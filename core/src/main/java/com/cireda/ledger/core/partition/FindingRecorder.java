@@ -4,7 +4,6 @@ import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Verdict;
-import com.cireda.ledger.core.summary.FindingCodes;
 import com.cireda.ledger.core.timeline.EffectiveFindings;
 import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.FindingRetraction;

@@ -1,4 +1,4 @@
-package com.cireda.ledger.core.summary;
+package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Fact;
