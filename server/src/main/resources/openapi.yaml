@@ -2475,7 +2475,7 @@ components:
             required: [status]
             properties:
               status: {enum: [linked, alreadyLinked, refused]}
-              cause: {type: string}
+              cause: {type: string, description: "Why it was refused, or that the source has not sent the linked patient id."}
     NoteRequest:
       description: The review of a finding also requires fileUnder or discard.
       type: object
@@ -3257,7 +3257,7 @@ components:
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
         member: {$ref: "#/components/schemas/Demographics", description: "For a new target, defaults to the merged member that brought the identifiers, or else to a copy. An existing target must match, or the reply is 409 memberExists."}
-        previewAsOf: {$ref: "#/components/schemas/SystemTime", description: "The asOf of the preview. 409 previewOutdated if a member has new facts, actions, identifiers or demographics since."}
+        previewAsOf: {$ref: "#/components/schemas/SystemTime", description: "The asOf of the preview. 409 previewOutdated if a member has new facts, actions, identifiers or demographics since, or a package on a further tablet."}
     IdentityChange:
       type: object
       allOf: [{$ref: "#/components/schemas/MergeRequest"}]

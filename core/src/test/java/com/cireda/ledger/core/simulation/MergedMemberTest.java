@@ -4,6 +4,8 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.RuleChange;
@@ -40,6 +42,19 @@ class MergedMemberTest {
     var _ = scenario.createAcceptances("tablet");
     assertThat(match.listItemPatientIds("lab")).containsExactlyInAnyOrder("p", "merged");
     assertThat(scenario.readAdvice("merged").cannotAssess()).isNotEmpty();
+  }
+
+  @Test
+  void aMergedMemberWhoDiedBeforeTheSurvivorsBirthFlagsIt() {
+    Member.Builder mother = MatchLedger.parseMember("merged", "Ann Ray; 1936-06-15").toBuilder();
+    mother.getDemographicsBuilder().setDeceasedAt(-5000 * FactNotation.DAY);
+    scenario.ledger.getSetup().enrollMembers(ROOT, List.of(mother.build()));
+
+    match.mergeMember("merged", "survivor");
+
+    var _ = scenario.createAcceptances("tablet");
+    assertThat(match.listItemPatientIds("lab")).containsExactly("merged");
+    assertThat(scenario.readAdvice("survivor").cannotAssess()).isNotEmpty();
   }
 
   @Test

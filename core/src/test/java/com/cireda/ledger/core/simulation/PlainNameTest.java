@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Letters without a decomposition equal their plain forms. */
 class PlainNameTest {
@@ -34,6 +35,17 @@ class PlainNameTest {
     assertThat(searchMembers(otherName, match.runMatcher())).containsExactly("m");
     assertThat(match.listCandidates()).containsExactly("PROBABLE m p");
     assertThat(match.scenario.readAdvice("m").cannotAssess()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Łucja Sørensen", "Lucja Sorensen"})
+  void membersOfEitherSpellingAreCandidates(String name) {
+    for (int year = 1950; year < 1954; year++) {
+      match.putMember("a" + year, name + "; " + year + "-06-15");
+      match.putMember("b" + year, "Łucja Sørensen; " + year + "-06-15");
+    }
+
+    assertThat(match.listCandidates()).hasSize(4);
   }
 
   @Test

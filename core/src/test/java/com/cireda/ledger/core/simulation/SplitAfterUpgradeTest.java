@@ -13,7 +13,9 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
@@ -35,6 +37,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member b is merged into a under engine version 2 (0.2.0), and split back after the upgrade. */
 class SplitAfterUpgradeTest {
@@ -289,6 +293,72 @@ class SplitAfterUpgradeTest {
     new MatchLedger(scenario).runMatcher();
 
     assertThat(listCauses()).singleElement().asString().contains("member 'a' as deceased");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradeFlagsABirthDateThatAnEarlierSplitLeftWithTheOtherPerson(boolean isLeft) {
+    Demographics corrected = IdentityLedger.withBirthDate("1958-04-03");
+    ledger
+        .getPatients()
+        .registerPatients(
+            sourcePrincipal,
+            SOURCE_ID,
+            List.of(createUpdate("b", corrected)),
+            new PatientService.Options(false, false));
+    new IdentityService(
+            new Transactions(gateway, null),
+            (_, proposal) ->
+                proposal.editCatalog().getMembersBuilderList().stream()
+                    .filter(_ -> isLeft)
+                    .forEach(member -> member.setDemographics(corrected)))
+        .commitChange(ROOT, createSplit());
+
+    BundleUpgradeTest.upgradeCluster(scenario);
+    new MatchLedger(scenario).runMatcher();
+
+    assertThat(listCauses())
+        .hasSize(isLeft ? 1 : 0)
+        .allMatch(cause -> cause.contains("member 'a' is '1958-04-03', but may be '1958-03-04'"));
+  }
+
+  @Test
+  void upgradeFlagsTheVisitsThatAnEarlierSplitLeftWithTheOtherPerson() {
+    ledger
+        .getSetup()
+        .putVisits(
+            ROOT,
+            List.of(
+                Visit.newBuilder()
+                    .setVisitId("visit")
+                    .setMemberId("b")
+                    .setClinicianId("nurse")
+                    .setStart(scenario.getTime() + FactNotation.DAY)
+                    .build()));
+    // The split of 0.2.0 left each merged member with its survivor.
+    Member merged = readSnapshot().getMember("b");
+    new IdentityService(
+            new Transactions(gateway, null),
+            (_, proposal) ->
+                proposal
+                    .editCatalog()
+                    .getMembersBuilderList()
+                    .forEach(member -> {
+                      switch (member.getMemberId()) {
+                        case "a" -> member.addMergedFrom("b");
+                        case "b" -> member.clear().mergeFrom(merged);
+                        default -> member.clearMergedFrom();
+                      }
+                    }))
+        .commitChange(ROOT, createSplit().toBuilder().setIntoMemberId("c").build());
+
+    BundleUpgradeTest.upgradeCluster(scenario);
+    new MatchLedger(scenario).runMatcher();
+
+    assertThat(listCauses())
+        .singleElement()
+        .asString()
+        .contains("visits of member 'b' stayed with 'a'");
   }
 
   @Test

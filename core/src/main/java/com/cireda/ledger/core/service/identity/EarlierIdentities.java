@@ -26,8 +26,6 @@ import java.util.Objects;
  * this one would have refused or flagged. A repeat opens no further item.
  */
 public final class EarlierIdentities {
-  /** Starts the ids of the merges and splits that sources report. */
-  public static final String SOURCE_CHANGE_PREFIX = "feed-";
 
   private final Snapshot snapshot;
   private final Snapshot beforeUpgrade;
@@ -154,10 +152,21 @@ public final class EarlierIdentities {
     }
   }
 
+  public void checkChange(IdentityChange change) {
+    if (change.getKind() == IdentityChange.Kind.MERGE
+        && change.getChangeId().startsWith(PatientPairs.CHANGE_PREFIX)) {
+      checkMerge(change);
+    } else if (change.getKind() == IdentityChange.Kind.SPLIT
+        && change.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+      var items = new StewardItems(snapshot, change);
+      items.checkUndividedSplit();
+      itemsBySource.putAll(items.getItems());
+    }
+  }
+
   /** Flags a source's merge that still stands, and that would now need a steward. */
-  public void checkMerge(IdentityChange change) {
-    if (change.getKind() != IdentityChange.Kind.MERGE
-        || snapshot.getMember(change.getFromMemberId()).getMergedInto().isEmpty()
+  private void checkMerge(IdentityChange change) {
+    if (snapshot.getMember(change.getFromMemberId()).getMergedInto().isEmpty()
         || new MemberHistory(snapshot, change.getFromMemberId()).findMergeTime()
             != change.getSystemTime()) {
       return;

@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -224,6 +225,21 @@ public record IdentityPlan(
         .updateMember();
     ListMultimap<String, QuarantineItem> items = ArrayListMultimap.create();
     DeathDisputes.placeItems(snapshot, planned, intoId, items);
+    Demographics survivor = planned.getMember(intoId).getDemographics();
+    if (stored.getDemographics().hasDeceasedAt()
+        && !LifeDates.isPossibleDeath(
+            survivor.getBirthDate(), stored.getDemographics().getDeceasedAt())) {
+      findRegisteredIdentifier(snapshot, planned.getMember(intoId))
+          .ifPresent(id ->
+              items.put(
+                  id.getSourceId(),
+                  DoubtedLinks.createItem(
+                          id,
+                          "member '%s' died before its survivor '%s' was born; split them if they are two people, and then resolve this item"
+                              .formatted(fromId, intoId))
+                      .setQuarantineId("merge-" + Keys.computeDigest(requested.getChangeId()))
+                      .build()));
+    }
     if (snapshot.getEnvironment().engineVersion() < 5) {
       planned.putMember(
           planned.getMember(intoId).toBuilder()

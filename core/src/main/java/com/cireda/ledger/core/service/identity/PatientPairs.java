@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 record PatientPairs(Snapshot snapshot, String sourceId) {
   private static final int MAX_TIED_EVENT_COUNT = 64;
 
+  /** Starts the ids of the merges and splits that sources report. */
+  static final String CHANGE_PREFIX = "feed-";
+
   /** Covers a sender with the wrong time zone. */
   static final long MAX_FUTURE_MICROS = TimeUnit.DAYS.toMicros(1);
 
@@ -228,7 +231,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
   }
 
   private static String formatChangePrefix(String pairId) {
-    return EarlierIdentities.SOURCE_CHANGE_PREFIX + pairId + "-";
+    return CHANGE_PREFIX + pairId + "-";
   }
 
   private Directory getDirectory() {

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicField;
+import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Keys;
@@ -88,6 +89,64 @@ final class StewardItems {
         }
       }
     }
+  }
+
+  /** Checks a split of a release before 0.3.0, which moved no demographics and no merged member. */
+  void checkUndividedSplit() {
+    Member kept = getSurvivor(split.getFromMemberId());
+    Member target = getSurvivor(split.getIntoMemberId());
+    if (kept.equals(target)) {
+      return;
+    }
+    checkBirthDate(kept, target);
+    checkBirthDate(target, kept);
+    for (Separations.Placement placement :
+        Separations.listAll(snapshot.rewindTo(split.getSystemTime() - 1), split, 4)) {
+      String memberId = placement.member().getMemberId();
+      if (placement.survivorId().equals(split.getIntoMemberId())
+          && getSurvivor(memberId).equals(kept)
+          && snapshot.catalog().getSchedule().findOwnVisitStart(memberId, snapshot.asOf())
+              != Long.MAX_VALUE) {
+        addItem(
+            kept,
+            "visits of " + memberId,
+            "the visits of member '%s' stayed with '%s', but its identifiers went to '%s'. If they are that person's, save them with that memberId"
+                .formatted(memberId, kept.getMemberId(), target.getMemberId()),
+            false);
+      }
+    }
+  }
+
+  /** Opens an item if only the patients of {@code other} state the birth date of {@code member}. */
+  private void checkBirthDate(Member member, Member other) {
+    String birthDate = member.getDemographics().getBirthDate();
+    List<Demographics> stated = listDescriptions(member);
+    if (stated.stream()
+            .allMatch(own ->
+                DemographicMatch.compareDates(own.getBirthDate(), birthDate)
+                    == DemographicMatch.Agreement.DIFFERENT)
+        && listDescriptions(other).stream()
+            .anyMatch(description -> description.getBirthDate().equals(birthDate))) {
+      checkField(member, stated, "birth date", Demographics::getBirthDate, true);
+    }
+  }
+
+  /** Lists those with a birth date. */
+  private List<Demographics> listDescriptions(Member member) {
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .getSourcePatients()
+        .listStored(member.getIdentifiersList(), snapshot.asOf())
+        .stream()
+        .map(SourcePatient::getCurrent)
+        .filter(description -> !description.getBirthDate().isEmpty())
+        .toList();
+  }
+
+  private Member getSurvivor(String memberId) {
+    return snapshot.getMember(
+        snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf()));
   }
 
   /**

@@ -117,7 +117,7 @@ public final class IndexBuilder {
         case MEMBERS -> addMembers(snapshot, build, proposal);
         case UNLINKED_PATIENTS -> addUnlinkedPatients(snapshot, build, proposal);
         case EARLIER_MEMBERS -> checkEarlierMembers(snapshot, build, proposal);
-        case EARLIER_MERGES -> checkEarlierMerges(snapshot, build, proposal);
+        case EARLIER_MERGES -> checkEarlierChanges(snapshot, build, proposal);
         case EARLIER_MATCHES -> addEarlierMatches(snapshot, build, proposal);
         case REVIEWS ->
             addKeys(snapshot, Table.REVIEWS, IndexBuilder::encodeReviewKeys, build, proposal);
@@ -211,7 +211,7 @@ public final class IndexBuilder {
     build.setComplete(members.isEmpty());
   }
 
-  private static void checkEarlierMerges(
+  private static void checkEarlierChanges(
       Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
     Snapshot before = rewindToUpgrade(snapshot);
     var identities = new EarlierIdentities(snapshot, before);
@@ -220,12 +220,9 @@ public final class IndexBuilder {
             .catalog()
             .getDirectory()
             .listChanges(
-                EarlierIdentities.SOURCE_CHANGE_PREFIX,
-                build.getNextKey().toStringUtf8(),
-                before.asOf(),
-                MAX_PEOPLE_PER_ENTRY);
+                "", build.getNextKey().toStringUtf8(), before.asOf(), MAX_PEOPLE_PER_ENTRY);
     for (IdentityChange change : changes) {
-      identities.checkMerge(change);
+      identities.checkChange(change);
       build.setNextKey(change.getChangeIdBytes());
     }
     identities.addChanges(SplitEffects::addItems, proposal);

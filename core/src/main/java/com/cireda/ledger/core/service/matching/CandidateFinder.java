@@ -178,6 +178,7 @@ final class CandidateFinder {
                         .filter(listDuplicateKeys(second)::contains)
                         .sorted()
                         .toList())
+                .filter(indexed -> !indexed.getStrongId().isEmpty())
                 .limit(1)
                 .anyMatch(lowest -> lowest.getStrongId().equals(holders.getStrongId()));
         MatchCandidate.Duplicate duplicate = compareMembers(first, second);
