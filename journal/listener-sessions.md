@@ -25,8 +25,7 @@ waits; a delivery per connection would dispute a sender that reconnects for each
 
 **Mistakes.** The first commit never set the flag for a reset, and the catalog dropped the new settings. Their tests showed both.
 
-**Not covered.** A connection that is made, written and closed between a stopping listener's last `accept` and its `close`,
-after 200 ms without any.
+**The last connections.** See [RD1](bugs/RD1-connection-during-a-stop.md).
 
 **Messages in transit (TM1).** A `ZWM` on the connection of its messages is safe, because TCP orders it. One on another connection or over HTTP can pass messages in the
 sender's buffer, until they arrive or a reset opens an item. A stalled link looks like an idle one, so a quiet period would only narrow the gap, and waiting for a further frame would stop the watermark of every idle sender.

@@ -4,6 +4,10 @@ import static com.cireda.ledger.feeds.hl7.MllpServer.CONNECTION_COUNT_MAX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.net.SocketAddress;
+import java.net.ServerSocket;
 import ca.uhn.hl7v2.llp.MinLLPReader;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.hl7.MllpServer;
@@ -46,6 +50,7 @@ class MllpDeliveryTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
 
   private Duration transitTimeout = Duration.ZERO;
+  private volatile Consumer<SocketAddress> beforeClose = _ -> {};
 
   @TempDir Path directory;
 
@@ -121,6 +126,30 @@ class MllpDeliveryTest {
 
     exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(ANSWERED));
     assertThat(saved).containsAll(expected);
+  }
+
+  @Test
+  void aSenderCannotWriteBetweenTheLastAcceptAndTheClose() throws Exception {
+    var written = new CopyOnWriteArrayList<String>();
+    var attemptCount = new AtomicInteger();
+    beforeClose =
+        address -> {
+          attemptCount.incrementAndGet();
+          String message = createMessage("late", "NE|NE");
+          try (var socket = new Socket()) {
+            socket.connect(address, 300);
+            writeFrames(socket, List.of(message));
+            written.add(message);
+          } catch (IOException _) {
+            // The sender knows that it has not sent the message.
+          }
+        };
+
+    startServer(new AtomicBoolean(true)).close();
+
+    assertThat(attemptCount).hasValue(1);
+    assertThat(saved).as("saved messages").isEqualTo(written);
+    assertThat(registry.listLosses()).isEmpty();
   }
 
   @Test
@@ -440,7 +469,16 @@ class MllpDeliveryTest {
               return List.of();
             },
             registry,
-            transitTimeout);
+            transitTimeout,
+            new ServerSocket() {
+              @Override
+              public void close() throws IOException {
+                if (!isClosed()) {
+                  beforeClose.accept(getLocalSocketAddress());
+                }
+                super.close();
+              }
+            });
     resources.add(server);
     var _ =
         Executors.newVirtualThreadPerTaskExecutor()

@@ -36,11 +36,11 @@ public final class MllpServer implements AutoCloseable {
   /** After this time without a frame, a connection gives way to a new one. */
   private static final Duration IDLE_TIME_MIN = Duration.ofSeconds(2);
 
-  /** How long a stop waits for senders to close their connections and to stop opening new ones. */
+  /** How long a stop waits for senders to close their connections. */
   private static final Duration SENDER_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A sender that has connected within this time before a stop may be connecting again. */
-  private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
+  /** How long a stop waits for the handshakes that have begun. */
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofMillis(200);
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
@@ -55,7 +55,7 @@ public final class MllpServer implements AutoCloseable {
     List<String> commitFrame(byte[] frame, @Nullable Delivery delivery) throws IOException;
   }
 
-  private final ServerSocket serverSocket = new ServerSocket();
+  private final ServerSocket serverSocket;
   private final FrameCommitter committer;
   private final ListenerSession session;
   private final AcknowledgedDeliveries deliveries = new AcknowledgedDeliveries();
@@ -67,14 +67,13 @@ public final class MllpServer implements AutoCloseable {
   /** Every connection that was established before this time has been accepted. */
   private volatile long acceptedThroughNanos = Long.MIN_VALUE;
 
-  private volatile long lastAcceptNanos = System.nanoTime() - RECONNECT_INTERVAL.toNanos();
   private volatile boolean isClosing;
 
   /** {@code spoolDirectory} keeps the frames that are not yet saved, across restarts. */
   public MllpServer(
       InetSocketAddress address, Path spoolDirectory, Handler handler, SessionRegistry registry)
       throws IOException {
-    this(address, spoolDirectory, handler, registry, MllpConnection.TRANSIT_TIMEOUT);
+    this(address, spoolDirectory, handler, registry, MllpConnection.TRANSIT_TIMEOUT, new ServerSocket());
   }
 
   /**
@@ -87,8 +86,10 @@ public final class MllpServer implements AutoCloseable {
       Path spoolDirectory,
       Handler handler,
       SessionRegistry registry,
-      Duration transitTimeout)
+      Duration transitTimeout,
+      ServerSocket serverSocket)
       throws IOException {
+    this.serverSocket = serverSocket;
     committer = new FrameCommitter(spoolDirectory, handler);
     session =
         new ListenerSession(
@@ -135,17 +136,26 @@ public final class MllpServer implements AutoCloseable {
     }
     try (committer;
         session) {
-      if (!waitUntil(
-          () -> System.nanoTime() - lastAcceptNanos > RECONNECT_INTERVAL.toNanos(),
-          SENDER_TIMEOUT)) {
-        session.reportLoss("an MLLP listener stopped while senders were connecting");
-      }
+      stopHandshakes();
       isClosing = true;
       try {
         serveConnections();
       } finally {
         closeConnections();
       }
+    }
+  }
+
+  /** A later sender's connection times out or is refused, so it keeps its message. */
+  private void stopHandshakes() {
+    if (serverSocket.isClosed()) {
+      return;
+    }
+    try {
+      SynFilter.attachFilter(getPort());
+      Uninterruptibles.sleepUninterruptibly(HANDSHAKE_TIMEOUT);
+    } catch (IOException e) {
+      session.reportLoss("an MLLP listener stopped while senders could connect: " + e.getMessage());
     }
   }
 
@@ -159,7 +169,6 @@ public final class MllpServer implements AutoCloseable {
       acceptedThroughNanos = startNanos;
       return false;
     }
-    lastAcceptNanos = System.nanoTime();
     awaitCapacity();
     // Its idle time starts here, so that the next connection does not close it unread.
     var connection = new MllpConnection(socket, committer, session, deliveries);
