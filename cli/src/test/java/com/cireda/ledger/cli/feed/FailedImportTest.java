@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.feed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import com.cireda.ledger.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -69,8 +70,9 @@ class FailedImportTest {
   }
 
   /** The exception stands for a kill: the importer sends nothing after it. */
-  @Test
-  void anInterruptedImportHoldsTheWatermarkUntilItIsRepeated() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInterruptedImportHoldsTheWatermarkUntilItIsRepeated(boolean hasMoreFiles) throws IOException {
     feed.createSource("lab");
     Path file = feed.writeFile("a.csv", HEADER + ROW.replace("2026-03-01", "unknown"));
     var messages =
@@ -91,7 +93,11 @@ class FailedImportTest {
                 .toArray(String[]::new));
     assertThat(tryHeartbeat()).isFalse();
 
-    feed.runCommand("import", file);
+    Path other = feed.writeFile("b.csv", HEADER + ROW);
+    feed.runCommand("import", other);
+    assertThat(tryHeartbeat()).isFalse();
+
+    feed.runCommand("import", file, hasMoreFiles ? other : file);
     assertThat(tryHeartbeat()).isTrue();
   }
 

@@ -1,5 +1,8 @@
 package com.cireda.ledger.feeds.load;
 
+import com.google.common.base.Splitter;
+import java.util.Set;
+import java.util.List;
 import java.time.Instant;
 import java.util.stream.Collectors;
 
@@ -11,26 +14,30 @@ public final class ImportSession {
   private static final String ID_PREFIX = "import-";
 
   private final SessionClient sessions;
+  private final DependencyClient dependencies;
   private final String sessionId;
+  private final List<String> fileIds;
 
-  private ImportSession(SourceSession source, String key) {
+  private ImportSession(SourceSession source, String key, List<String> fileIds) {
     sessions = new SessionClient(source);
+    dependencies = new DependencyClient(source);
     sessionId = ID_PREFIX + LoadItem.computeDigest(key);
+    this.fileIds = fileIds;
   }
 
   /** An import of the same files, with any options, has the same session. */
   public static ImportSession ofFiles(SourceSession source, ImportPlan plan) {
-    return new ImportSession(
-        source,
+    List<String> fileIds =
         plan.files().stream()
             .map(file -> ImportPlan.computeFileId(file.path().toFile()))
             .sorted()
-            .collect(Collectors.joining()));
+            .toList();
+    return new ImportSession(source, String.join("", fileIds), fileIds);
   }
 
   /** The session of an import that states {@code watermark}, but fails before it reads a file. */
   public static ImportSession ofWatermark(SourceSession source, Instant watermark) {
-    return new ImportSession(source, watermark.toString());
+    return new ImportSession(source, watermark.toString(), List.of());
   }
 
   static boolean isImport(String sessionId) {
@@ -43,11 +50,26 @@ public final class ImportSession {
     if (!isOpen()) {
       sessions.saveSession(sessionId, stated.equals(Instant.MIN) ? null : stated);
     }
+    if (!fileIds.isEmpty()) {
+      dependencies.saveDependencies(
+          List.of(
+              new DependencyClient.Dependency(
+                  sessionId, sessionId, "stored", String.join(" ", fileIds))));
+    }
   }
 
+  /** Also ends the session of each interrupted import whose files are among this one's. */
   public void end() {
-    if (isOpen()) {
-      sessions.endSession(sessionId);
+    Set<String> readIds = Set.copyOf(fileIds);
+    for (String id : sessions.readStatus().drainedThroughBySession().keySet()) {
+      if (id.equals(sessionId)
+          || (isImport(id)
+              && dependencies.listContents(id).stream()
+                  .anyMatch(ids -> readIds.containsAll(Splitter.on(' ').splitToList(ids))))) {
+        sessions.endSession(id);
+        dependencies.saveDependencies(
+            List.of(new DependencyClient.Dependency(id, null, null, null)));
+      }
     }
   }
 
