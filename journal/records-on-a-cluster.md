@@ -46,7 +46,7 @@ A cancellation of an early renewal also withdrew the current course (TX8), becau
 was before each renewal.
 
 Release 0.3.0 stored ORC-3 only as a label, so a message with that number alone missed the order. The first use of a filler's number at an upgraded
-source now searches the patient's earlier orders. Releases before 0.3.0 stored no label, so their orders still need ORC-2.
+source now searches the patient's earlier orders. Releases before 0.3.0 stored no label, so their orders are [disputed](bugs/RD13-filler-number-misses-old-order.md).
 
 ## What held
 

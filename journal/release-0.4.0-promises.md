@@ -39,7 +39,7 @@ The first part has 69 checks. For each, one record of a correct history is alter
 |---|---|
 | One halted partition stopped the signals of every tablet. | [Fixed](halted-partitions.md#news) |
 | A merge from a halted partition committed, and stalled the receiving partition for the rest of the halt. | [Fixed](halted-partitions.md#a-halt-that-spreads) |
-| A batch that is resent with its `Idempotency-Key` is applied again, so its rows can be older than its reply. | It is a redelivery by design. The manual said otherwise, and is corrected. |
+| A batch that is resent with its `Idempotency-Key` is applied again, so its rows can be older than its reply. | It was a redelivery by design; see [RD38](bugs/RD38-resent-batch-is-applied-again.md). |
 | A disputed weight makes `metformin-renal` `cannotAssess`, which then keeps its alert beside a newer normal result. | The flag covers the finding's type, not its code. The manual is corrected; a narrower flag would be better. |
 | The simulator's checker accepted the recall of any action's package, and did not require that of a cited one. | Tightened |
 | Pacing the requests of `TransportTest`'s silent gateways let doubling delays pass. | Its timeout is now 40 s, with which they fail. |

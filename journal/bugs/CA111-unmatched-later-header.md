@@ -8,6 +8,6 @@
 
 **Fix:** A line without a number or date that has two names of a layout, or of the current header, and fits no layout fails the file, which holds the watermark. A column name that starts with a digit no longer hides a header.
 
-**Test:** `DelimitedValuesTest`.
+**Test:** `DelimitedValuesTest`. The tester's script asked for a flag on a member whose source its set-up had just made current, so a copy checks the held watermark and that no row is shifted.
 
 **Stored by 0.4.0:** The header is a quarantine item, and the shifted rows are under unlinked patients. Correct the header and import the file again.

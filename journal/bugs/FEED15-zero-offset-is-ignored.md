@@ -6,10 +6,11 @@
 
 **Cause:** The reader ignores that offset on purpose, because interface engines stamp MSH-7 in UTC and leave the other times local.
 
-**Fix:** In part. The whole message is in UTC if a past event would follow it by more than 90 minutes in the source's zone, and not in UTC. A `ZWM` takes the earlier reading. A tolerance of 30 minutes misread a source whose zone is an hour off. Always applying the offset would shift every time of the feeds that the exception is for.
+**Fix:** The offset applies to the whole message, as the standard and the manual say, unless `UtcHeaders` finds evidence of such an engine: the latest past event is within 90 minutes of MSH-7 only in the source's zone, or would follow it in UTC. A `ZWM` then takes the earlier reading.
+A first fix kept the source's zone as the default, and so still misread old results and sources east of UTC.
 
-**Test:** `UtcMessageTest`.
+**Test:** `UtcMessageTest`. One case of `Hl7ReaderTest` expected a result five hours after its message, and now expects UTC.
 
-**Open:** A message whose times are all some hours old, or from a source east of UTC, is still read in the source's zone.
+**Cost:** A message whose MSH-7 an engine stamped, and whose other times are all hours old, is now read in UTC. West of UTC, an event that is as old as the zone's offset looks like such a stamp.
 
-**Cost:** Where an engine stamps MSH-7 west of UTC, a `ZWM` without an offset is some hours early.
+**Stored by 0.4.0:** A fact does not say whether its time had an offset, so shifted times stay.

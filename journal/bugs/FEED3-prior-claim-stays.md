@@ -12,4 +12,4 @@
 
 **Cost:** One directory entry for each FHIR claim, and one for each of its aliases.
 
-**Stored by 0.4.0:** It kept no aliases, so only importing the claims again retracts their priors. A claim that a rejected one retracted needs a later version.
+**Stored by 0.4.0:** It kept no aliases, so only importing the claims again retracts their priors. A rejected claim now names the priors that it `keeps`, and `EarlierWithdrawals` restores and disputes one that it had retracted (`WithdrawalAfterUpgradeTest`).

@@ -12,4 +12,4 @@
 
 **Cost:** Each adjustment of a claim reads its chart, and tied rows have about 60 bytes more in a request. The tie rule `transaction` is new, so upgrade the nodes before the importers.
 
-**Stored by 0.4.0:** A dropped row left no trace. Import the transactions of that time again in one file.
+**Stored by 0.4.0:** A dropped row left no trace. Importing the files again adds it, also where the stored revisions had reached the end of their range (`WithdrawalAfterUpgradeTest`).

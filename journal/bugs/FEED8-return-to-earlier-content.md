@@ -10,4 +10,4 @@
 
 **Test:** `ExportOrderTest`, `WithdrawalPropertiesTest`, and `RecordHistoriesTest` with `withdrawal-histories.txt`. Two older tests expected the order to stay stopped without an item, and now expect the dispute.
 
-**Stored by 0.4.0:** A dropped repeat left no trace. A full export corrects it.
+**Stored by 0.4.0:** A dropped repeat left no trace. Importing the files or exports again corrects or disputes it (`WithdrawalAfterUpgradeTest`). At first it did not, because the requests had the idempotency keys of 0.4.0's; the keys now depend on the release.

@@ -12,4 +12,7 @@
 
 **Not possible:** Without either, the input is that of a backfill that runs newest first.
 
+**Failed attempt:** Disputing every later delivery of a different correction within 26 hours, without a watermark, catches the rest. It also flagged six cases of `UnorderedVersionTest` whose order was right: four late deliveries, and two whose `versionId` or exports confirmed it.
+The four have the bug's very input, and the highest revision must win in any order of arrival. The attempt was dropped, and the case without evidence is a known issue in that test.
+
 **Not covered:** Delimited rows of a claims source have no `order`, so neither rule reads them.

@@ -13,4 +13,6 @@ current order without a new-order message, stop or cancellation. An order that s
 both. The importer sent observations, so neither the log nor a store has the message, and the ORC of an RDS message stored no order. The two histories are equal byte for byte: any flag for one is
 raised by every HL7 fill. Importing the message again quarantines it, which flags the patient, and the source can cancel the fill.
 
+Disputing only the HL7 fills of the 180 days before the upgrade was tried. For 100 members with one monthly prescription and no denial, it opened 600 items and flagged all 100, so it was dropped.
+
 **Tests:** `LossAfterUpgradeTest`: `anOrderThatADeniedRefillMayHaveContinuedIsDisputed`, `aCurrentOrderThatOnlyADeniedRefillMayHaveStatedIsDisputed`, and the known issue `aFillThatADeniedRefillStatedIsDisputed`.

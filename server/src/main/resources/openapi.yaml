@@ -1712,7 +1712,7 @@ components:
     idempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Unique to a request, and the same in all its attempts. The first that is applied or refused decides the others. A resent batch of observations is instead a redelivery, with a later systemTime.
+      description: Unique to a request, and the same in all its attempts. The first that is applied or refused decides the others.
       schema: {type: string}
     prefer:
       name: Prefer
@@ -2616,6 +2616,7 @@ components:
             id: {type: string, description: "A second identifier, unique in the source. An update that gives it another recordId retracts the earlier one."}
             label: {type: string}
             time: {$ref: "#/components/schemas/TimeOrDate"}
+            groupLabel: {type: string, description: "Tells apart the groups that share a groupPrefix. A retraction of that prefix spares another label, and disputes a record if only one of them has a label."}
             groupTime: {$ref: "#/components/schemas/TimeOrDate", description: "The time that a retraction of groupPrefix states, if it is not `time`."}
             recurring: {type: boolean}
             baseId: {type: string, description: "A prefix of recordId that is followed only by the row's position in its message."}
@@ -2677,13 +2678,18 @@ components:
             codes: {type: array, maxItems: 64, items: {type: string}, description: "A change means only a record with one of them and its instance's time."}
             aliases: {type: array, maxItems: 64, items: {type: string}, description: "A claim's other names, as `SYSTEM|VALUE` or `TYPE/ID/`."}
             replaces: {type: array, maxItems: 64, items: {type: string}, description: "Its prior claims. Those named by an alias are retracted; one named by its prefix needs a prefix retraction too."}
+            keeps: {type: array, items: {type: string}, description: "The prefixes of prior claims that a rejected claim names. One that release 0.4.0 retracted with replacementRevision is restored and disputed."}
             replacementRevision: {type: integer, minimum: 1, description: "Required with replaces, whose lower revisions it retracts."}
             time: {$ref: "#/components/schemas/TimeOrDate", description: "When its services start. If no claim has the alias that it replaces, those of this time may be disputed."}
         delivery:
           description: The position of the row's message in one file or connection, which orders events and transactions with equal times. Not returned by reads.
           type: object
           required: [id, offset]
-          properties: {id: {type: string, maxLength: 256}, offset: {type: integer, minimum: 0}}
+          properties:
+            id: {type: string, maxLength: 256}
+            offset: {type: integer, minimum: 0}
+            resend: {type: boolean, description: "Whether an earlier request had this row of this file. The row is dropped unless its record has new content in the file."}
+            writtenAt: {$ref: "#/components/schemas/Time", description: "When the file was last written. If that precedes the record's last revision, and release 0.3.0 or 0.4.0 stored all of its rows, it is a resend."}
         sentPatientId: {type: string, description: "The patient number in the source's message, if it is not patientId."}
         inherits:
           description: >-

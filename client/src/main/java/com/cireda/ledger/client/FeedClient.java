@@ -32,7 +32,7 @@ public final class FeedClient {
     return sendBatch(batch, UUID.randomUUID().toString());
   }
 
-  /** A batch with ties is applied once per {@code idempotencyKey}; a repeat gets the first time. */
+  /** A batch is applied once per {@code idempotencyKey}; a repeat gets the first time. */
   public Instant sendBatch(ObservationBatch batch, String idempotencyKey) {
     return commitBatch(batch, idempotencyKey).systemTime();
   }

@@ -87,6 +87,14 @@ public record Course(List<Step> steps, @Nullable ZoneId zone) {
         zone);
   }
 
+  public Course removeDurations() {
+    return new Course(
+        steps.stream()
+            .map(step -> new Step(step.start, step.end, null, step.isSequential))
+            .toList(),
+        zone);
+  }
+
   public boolean hasTiming() {
     return steps.stream()
         .anyMatch(step -> step.start != null || step.end != null || step.duration != null);

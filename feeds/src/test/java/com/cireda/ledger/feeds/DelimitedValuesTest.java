@@ -153,10 +153,10 @@ class DelimitedValuesTest {
   @Test
   void aQualifierKeepsTheSpellingThatRulesRead() throws IOException {
     assertThat(
-            translateText(null, FACT_HEADER + "p,1,allergy,L,KIWI,2026,,NONDRUG\n")
+            translateText(null, FACT_HEADER + "p,1,allergy,L,KIWI,2026,,NONDRUG unknownEnd\n")
                 .getSingleEffective()
                 .qualifiers())
-        .containsExactly("nonDrug");
+        .containsExactly("nonDrug", "unknownEnd");
   }
 
   @Test
@@ -202,5 +202,17 @@ class DelimitedValuesTest {
 
     assertThat(translated.errors()).hasSize(1);
     assertThat(translated.observations()).hasSize(1);
+  }
+
+  @Test
+  void aRecordIdThatLacksItsDollarSignIsRefused(@TempDir Path directory) throws IOException {
+    DelimitedReader reader =
+        createReader(
+            directory,
+            "- {name: a, patientId: $Member, recordId: Rx, facts: [{type: lab, system: L, code: K, validFrom: '2026'}]}");
+
+    assertThatIOException()
+        .isThrownBy(() -> Translated.translateText(reader, "Member,Rx\np,1\np,2\n"))
+        .withMessageContaining("'Rx' instead of $Rx");
   }
 }

@@ -269,7 +269,7 @@ class Hl7ReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",-0500,13", "UTC,-0500,13", "America/Chicago,+0000,14", "America/Chicago,'',14"})
+  @CsvSource({",-0500,13", "UTC,-0500,13", "America/Chicago,+0000,8", "America/Chicago,'',14"})
   void aTimeWithoutAnOffsetTakesThatOfTheMessage(ZoneId zone, String offset, int expectedHour)
       throws IOException {
     String message =
@@ -278,7 +278,7 @@ class Hl7ReaderTest {
             Translated.translateText(new Hl7Reader(zone, false), message)
                 .getSingleEffective()
                 .validFrom())
-        .isEqualTo("2026-03-05T" + expectedHour + ":00:00Z");
+        .isEqualTo("2026-03-05T%02d:00:00Z".formatted(expectedHour));
   }
 
   @Test

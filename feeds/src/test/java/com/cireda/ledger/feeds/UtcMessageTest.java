@@ -3,7 +3,6 @@ package com.cireda.ledger.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -32,13 +31,26 @@ class UtcMessageTest {
 
   /** Neither reading is near MSH-7, so nothing shows that an interface engine stamped it. */
   @Test
-  @KnownIssue(value = "FEED15", failure = "time of an old result")
   void anOldResultTakesTheOffsetOfItsMessage() throws IOException {
     String message = MESSAGE.formatted("1300").replace("202603051500", "202603091500");
 
     assertThat(translateText(message).getSingleEffective().validFrom())
         .as("time of an old result")
         .isEqualTo("2026-03-05T13:00:00Z");
+  }
+
+  /** MSH-7 is 15:00 in UTC, and 18:00 in Riyadh. */
+  @ParameterizedTest
+  @CsvSource({"1455, 14:55", "0900, 09:00", "1755, 14:55", "1645, 13:45"})
+  void eastOfUtcOnlyEvidenceOfALocalTimeOverridesTheOffset(String time, String expectedTime)
+      throws IOException {
+    var reader = new Hl7Reader(ZoneId.of("Asia/Riyadh"), false);
+
+    assertThat(
+            Translated.translateText(reader, MESSAGE.formatted(time))
+                .getSingleEffective()
+                .validFrom())
+        .isEqualTo("2026-03-05T" + expectedTime + ":00Z");
   }
 
   private static Translated translateText(String text) throws IOException {

@@ -42,10 +42,13 @@ class DisputeResolutionTest {
   }
 
   @Test
-  void aResolutionWithoutAChoiceKeepsEveryReading() throws IOException {
+  void aRecordStaysWithTwoPatientsOnlyByAnExplicitChoice() throws IOException {
     importSharedRevision();
+    assertThat(
+            feed.runCommand("quarantine resolve", "--reason", "checked", getItemId()).errorOutput())
+        .contains("choice is required");
 
-    resolveItem();
+    resolveItem("--choice", "keep");
 
     assertThat(feed.readQuarantine()).isEmpty();
     assertThat(feed.readFacts("@a")).hasSize(1);

@@ -3,7 +3,6 @@ package com.cireda.ledger.cli.feed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import com.cireda.ledger.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import that fails or is abandoned at any point holds its source's watermark. */
 class FailedImportTest {
@@ -72,7 +72,8 @@ class FailedImportTest {
   /** The exception stands for a kill: the importer sends nothing after it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anInterruptedImportHoldsTheWatermarkUntilItIsRepeated(boolean hasMoreFiles) throws IOException {
+  void anInterruptedImportHoldsTheWatermarkUntilItIsRepeated(boolean hasMoreFiles)
+      throws IOException {
     feed.createSource("lab");
     Path file = feed.writeFile("a.csv", HEADER + ROW.replace("2026-03-01", "unknown"));
     var messages =

@@ -3,14 +3,9 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.client.FeedClient;
-import com.cireda.ledger.client.api.Observation;
-import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,41 +31,6 @@ class OpenRecordIssuesTest {
     feed.runCommand("import", "--watermark=2026-03-03T00:00:00Z");
 
     assertThat(feed.readWatermark()).as("watermark after the truncated file").isEqualTo("none");
-  }
-
-  @Test
-  @KnownIssue(value = "RD23", failure = "results or items")
-  void aResolutionWithoutAChoiceLeavesNoResultWithTwoPatients() throws IOException {
-    importRecords(feed, RESULT.formatted("01", "a", 7, "F"), RESULT.formatted("02", "b", 7, "F"));
-    String itemId = Iterables.getOnlyElement(feed.readQuarantine()).get("quarantineId").asText();
-
-    feed.runCommand("quarantine resolve", "--reason", "checked", itemId);
-
-    assertThat(
-            feed.readFacts("@a").isEmpty()
-                || feed.readFacts("@b").isEmpty()
-                || !feed.readQuarantine().isEmpty())
-        .as("results or items")
-        .isTrue();
-  }
-
-  @Test
-  @KnownIssue(value = "RD38", failure = "system time of the resend")
-  void aResentBatchRepeatsItsSystemTime() {
-    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
-    Observation result =
-        Observation.builder(feed.sourceId, "1", 1)
-            .type("lab")
-            .code("L", "K")
-            .validFrom("2026")
-            .build();
-    ObservationBatch batch = ObservationBatch.of(List.of(result), null);
-
-    Instant savedAt = client.commitBatch(batch, feed.sourceId).systemTime();
-
-    assertThat(client.commitBatch(batch, feed.sourceId).systemTime())
-        .as("system time of the resend")
-        .isEqualTo(savedAt);
   }
 
   @Test

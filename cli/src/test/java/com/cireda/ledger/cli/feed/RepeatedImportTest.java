@@ -18,6 +18,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -344,5 +345,23 @@ class RepeatedImportTest {
                         .map(String::valueOf)
                         .toArray(String[]::new)))
         .isEqualTo(1);
+  }
+
+  @Test
+  void aResentBatchRepeatsItsSystemTime() {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
+    Observation result =
+        Observation.builder(feed.sourceId, "1", 1)
+            .type("lab")
+            .code("L", "K")
+            .validFrom("2026")
+            .build();
+    ObservationBatch batch = ObservationBatch.of(List.of(result), null);
+
+    Instant savedAt = client.commitBatch(batch, feed.sourceId).systemTime();
+
+    assertThat(client.commitBatch(batch, feed.sourceId).systemTime())
+        .as("system time of the resend")
+        .isEqualTo(savedAt);
   }
 }

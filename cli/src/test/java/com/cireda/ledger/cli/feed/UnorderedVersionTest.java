@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.QuarantineClient;
 import com.cireda.ledger.client.QuarantineClient.Choice;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -459,5 +460,16 @@ class UnorderedVersionTest {
               "Patient,Id,Revised,Action,Value\n@a,1,%s,%s,%s\n"
                   .formatted(time.toInstant(), isCorrection ? "A" : "O", value));
     };
+  }
+
+  /** The input equals that of {@link #aLateCorrectionFromTheSameClockOpensNoItem}. */
+  @Test
+  @KnownIssue(value = "TW4", failure = "values without evidence")
+  void aFutureTimeThatPassedWithoutEvidenceHidesNoCorrection() throws IOException {
+    feed.createSource("lab");
+    importResult("csv", -100, true, "4.2");
+    importResult("csv", -105, true, "6.8");
+
+    assertThat(feed.readFactField("@a", "value")).as("values without evidence").contains("6.8");
   }
 }

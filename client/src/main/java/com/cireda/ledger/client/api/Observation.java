@@ -352,8 +352,9 @@ public record Observation(
       @Nullable Boolean recurring,
       @Nullable String baseId,
       @Nullable Integer count,
-      @Nullable String groupTime) {
-    /** Creates an instance whose group has no other time. */
+      @Nullable String groupTime,
+      @Nullable String groupLabel) {
+    /** Creates an instance whose group has no other time, and no label. */
     public Instance(
         String role,
         @Nullable String id,
@@ -362,7 +363,7 @@ public record Observation(
         @Nullable Boolean recurring,
         @Nullable String baseId,
         @Nullable Integer count) {
-      this(role, id, label, time, recurring, baseId, count, null);
+      this(role, id, label, time, recurring, baseId, count, null, null);
     }
 
     /** Creates an instance without a time. Empty texts are not stated. */
@@ -477,13 +478,14 @@ public record Observation(
       @Nullable List<String> aliases,
       @Nullable List<String> replaces,
       @Nullable Long replacementRevision,
-      @Nullable String time) {
+      @Nullable String time,
+      @Nullable List<String> keeps) {
     public static Relation of(String role, String prefix) {
-      return new Relation(role, prefix, null, null, null, null, null);
+      return new Relation(role, prefix, null, null, null, null, null, null);
     }
 
     public static Relation ofChange(String prefix, List<String> codes) {
-      return new Relation("change", prefix, codes, null, null, null, null);
+      return new Relation("change", prefix, codes, null, null, null, null, null);
     }
   }
 

@@ -29,6 +29,12 @@ class TextsAfterUpgradeTest {
     "dated, 3 on Tue, 2 on Mon/3 on Tue"
   })
   void completesTheStoredFact(String kind, String directions, String expectedDirections) {
+    checkCompletion(kind, directions, expectedDirections, /* isSentAfterUpgrade= */ false);
+    checkCompletion(kind, directions, expectedDirections, /* isSentAfterUpgrade= */ true);
+  }
+
+  private static void checkCompletion(
+      String kind, String directions, String expectedDirections, boolean isSentAfterUpgrade) {
     var scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
     scenario.enrollMember("patient");
     Fact.Builder row =
@@ -41,6 +47,10 @@ class TextsAfterUpgradeTest {
     } else if (kind.equals("event")) {
       filing.getEventBuilder().setKind(RecordEvent.Kind.ORDER).setAction(RecordEvent.Action.START);
       filing.getClockBuilder().setSecond(TimeUnit.MICROSECONDS.toSeconds(row.getValidFrom()));
+    }
+    if (isSentAfterUpgrade) {
+      scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+      scenario.advanceClock(1);
     }
     scenario.ingestBatch("clinic", List.of(row.build()), OptionalLong.empty());
     scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
@@ -73,5 +83,18 @@ class TextsAfterUpgradeTest {
                 FactNotation.parseFact("r lab loinc:5821-4 1 text=3&clumps")))
         .as("the text completes the number")
         .isTrue();
+  }
+
+  @Test
+  void completesTheEndOfAnOrder() {
+    Fact.Builder order = FactNotation.parseFact("o order rx:855332 9").toBuilder();
+    Fact negated = order.setRecordId("MedicationRequest/1").setNegated(true).build();
+    Fact completed = order.setNegated(false).setValidTo(2).build();
+    Fact oneFill = order.setRecordId("RXE/1").build();
+    Fact refilled = order.setValidTo(3).build();
+
+    assertThat(EarlierTexts.mayHaveSameInput(negated, completed)).isTrue();
+    assertThat(EarlierTexts.mayHaveSameInput(oneFill, refilled)).isTrue();
+    assertThat(EarlierTexts.mayHaveSameInput(refilled, oneFill)).isFalse();
   }
 }

@@ -8,7 +8,6 @@ import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -32,11 +31,11 @@ class UpgradedOrderTest {
 
     assertThat(scenario.formatStanding("m", "metformin-renal").equals("none"))
         .isEqualTo(isCancelled);
+    assertThat(scenario.readAdvice("m").cannotAssess()).isEmpty();
   }
 
   /** Releases before 0.3.0 stored no label. */
   @Test
-  @KnownIssue(value = "RD13", failure = "the order is cancelled or disputed")
   void aCancellationWithOnlyAFillerNumberDisputesAnOrderWithoutALabel() {
     cancelAfterUpgrade("RXE/P1", "", "RXE/F1", "F1");
 

@@ -188,6 +188,7 @@ final class FactBinding {
           .map(name ->
               Stream.of(
                       Qualifiers.NON_DRUG,
+                      Qualifiers.UNKNOWN_END,
                       Qualifiers.REPEATED_HOUR,
                       Qualifiers.NOT_DISCHARGED,
                       Qualifiers.INFERRED_END)

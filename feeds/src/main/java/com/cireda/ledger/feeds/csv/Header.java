@@ -57,6 +57,16 @@ final class Header {
     return new Cell(name, index, "");
   }
 
+  /** Refuses an id of constants with a column's name, which all rows would share. */
+  void requireColumn(String setting, List<String> parts) {
+    if (parts.stream().noneMatch(part -> part.startsWith("$"))) {
+      parts.stream()
+          .filter(part -> keys.contains(toKey(part)))
+          .forEach(part ->
+              problems.add("the constant %s '%s' instead of $%2$s".formatted(setting, part)));
+    }
+  }
+
   /** Returns each number that, put in place of {@code #}, makes {@code value} name a column. */
   List<String> listNumbers(String value) {
     int start = toKey(value.substring(0, value.indexOf('#'))).length();

@@ -59,6 +59,8 @@ final class RowTranslator {
         Objects.requireNonNullElse(layout.recordId(), List.<String>of()).stream()
             .map(header::bindCell)
             .toList();
+    header.requireColumn("patientId", List.of(layout.patientId()));
+    header.requireColumn("recordId", Objects.requireNonNullElse(layout.recordId(), List.of()));
     lineId = header.bindCell(layout.lineId());
     order = new RowOrder(mapping, layout, header, dates, claimsSource);
     remapped = mapping.version() > 1;

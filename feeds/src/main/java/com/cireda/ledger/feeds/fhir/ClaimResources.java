@@ -8,13 +8,16 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
 import com.google.common.hash.Hashing;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.Base;
+import org.hl7.fhir.r4.model.BaseDateTimeType;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.ExplanationOfBenefit;
 import org.hl7.fhir.r4.model.Identifier;
+import org.hl7.fhir.r4.model.Period;
 import org.hl7.fhir.r4.model.Quantity;
 import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Resource;
@@ -64,6 +67,7 @@ final class ClaimResources {
             !isRejected && !"queued".equals(outcome) && !status.equals("entered-in-error"));
     facts.setRelation(relation);
     Type period = findChild(claim, "billablePeriod");
+    Type firstService = findFirstService(claim);
     for (String element : List.of("diagnosis", "procedure", "item")) {
       List<Base> lines = listChildren(claim, element);
       for (int index = 0; index < lines.size(); index++) {
@@ -110,7 +114,8 @@ final class ClaimResources {
                         "serviced[x] or billablePeriod",
                         findChild(line, "serviced[x]"),
                         findChild(line, "date"),
-                        period))
+                        period,
+                        firstService))
                 .daysSupply(fill ? findDaysSupply(claim, line) : null)
                 .tie(facts.createArrivalTie())
                 .groupPrefix(facts.recordId + "/"));
@@ -137,6 +142,16 @@ final class ClaimResources {
     retractEarlierVersions(facts, stage, relation);
   }
 
+  /** Dates the lines without a time of their own, since {@code billablePeriod} is optional. */
+  private static @Nullable Type findFirstService(Resource claim) {
+    return listChildren(claim, "item").stream()
+        .flatMap(item -> Stream.ofNullable(findChild(item, "serviced[x]")))
+        .map(time -> time instanceof Period period ? period.getStartElement() : time)
+        .filter(time -> time instanceof BaseDateTimeType date && date.hasValue())
+        .min(Comparator.comparing(Type::primitiveValue))
+        .orElse(null);
+  }
+
   /** A later version may have fewer lines, and a replacement has another id. */
   private static void retractEarlierVersions(
       ResourceFacts facts, Stage stage, Observation.Relation relation) {
@@ -160,8 +175,7 @@ final class ClaimResources {
     String prefix = facts.recordId + "/";
     List<String> priors =
         listChildren(claim, "related").stream()
-            .filter(
-                related -> replacesPrior && hasCode(related, "relationship", "prior", "replaces"))
+            .filter(related -> hasCode(related, "relationship", "prior", "replaces"))
             .flatMap(related ->
                 Stream.concat(
                     streamAliases(findChild(related, "claim"), claim.fhirType()),
@@ -183,7 +197,18 @@ final class ClaimResources {
             .limit(ALIAS_COUNT_MAX)
             .toList();
     if (priors.isEmpty()) {
-      return new Observation.Relation("version", prefix, null, aliases, null, null, null);
+      return new Observation.Relation("version", prefix, null, aliases, null, null, null, null);
+    }
+    // The versionIds of two resources have no order.
+    long replacementRevision =
+        facts.findUpdateTime() != null
+            ? facts.getRevision(Stage.RETRACTED)
+            : ResourceFacts.FINAL_REVISION;
+    if (!replacesPrior) {
+      List<String> kept =
+          priors.stream().filter(prior -> prior.startsWith(claim.fhirType() + "/")).toList();
+      return new Observation.Relation(
+          "version", prefix, null, aliases, null, replacementRevision, null, kept);
     }
     return new Observation.Relation(
         "version",
@@ -191,16 +216,14 @@ final class ClaimResources {
         null,
         aliases,
         priors,
-        // The versionIds of two resources have no order.
-        facts.findUpdateTime() != null
-            ? facts.getRevision(Stage.RETRACTED)
-            : ResourceFacts.FINAL_REVISION,
+        replacementRevision,
         ResourceFacts.findTime(
             Stream.concat(
                     listChildren(claim, "item").stream()
                         .map(item -> findChild(item, "serviced[x]")),
                     Stream.of(findChild(claim, "billablePeriod")))
-                .toArray(Type[]::new)));
+                .toArray(Type[]::new)),
+        null);
   }
 
   /** Returns the names in an identifier or a reference, whose type is {@code defaultType}. */

@@ -64,6 +64,19 @@ final class MedicationResources {
               .orElseThrow(() ->
                   new InvalidRecordException(
                       "no valid time: expected authoredOn or validityPeriod"));
+      String end =
+          findOrderEnd(
+              request,
+              course,
+              start,
+              facts.findUpdateTime() == null
+                  ? null
+                  : Objects.requireNonNullElse(facts.findEnd(start), start));
+      if (end == null && status.equals("completed")) {
+        // Its completion cannot precede its start.
+        end =
+            findOrderEnd(request, course, start, findLater(start, course.findStart().orElse(null)));
+      }
       addCourse(
           facts,
           "medicationOrder",
@@ -74,13 +87,7 @@ final class MedicationResources {
           request.getNote(),
           Directions.joinName(Stream.ofNullable(request.getRequester().getDisplay())),
           start,
-          findOrderEnd(
-              request,
-              course,
-              start,
-              facts.findUpdateTime() == null
-                  ? null
-                  : Objects.requireNonNullElse(facts.findEnd(start), start)),
+          end,
           findExpectedEnd(request, course, start));
     }
   }

@@ -21,6 +21,7 @@ import org.hl7.fhir.r4.model.AllergyIntolerance;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.Claim;
 import org.hl7.fhir.r4.model.Condition;
+import org.hl7.fhir.r4.model.DomainResource;
 import org.hl7.fhir.r4.model.Encounter;
 import org.hl7.fhir.r4.model.ExplanationOfBenefit;
 import org.hl7.fhir.r4.model.Extension;
@@ -74,6 +75,10 @@ final class ResourceTranslator {
           Map.entry("MedicationAdministration", List.of("medicationStatement")),
           Map.entry("Claim", List.of("claim", "medicationDispense", "encounter")),
           Map.entry("ExplanationOfBenefit", List.of("claim", "medicationDispense", "encounter")));
+
+  /** A resource contains one of these to name its patient, visit, prescription or claim. */
+  private static final Set<String> CONTEXT_TYPES =
+      Set.of("Patient", "Encounter", "MedicationRequest", "Claim", "ExplanationOfBenefit");
 
   /** What a quarantine item needs, read without HAPI because the resource may be invalid. */
   record Outline(String type, @Nullable String patientId, List<String> factTypes) {
@@ -240,7 +245,33 @@ final class ResourceTranslator {
           if (!EmptyLists.translateIfEmpty(resource, translation)) {
             translator.accept(resource, translation);
           }
+          reportContained(resource, translation);
         });
+  }
+
+  /** A contained resource has no id or version of its own, so it cannot be a record. */
+  private static void reportContained(Resource resource, Translation translation) {
+    if (!(resource instanceof DomainResource outer) || isEnteredInError(resource)) {
+      return;
+    }
+    for (Resource contained : outer.getContained()) {
+      String type = contained.fhirType();
+      if (FACT_TYPES.containsKey(type)
+          && !CONTEXT_TYPES.contains(type)
+          && !isEnteredInError(contained)) {
+        translation.setPartTypes(FACT_TYPES.get(type));
+        translation.addError(
+            "the contained %s '%s' is not read; send it as a resource of its own"
+                .formatted(type, contained.getIdElement().getIdPart()));
+      }
+    }
+  }
+
+  private static boolean isEnteredInError(Resource resource) {
+    Property status = resource.getNamedProperty("status");
+    return status != null
+        && status.getValues().stream()
+            .anyMatch(value -> "entered-in-error".equals(value.primitiveValue()));
   }
 
   /** FHIR forbids reading past an unknown modifier, which may negate the element that has it. */

@@ -64,6 +64,10 @@ final class ListSegments {
   static void translateItem(
       Hl7Segment segment, List<Hl7Segment> following, MessageContext context) {
     new ListSegments(segment, context).addItem(following);
+    if (segment.countRepetitions(3) > 1) {
+      throw new InvalidRecordException(
+          segment.name() + "-3 repeats, and only its first item is read; send a segment for each");
+    }
   }
 
   private void addItem(List<Hl7Segment> following) {

@@ -183,8 +183,13 @@ final class MessageContext {
    * may have the revision's time, so MSH-7 orders them.
    */
   void addFact(Observation.Builder fact, long revision, boolean isTimeRepeated) {
+    addFact(fact, revision, isTimeRepeated ? 1 : 0);
+  }
+
+  /** As above, where MSH-7 orders the row against the {@code spanSeconds} from its time on. */
+  void addFact(Observation.Builder fact, long revision, long spanSeconds) {
     long from = revision - revision % 4;
-    long to = isTimeRepeated ? from + 4 : from;
+    long to = from + 4 * spanSeconds;
     long second = revision % TIER / 4;
     String sentAt = findSentTime().orElse(null);
     ZoneOffsetTransition overlap =

@@ -2,16 +2,12 @@ package com.cireda.ledger.feeds.hl7;
 
 import ca.uhn.hl7v2.parser.EncodingCharacters;
 import com.cireda.ledger.feeds.InvalidRecordException;
-import com.cireda.ledger.feeds.Times;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +21,6 @@ final class MessageParser {
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("[A-Z][A-Z0-9]{2}");
   private static final Pattern OFFSET = Pattern.compile("\\d{10}[\\d.]*([+-]\\d{4})");
-
-  /** Includes an hour by which the source's zone or its daylight saving time may be wrong. */
-  private static final Duration CLOCK_SKEW_MAX = Duration.ofMinutes(90);
-
-  /** The fields, by segment, whose times precede their message. */
-  private static final Map<String, List<Integer>> PAST_TIME_FIELDS =
-      Map.of(
-          "EVN", List.of(2, 6),
-          "ORC", List.of(9),
-          "OBR", List.of(22),
-          "OBX", List.of(14, 19),
-          "RXD", List.of(3),
-          "ZWM", List.of(1));
 
   private final @Nullable ZoneId sourceZone;
 
@@ -79,49 +62,11 @@ final class MessageParser {
                   ? findZone(new Hl7Segment(name, segment, null))
                   : segments.getFirst().zone()));
     }
-    return isWhollyInUtc(segments)
+    return sourceZone != null && UtcHeaders.isStampedAlone(segments, sourceZone)
         ? segments.stream()
-            .map(segment -> new Hl7Segment(segment.name(), segment.segment(), ZoneOffset.UTC))
+            .map(segment -> new Hl7Segment(segment.name(), segment.segment(), sourceZone))
             .toList()
         : segments;
-  }
-
-  /**
-   * Whether MSH-7 is in UTC, and a past event would follow it only if the other times were in the
-   * source's zone. An interface engine did then not stamp it alone.
-   */
-  private static boolean isWhollyInUtc(List<Hl7Segment> segments) {
-    Hl7Segment header = segments.getFirst();
-    if (!header.hasOffset(7) || header.hasNonZeroOffset(7)) {
-      return false;
-    }
-    Instant limit = Times.toEndInstant(header.findTime(7).orElseThrow(), null).plus(CLOCK_SKEW_MAX);
-    return hasEventAfter(segments, header.zone(), limit)
-        && !hasEventAfter(segments, ZoneOffset.UTC, limit);
-  }
-
-  private static boolean hasEventAfter(
-      List<Hl7Segment> segments, @Nullable ZoneId zone, Instant limit) {
-    for (Hl7Segment segment : segments) {
-      // An order without a result may have its planned time in OBR-7.
-      List<Integer> fields =
-          segment.name().equals("OBR") && Set.of("P", "F", "C").contains(segment.getCode(25))
-              ? List.of(7, 22)
-              : PAST_TIME_FIELDS.getOrDefault(segment.name(), List.of());
-      for (int field : fields) {
-        try {
-          if (new Hl7Segment(segment.name(), segment.segment(), zone)
-              .findTime(field)
-              .filter(time -> !Times.isPartialDate(time) && Instant.parse(time).isAfter(limit))
-              .isPresent()) {
-            return true;
-          }
-        } catch (InvalidRecordException _) {
-          // The segment's translation reports it.
-        }
-      }
-    }
-    return false;
   }
 
   /** Reads each line as a segment, in upper or lower case, and never fails. */
@@ -167,10 +112,8 @@ final class MessageParser {
     }
     Instant sentAt = Instant.parse(header.findTime(7).orElseThrow());
     ZoneOffset offset = ZoneOffset.of(time.group(1));
-    // A zone also knows daylight saving time, and an interface engine may stamp MSH-7 in UTC.
-    return sourceZone != null
-            && (offset.equals(ZoneOffset.UTC)
-                || sourceZone.getRules().getOffset(sentAt).equals(offset))
+    // A zone also knows daylight saving time.
+    return sourceZone != null && sourceZone.getRules().getOffset(sentAt).equals(offset)
         ? sourceZone
         : offset;
   }

@@ -73,7 +73,13 @@ public final class MllpServer implements AutoCloseable {
   public MllpServer(
       InetSocketAddress address, Path spoolDirectory, Handler handler, SessionRegistry registry)
       throws IOException {
-    this(address, spoolDirectory, handler, registry, MllpConnection.TRANSIT_TIMEOUT, new ServerSocket());
+    this(
+        address,
+        spoolDirectory,
+        handler,
+        registry,
+        MllpConnection.TRANSIT_TIMEOUT,
+        new ServerSocket());
   }
 
   /**

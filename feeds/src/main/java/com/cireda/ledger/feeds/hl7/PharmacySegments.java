@@ -55,8 +55,11 @@ final class PharmacySegments {
     long revision = context.getEventRevision();
     String action;
     Observation.Builder fact;
-    String refills = drug.getText(drug.name().equals("RXO") ? 13 : 12);
-    int refillCount = refills.matches("\\d{1,3}") ? Integer.parseInt(refills) : 0;
+    Refills refills =
+        control == OrderControl.STOPPED || control == OrderControl.CANCELLED
+            ? Refills.readRefillsOrNone(listGroup(following))
+            : Refills.readRefills(listGroup(following));
+    int refillCount = refills.count();
     Integer supplyDays = null;
     if (control == OrderControl.STOPPED) {
       supplyDays = 0;
@@ -103,7 +106,9 @@ final class PharmacySegments {
       boolean statesEnd =
           setPeriod(
               fact,
-              Timings.readCourses(order, listGroup(following)),
+              Timings.readCourses(order, listGroup(following)).stream()
+                  .map(course -> refills.unlimited() ? course.removeDurations() : course)
+                  .toList(),
               refillCount,
               control,
               effectiveAt,
@@ -380,10 +385,7 @@ final class PharmacySegments {
     }
     // The end of an order with refills is that of its last fill.
     boolean hasRefills =
-        dispense.getText(8).matches("[1-9]\\d*")
-            || ordered.stream()
-                .anyMatch(segment ->
-                    segment.name().equals("RXE") && segment.getText(12).matches("[1-9]\\d*"));
+        parseQuantity(dispense.getText(8)) > 0 || Refills.readRefillsOrNone(ordered).hasAny();
     return Timings.readCourses(order, ordered).stream()
         .flatMap(course ->
             course

@@ -12,10 +12,13 @@ import com.cireda.ledger.feeds.ResultValue;
 import com.cireda.ledger.feeds.Times;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -102,7 +105,9 @@ final class ResultSegments {
                       order.findTime(7).orElse(null),
                       getOrderNumber().isPlacerNumber(),
                       null,
-                      null)),
+                      null,
+                      null,
+                      findPanelLabel(order))),
           getRevision("X"),
           false);
     }
@@ -126,6 +131,9 @@ final class ResultSegments {
     // Repeats of one code without a sub-id, such as the lines of a report, are numbered.
     int occurrence = occurrenceCounts.merge(key, 1, Integer::sum);
     String recordId = occurrence == 1 ? key : key + "#" + occurrence;
+    if (mayBeRepeated(result)) {
+      recordId = key + "/" + computeValueDigest(result, valueType);
+    }
     String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
     if (status.equals("N")
         || status.equals("O")
@@ -172,6 +180,9 @@ final class ResultSegments {
     if (findTimeField(result, following).filter(TimeField::isAmbiguous).isPresent()) {
       fact.qualifier(Qualifiers.REPEATED_HOUR);
     }
+    if (mayBeRepeated(result)) {
+      fact.inherits("start");
+    }
     addResult(fact, result, following, key);
   }
 
@@ -216,7 +227,8 @@ final class ResultSegments {
                       : null,
                   order.getText(7).equals(result.getText(14)) || result.getText(14).isEmpty()
                       ? null
-                      : findOrderTime(order)));
+                      : findOrderTime(order),
+                  findPanelLabel(order)));
       if (Set.of("C", "D").contains(status)) {
         // The corrected result may have another panel, sub-id or first coding, or a filler number.
         Coding coding = result.getCoding(3);
@@ -231,14 +243,27 @@ final class ResultSegments {
       }
     }
     Observation.Clock clock = context.createClock(order, 22);
+    if (mayBeRepeated(result)) {
+      fact.relation(
+          Observation.Relation.of(
+              getRole(status).equals("correction") ? "change" : "sibling", key + "/"));
+    }
     String localTime =
         context.hasSegment("OBR") || !result.getText(14).isEmpty()
             ? findTimeField(result, following).map(this::findLocalTime).orElse(null)
-            : clock.isLocal() ? context.getRecordedTime() : null;
+            : (clock.isLocal() && !mayBeRepeated(result)) ? context.getRecordedTime() : null;
     context.addFact(
         fact.clock(clock.withLocalRecordTime(localTime)),
         getRevision(status),
-        !order.getText(22).isEmpty());
+        order.findTime(22).map(this::countSeconds).orElse(0L));
+  }
+
+  /** A report with only a date may precede or follow those of that day with a time. */
+  private long countSeconds(String reportedAt) {
+    return Times.isPartialDate(reportedAt)
+        ? Times.toEndInstant(reportedAt, context.getSegment("MSH").zone()).getEpochSecond()
+            - context.toSecond(reportedAt)
+        : 1;
   }
 
   /** A result with a time of its own is loaded even if OBR-7 is unreadable. */
@@ -290,6 +315,16 @@ final class ResultSegments {
     return "OBX/" + getOrderNumber().value() + "/" + context.getSegment("OBR").getText(4) + "/";
   }
 
+  /** Tells apart the panels that share a prefix because OBR-4 has no first component. */
+  private static @Nullable String findPanelLabel(Hl7Segment order) {
+    String name =
+        MessageContext.getFirstNonEmpty(
+            order.getText(4, 4), order.getText(4, 2), order.getText(4, 5));
+    return (order.getText(4).isEmpty() && !name.isEmpty())
+        ? Hashing.murmur3_32_fixed().hashUnencodedChars(name.toUpperCase(Locale.ROOT)).toString()
+        : null;
+  }
+
   private OrderNumber getOrderNumber() {
     for (int field : new int[] {3, 2}) {
       for (String name : List.of("OBR", "ORC")) {
@@ -319,12 +354,35 @@ final class ResultSegments {
             : "OBX/"
                 + context.getPatientId()
                 + "/"
-                + result.findTime(14).orElseGet(context::getRecordedTime)
+                + (mayBeRepeated(result)
+                    ? "PV1-" + context.getSegment("PV1").getText(19)
+                    : result.findTime(14).orElseGet(context::getRecordedTime))
                 + "/";
     return prefix
         + MessageContext.getFirstNonEmpty(result.getText(3), coding.code())
         + "/"
         + result.getText(4);
+  }
+
+  /**
+   * Whether {@code result} is an undated attribute of the patient, such as the weight that each
+   * message of a visit repeats. Its value identifies it, and its first message dates it.
+   */
+  private boolean mayBeRepeated(Hl7Segment result) {
+    return factType.equals("vital") && !context.hasSegment("OBR") && result.getText(14).isEmpty();
+  }
+
+  private String computeValueDigest(Hl7Segment result, String valueType) {
+    String text =
+        readValue(result, valueType)
+            .map(value ->
+                Objects.toString(value.comparator(), "")
+                    + (value.value() instanceof BigDecimal number
+                        ? number.stripTrailingZeros().toPlainString()
+                        : value.value()))
+            .orElse("");
+    return Long.toHexString(
+        Hashing.murmur3_128().hashUnencodedChars(text + '\n' + readUnit(result)).asLong());
   }
 
   private static boolean isMeasurement(Hl7Segment result, String valueType) {

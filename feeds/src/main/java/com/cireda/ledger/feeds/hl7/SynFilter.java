@@ -37,7 +37,8 @@ final class SynFilter {
     {0x06, 0, 0, -1} // Accept.
   };
 
-  private static final MethodHandle GET_NAME = findFunction("getsockname", JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle GET_NAME =
+      findFunction("getsockname", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle GET_OPTION =
       findFunction("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle SET_OPTION =

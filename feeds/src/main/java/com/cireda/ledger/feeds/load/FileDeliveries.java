@@ -28,21 +28,21 @@ final class FileDeliveries {
   private static final int FAILED_LINE_COUNT_MAX = 10_000;
 
   /** The first import of a file. It quarantined the records that start in {@code failedLines}. */
-  record FirstImport(String importId, String contentDigest, Set<Long> failedLines) {}
+  record FirstImport(String requestKey, String contentDigest, Set<Long> failedLines) {}
 
   private record CompletedFile(String id, Path path, String contentDigest) {}
 
   private final DependencyClient dependencies;
-  private final String importId;
+  private final String requestKey;
   private final String optionsText;
   private final Map<String, FirstImport> firstImports = new HashMap<>();
   private final Set<Path> orderedPaths = ConcurrentHashMap.newKeySet();
   private final List<CompletedFile> completedFiles = new ArrayList<>();
   private final SetMultimap<String, Long> failedLinesByFile = HashMultimap.create();
 
-  FileDeliveries(SourceSession session, ReadOptions options, ImportPlan plan, String importId) {
+  FileDeliveries(SourceSession session, ReadOptions options, ImportPlan plan, String requestKey) {
     dependencies = new DependencyClient(session);
-    this.importId = importId;
+    this.requestKey = requestKey;
     optionsText =
         Arrays.asList(
                 session.getZone(),
@@ -77,7 +77,7 @@ final class FileDeliveries {
     // A repeat of the first import sends equal requests, which their idempotency keys answer.
     boolean isResend =
         first != null
-            && !first.importId().equals(importId)
+            && !first.requestKey().equals(requestKey)
             && first.contentDigest().equals(computeContentDigest(file, sizeBytes));
     Set<Long> failedLines = first == null ? Set.of() : first.failedLines();
     Instant writtenAt = Instant.ofEpochMilli(file.path().toFile().lastModified());
@@ -112,7 +112,8 @@ final class FileDeliveries {
     for (CompletedFile file : completedFiles) {
       Set<Long> failedLines = failedLinesByFile.get(file.path().toString());
       if (failedLines.size() < FAILED_LINE_COUNT_MAX) {
-        byte[] content = Json.encode(new FirstImport(importId, file.contentDigest(), failedLines));
+        byte[] content =
+            Json.encode(new FirstImport(requestKey, file.contentDigest(), failedLines));
         changes.add(
             new DependencyClient.Dependency(
                 file.id(), file.id(), "stored", new String(content, UTF_8)));

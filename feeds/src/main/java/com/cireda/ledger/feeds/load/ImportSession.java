@@ -1,10 +1,9 @@
 package com.cireda.ledger.feeds.load;
 
 import com.google.common.base.Splitter;
-import java.util.Set;
-import java.util.List;
 import java.time.Instant;
-import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Holds a source's watermark from the start of an import until each of its records is saved or in a

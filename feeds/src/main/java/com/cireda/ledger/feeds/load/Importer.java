@@ -92,6 +92,9 @@ public final class Importer {
     dependencies = new DependencyClient(session);
     unterminatedFiles = new UnterminatedFiles(dependencies, session.feed());
     importId = plan.computeId(session, options);
+    // Another release may file the same rows differently, so its requests are no repeats.
+    String firstRequestKey =
+        LoadItem.computeDigest(importId + Importer.class.getPackage().getImplementationVersion());
     checkpoint = new Checkpoint(stateDirectory, session, importId);
     mappings = new MappingHistory(stateDirectory, session.sourceId(), plan, options);
     if (restart) {
@@ -104,8 +107,8 @@ public final class Importer {
             .readProgress()
             .orElseGet(() ->
                 new Checkpoint.Progress(
-                    0, 0, null, importId, session.countQuarantined(), Map.of()));
-    deliveries = new FileDeliveries(session, options, plan, importId);
+                    0, 0, null, firstRequestKey, session.countQuarantined(), Map.of()));
+    deliveries = new FileDeliveries(session, options, plan, firstRequestKey);
     repeats = new RepeatCounter(resumed.repeatCounts());
     arrivalOrder =
         new ArrivalOrder(session, resumed.openItemCount() + resumed.quarantinedCount() > 0);

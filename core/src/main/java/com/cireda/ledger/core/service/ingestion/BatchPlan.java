@@ -80,23 +80,17 @@ final class BatchPlan {
     return quarantinedRows;
   }
 
-  boolean hasTie() {
-    return batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
-  }
-
   Proposal createAuditedProposal(Snapshot snapshot) {
     Proposal proposal = createProposal(snapshot);
     quarantinedRows = listQuarantinedRows(snapshot, proposal);
-    if (hasTie()) {
-      // A resend is not planned again, so it needs the stored receipt.
-      quarantinedRows.forEach(item ->
-          proposal
-              .editCatalog()
-              .getPatientReplyBuilder()
-              .addQuarantinedBuilder()
-              .setQuarantineId(item.getQuarantineId())
-              .setCause(item.getCause()));
-    }
+    // A resend is not planned again, so it needs the stored receipt.
+    quarantinedRows.forEach(item ->
+        proposal
+            .editCatalog()
+            .getPatientReplyBuilder()
+            .addQuarantinedBuilder()
+            .setQuarantineId(item.getQuarantineId())
+            .setCause(item.getCause()));
     return batch.resolvedIds().isEmpty()
         ? proposal
         : Transactions.addAudit(

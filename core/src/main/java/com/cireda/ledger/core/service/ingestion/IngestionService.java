@@ -75,10 +75,7 @@ public final class IngestionService {
     return ingestBatch(principal, sourceId, () -> null, decoder).systemTime();
   }
 
-  /**
-   * Applies a batch with ties at most once per {@code requestId}. Any other batch can be repeated,
-   * and an id costs a row on every node.
-   */
+  /** Applies a batch at most once per {@code requestId}. */
   public Receipt ingestBatch(
       Principal principal,
       String sourceId,
@@ -99,10 +96,7 @@ public final class IngestionService {
     if (source.getKind() == Source.Kind.CLAIMS) {
       EarlierClaims.completeIndex(new Transactions(cluster, null), sourceId, plan.getFacts());
     }
-    Transactions request =
-        plan.hasTie()
-            ? new Transactions(cluster, requestId.get())
-            : Transactions.ofRepeatable(cluster, requestId.get());
+    var request = new Transactions(cluster, requestId.get());
     long systemTime = request.commitPlan(principal, plan::createAuditedProposal).systemTime();
     return new Receipt(
         systemTime,

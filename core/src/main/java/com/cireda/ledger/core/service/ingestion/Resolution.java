@@ -40,6 +40,7 @@ public record Resolution(String reason, @Nullable Choice choice, List<String> re
   List<Fact> listRetractions(
       Snapshot snapshot, String sourceId, QuarantineItem item, String actor) {
     if (choice == null) {
+      requireOneHolder(snapshot, sourceId, item);
       return List.of();
     }
     if (item.getDisputedRecordIdsCount() == 0) {
@@ -66,5 +67,21 @@ public record Resolution(String reason, @Nullable Choice choice, List<String> re
         .flatMap(reading -> reading.facts().stream())
         .map(fact -> UnorderedRows.createRetraction(fact, item.getQuarantineId(), actor))
         .toList();
+  }
+
+  /** Keeping a record for two people is rarely right, so it is no default. */
+  private static void requireOneHolder(Snapshot snapshot, String sourceId, QuarantineItem item) {
+    if (item.getDisputedRecordIdsCount() > 0
+        && DisputedReading.readReadings(snapshot, sourceId, item).stream()
+                .map(reading -> snapshot.getHolder(sourceId, reading.getPatientId()))
+                .distinct()
+                .count()
+            > 1) {
+      throw new LedgerException(
+          LedgerException.Code.INVALID_REQUEST,
+          "choice is required, because the readings of item '"
+              + item.getQuarantineId()
+              + "' belong to several patients; keep or withdraw some with readingIds, or keep all");
+    }
   }
 }

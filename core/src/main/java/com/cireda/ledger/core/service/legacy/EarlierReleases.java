@@ -40,6 +40,7 @@ public final class EarlierReleases {
   private final Supplier<Long> lastUpgradeTime;
 
   private final Supplier<Long> textUpgradeTime;
+  private final Supplier<Boolean> mayHaveEarlierImporter;
   private final SourceZones zones;
 
   public EarlierReleases(Snapshot snapshot, String sourceId, SourceZones zones) {
@@ -47,6 +48,7 @@ public final class EarlierReleases {
     firstUpgradeTime = Suppliers.memoize(() -> findUpgradeTime(snapshot, sourceId, 2));
     lastUpgradeTime = Suppliers.memoize(() -> findUpgradeTime(snapshot, sourceId, ENGINE_VERSION));
     textUpgradeTime = Suppliers.memoize(() -> EarlierTexts.findUpgradeTime(snapshot, sourceId));
+    mayHaveEarlierImporter = Suppliers.memoize(() -> EarlierTexts.mayHaveEarlierImporter(snapshot));
   }
 
   /** Returns when {@code engineVersion} began, or 0 if the source was registered after that. */
@@ -80,17 +82,22 @@ public final class EarlierReleases {
   }
 
   private boolean hasEarlierTexts(Fact stored, Fact row) {
-    return predatesReaders(stored) && EarlierTexts.mayHaveSameInput(stored, row);
+    return mayHaveEarlierReader(stored) && EarlierTexts.mayHaveSameInput(stored, row);
   }
 
-  /** Whether any release whose readers differ from this one's stored the fact. */
-  public boolean predatesReaders(Fact stored) {
-    return predatesReaders(stored.getSystemTime());
+  /** Whether a release whose readers differ from this one's may have sent the fact. */
+  public boolean mayHaveEarlierReader(Fact stored) {
+    return stored.getSystemTime() != 0 && mayHaveEarlierImporter.get();
   }
 
-  /** Whether {@code time} is not 0, and such a release still had the source. */
+  /** Whether {@code time} is not 0, and the nodes of such a release then had the source. */
   public boolean predatesReaders(long time) {
     return time != 0 && time < textUpgradeTime.get();
+  }
+
+  /** Whether the nodes of such a release had the source. */
+  public boolean hasEarlierReaders() {
+    return textUpgradeTime.get() != 0;
   }
 
   public boolean hasFirstReleaseData() {
@@ -234,7 +241,7 @@ public final class EarlierReleases {
       List<Fact> rows, List<Fact> facts, Function<List<RecordKey>, List<Fact>> readRevisions) {
     Set<RecordKey> rereadKeys =
         rows.stream()
-            .filter(row -> row.getFiling().hasEarlierReading() && textUpgradeTime.get() != 0)
+            .filter(row -> row.getFiling().hasEarlierReading() && mayHaveEarlierImporter.get())
             .map(RecordKey::of)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     List<RecordKey> keys =

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.RecordEvent;
@@ -28,8 +29,16 @@ public final class EarlierTexts {
     return EarlierReleases.findUpgradeTime(snapshot, sourceId, 5);
   }
 
+  /** Such an importer may outlast the nodes' upgrade, so no system time tells its rows apart. */
+  public static boolean mayHaveEarlierImporter(Snapshot snapshot) {
+    Environments environments = snapshot.catalog().getEnvironments();
+    long upgradeTime = Math.min(environments.findEngineStartTime(5), snapshot.asOf() + 1);
+    return !environments.get(upgradeTime - 1).sources().isEmpty();
+  }
+
   /** Whether such an importer may have read {@code stored} from the input of {@code row}. */
-  public static boolean mayHaveSameInput(Fact stored, Fact row) {
+  public static boolean mayHaveSameInput(Fact storedFact, Fact row) {
+    Fact stored = hasUnreadEnd(storedFact, row) ? copyEnd(row, storedFact) : storedFact;
     return FactContents.isActive(stored)
         && FactContents.isActive(row)
         && containsParts(row.getDisplay(), stored.getDisplay())
@@ -55,7 +64,9 @@ public final class EarlierTexts {
                     .find());
     return hasSameLabel
         && removeRereadFields(stored.getFiling()).equals(removeRereadFields(row.getFiling()))
-        && mayHaveSameInput(stored, row);
+        && (FactContents.isActive(row)
+            ? mayHaveSameInput(stored, row)
+            : FactContents.removeFiling(stored).equals(FactContents.removeFiling(row)));
   }
 
   /** Each repetition of an HL7 field was cut separately. */
@@ -64,6 +75,23 @@ public final class EarlierTexts {
     return Splitter.on("; ")
         .splitToStream(parts.toLowerCase(Locale.ROOT))
         .allMatch(lowerCaseText::contains);
+  }
+
+  /** They negated a completed FHIR order without a time, and missed some HL7 orders' refills. */
+  private static boolean hasUnreadEnd(Fact stored, Fact row) {
+    if (stored.getRecordId().contains("MedicationRequest/")) {
+      return stored.getNegated() && !stored.hasValidTo() && !row.getNegated() && row.hasValidTo();
+    }
+    return stored.getRecordId().contains("RXE/")
+        && stored.hasValidTo()
+        && stored.getValidToDate().isEmpty()
+        && (!row.hasValidTo() || row.getValidTo() > stored.getValidTo());
+  }
+
+  private static Fact copyEnd(Fact from, Fact to) {
+    Fact.Builder copy =
+        to.toBuilder().setNegated(from.getNegated()).setValidToDate(from.getValidToDate());
+    return (from.hasValidTo() ? copy.setValidTo(from.getValidTo()) : copy.clearValidTo()).build();
   }
 
   private static boolean isCutAfterNumber(Fact stored, Fact row) {

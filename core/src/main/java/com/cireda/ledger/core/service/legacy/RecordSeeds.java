@@ -15,6 +15,7 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.service.records.events.RowLogId;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordHistory;
@@ -180,13 +181,38 @@ public final class RecordSeeds {
         .toList();
   }
 
+  /**
+   * Lists the HL7 orders of the patient of {@code row} that had not ended at its time, and that an
+   * earlier release stored without a filler's number.
+   */
+  public List<Fact> listUnlabelledOrders(Fact row) {
+    if (!isUpgraded) {
+      return List.of();
+    }
+    long time = TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond());
+    return orderIdsByPatientId.computeIfAbsent(row.getPatientId(), this::loadOrderIds).stream()
+        .filter(recordId -> recordId.contains("RXE/") && listLabels(recordId).isEmpty())
+        .flatMap(recordId ->
+            findEffective(RowLogId.of(row.toBuilder().setRecordId(recordId).build()), recordId)
+                .stream())
+        .filter(order ->
+            FactContents.isActive(order)
+                && order.getPatientId().equals(row.getPatientId())
+                && (!order.hasValidTo() || order.getValidTo() > time))
+        .limit(RecordLimits.MAX_REPORT_COUNT)
+        .toList();
+  }
+
+  private List<String> listLabels(String recordId) {
+    return entries.getStoredEntry(recordId).getInstancesList().stream()
+        .map(RecordInstance::getLabel)
+        .filter(label -> !label.isEmpty())
+        .toList();
+  }
+
   /** A filler's number was the label of an order with a placer's number, and otherwise its id. */
   private boolean hasFiller(String recordId, String filler) {
-    List<String> labels =
-        entries.getStoredEntry(recordId).getInstancesList().stream()
-            .map(RecordInstance::getLabel)
-            .filter(label -> !label.isEmpty())
-            .toList();
+    List<String> labels = listLabels(recordId);
     return labels.isEmpty()
         ? recordId.endsWith('/' + filler)
         : labels.stream().anyMatch(filler::equalsIgnoreCase);

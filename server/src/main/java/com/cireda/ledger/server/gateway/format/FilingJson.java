@@ -92,6 +92,7 @@ final class FilingJson {
         case "label" -> instance.setLabel(Texts.checkNote(reader.getString()));
         case "time" -> instance.setTime(readStart(reader, zone));
         case "groupTime" -> instance.setGroupTime(readStart(reader, zone));
+        case "groupLabel" -> instance.setGroupLabel(Texts.checkLabel(reader.getString()));
         case "count" -> instance.setCount((int) reader.getLong(1, Integer.MAX_VALUE));
         case "baseId" -> instance.setBaseId(readRecordId(reader));
         case "recurring" -> instance.setRecurring(reader.getBoolean());
@@ -169,6 +170,8 @@ final class FilingJson {
             reader.readArray(MAX_RELATED_COUNT, () -> relation.addAliases(readRecordId(reader)));
         case "replaces" ->
             reader.readArray(MAX_RELATED_COUNT, () -> relation.addReplaces(readRecordId(reader)));
+        case "keeps" ->
+            reader.readArray(MAX_RELATED_COUNT, () -> relation.addKeeps(readRecordId(reader)));
         case "replacementRevision" ->
             relation.setReplacementRevision(reader.getLong(1, Long.MAX_VALUE));
         case "time" -> relation.setTime(readStart(reader, zone));

@@ -2,9 +2,12 @@ package com.cireda.ledger.core.service.records.events;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.legacy.RecordSeeds;
+import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +25,8 @@ final class OrderNumbers {
 
   private OrderNumbers() {}
 
-  static List<Fact> assignRecordIds(List<Fact> rows, RecordEntries entries, RecordSeeds seeds) {
+  static List<Fact> assignRecordIds(
+      List<Fact> rows, RecordEntries entries, RecordSeeds seeds, Proposal proposal) {
     entries.loadEntries(
         rows.stream()
             .filter(OrderNumbers::isOrder)
@@ -31,7 +35,7 @@ final class OrderNumbers {
     var result = new ArrayList<Fact>(rows.size());
     for (Fact row : rows) {
       if (isOrder(row)) {
-        findRecordIds(row, entries, seeds)
+        findRecordIds(row, entries, seeds, proposal)
             .forEach(id -> result.add(row.toBuilder().setRecordId(id).build()));
         RecordLimits.checkDerivedRowCount(result.size());
       } else {
@@ -42,7 +46,8 @@ final class OrderNumbers {
     return result;
   }
 
-  private static List<String> findRecordIds(Fact row, RecordEntries entries, RecordSeeds seeds) {
+  private static List<String> findRecordIds(
+      Fact row, RecordEntries entries, RecordSeeds seeds, Proposal proposal) {
     String filler = row.getFiling().getInstance().getLabel();
     List<String> byPlacer = entries.getEntry(formatPlacerKey(row)).getGroupedRecordIdsList();
     if (!byPlacer.isEmpty() || filler.isEmpty()) {
@@ -64,10 +69,40 @@ final class OrderNumbers {
       addRecordId(formatPlacerKey(row), byFiller.getFirst(), entries);
       return List.of(byFiller.getFirst());
     }
+    if (byFiller.isEmpty() && row.getRecordId().endsWith('/' + filler)) {
+      disputeUnlabelledOrders(row, seeds, proposal);
+    }
     if (!byFiller.contains(row.getRecordId()) && byFiller.size() < RecordLimits.MAX_REPORT_COUNT) {
       addRecordId(formatFillerKey(row), row.getRecordId(), entries);
     }
     return List.of(row.getRecordId());
+  }
+
+  /** {@code row} has only a filler's number, which an earlier release may not have stored. */
+  private static void disputeUnlabelledOrders(Fact row, RecordSeeds seeds, Proposal proposal) {
+    RecordEvent.Action action = row.getFiling().getEvent().getAction();
+    if (action == RecordEvent.Action.START) {
+      return;
+    }
+    List<Fact> orders = seeds.listUnlabelledOrders(row);
+    List<Fact> sameDrug =
+        orders.stream().filter(order -> order.getCode().equals(row.getCode())).toList();
+    boolean mayMeanAny = row.getCode().isEmpty() || action == RecordEvent.Action.CHANGE;
+    for (Fact order : sameDrug.isEmpty() && mayMeanAny ? orders : sameDrug) {
+      RecordConflicts.proposeItem(
+          RecordConflicts.createDispute(
+                  "filler-" + Keys.computeDigest(order.getRecordId() + '\0' + row.getRecordId()),
+                  order,
+                  List.of(),
+                  List.of(order.getRecordId()),
+                  "was stored without a filler's number, and may be the order that the change of '"
+                      + row.getRecordId()
+                      + "' means. Send that change with the placer's number too, or keep or withdraw the order")
+              .setDisputedRevision(order.getRevision())
+              .build(),
+          order,
+          proposal);
+    }
   }
 
   private static void addRecordId(String key, String recordId, RecordEntries entries) {

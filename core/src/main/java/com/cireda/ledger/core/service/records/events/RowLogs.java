@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -56,7 +55,7 @@ public final class RowLogs {
   private final RecordEntries entries;
   private final Proposal proposal;
   private final SourceZones zones;
-  private final long textUpgradeTime;
+  private final boolean mayHaveEarlierImporter;
   private final RecordSeeds seeds;
   private final ReductionContext context;
   private final Map<RowLogId, RowLogEditor> editors = new LinkedHashMap<>();
@@ -72,7 +71,7 @@ public final class RowLogs {
     this.entries = entries;
     this.proposal = proposal;
     zones = new SourceZones(snapshot, sourceId);
-    textUpgradeTime = EarlierTexts.findUpgradeTime(snapshot, sourceId);
+    mayHaveEarlierImporter = EarlierTexts.mayHaveEarlierImporter(snapshot);
     seeds = new RecordSeeds(snapshot, sourceId, entries, zones);
     var holdersByPatientId = new HashMap<String, String>();
     context =
@@ -94,7 +93,7 @@ public final class RowLogs {
             patientId -> snapshot.getHolder(sourceId, patientId),
             proposal);
     var rowsByGroup = new LinkedHashMap<Map<RowLogId, String>, List<Fact>>();
-    for (Fact row : OrderNumbers.assignRecordIds(numberRows(rows), entries, logs.seeds)) {
+    for (Fact row : OrderNumbers.assignRecordIds(numberRows(rows), entries, logs.seeds, proposal)) {
       rowsByGroup
           .computeIfAbsent(
               logs.findGroup(RowLogId.of(row), row.getPatientId(), List.of()),
@@ -295,8 +294,7 @@ public final class RowLogs {
 
   /** Replaces an earlier importer's partial reading of {@code row}, if the log has one. */
   private void completeEarlierRow(RowLogEditor log, Fact row, SentRow sent) {
-    if (row.getFiling().hasEarlierReading()
-        && TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond()) < textUpgradeTime) {
+    if (row.getFiling().hasEarlierReading() && mayHaveEarlierImporter) {
       log.getRows().replacePartialReading(sent, context.zone(), EarlierTexts::mayHaveSameEvent);
     }
   }

@@ -53,7 +53,7 @@ public final class ClaimDirectory {
     var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ true);
     List<Fact> facts =
-        new ClaimReplacements(snapshot, rows.getFirst().getSourceId(), entries, proposal)
+        new ClaimReplacements(snapshot, rows.getFirst().getSourceId(), entries, releases, proposal)
             .addRetractions(rows);
     facts = zoneChanges.compareWithStored(zoneChanges.alignRows(facts), proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();

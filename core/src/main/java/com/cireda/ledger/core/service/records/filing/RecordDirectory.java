@@ -55,8 +55,10 @@ public final class RecordDirectory {
     ImplausibleDates.checkRows(sent, snapshot.asOf(), proposal);
     String sourceId = sent.getFirst().getSourceId();
     var entries = new RecordEntries(snapshot, sourceId, proposal);
+    var zones = new SourceZones(snapshot, sourceId);
+    var releases = new EarlierReleases(snapshot, sourceId, zones);
     List<Fact> rows =
-        new ClaimReplacements(snapshot, sourceId, entries, proposal).addRetractions(sent);
+        new ClaimReplacements(snapshot, sourceId, entries, releases, proposal).addRetractions(sent);
     var recordIds = new ArrayList<String>(rows.size());
     boolean hasFiling = false;
     for (Fact row : rows) {
@@ -67,8 +69,6 @@ public final class RecordDirectory {
       hasFiling |= row.hasFiling();
     }
     entries.loadEntries(recordIds);
-    var zones = new SourceZones(snapshot, sourceId);
-    var releases = new EarlierReleases(snapshot, sourceId, zones);
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
     List<Fact> events = List.of();
     List<Fact> versions;

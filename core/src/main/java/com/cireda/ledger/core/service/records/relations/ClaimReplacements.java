@@ -7,6 +7,8 @@ import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.Relation;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.EarlierWithdrawals;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
@@ -44,10 +46,16 @@ public final class ClaimReplacements {
   private final String sourceId;
   private final RecordEntries entries;
   private final Proposal proposal;
+  private final EarlierWithdrawals earlierWithdrawals;
   private final List<Fact> result = new ArrayList<>();
 
   public ClaimReplacements(
-      Snapshot snapshot, String sourceId, RecordEntries entries, Proposal proposal) {
+      Snapshot snapshot,
+      String sourceId,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
+    earlierWithdrawals = new EarlierWithdrawals(releases, entries, proposal);
     this.snapshot = snapshot;
     this.sourceId = sourceId;
     this.entries = entries;
@@ -112,6 +120,14 @@ public final class ClaimReplacements {
       claims.forEach(claim -> replaceClaim(alias, replacement, claim));
       if (claims.stream().noneMatch(claim -> hasSameMember(claim, replacement))) {
         disputeUnresolved(alias, replacement, relation);
+      }
+    }
+    for (String prefix : relation.getKeepsList()) {
+      for (String storedPrefix : RelatedIds.listStoredForms(use.getNamespace(), prefix)) {
+        result.addAll(
+            earlierWithdrawals.restoreClaim(
+                new RecordKey(sourceId, use.getPatientId(), storedPrefix),
+                relation.getReplacementRevision()));
       }
     }
     if (rows.stream().anyMatch(FactContents::isActive)) {

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.legacy.EarlierWithdrawals;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Applies the cancellation of an order to each of its results that has the cancellation's patient
@@ -35,6 +37,8 @@ final class GroupCancellations {
   private final InstanceDirectory directory;
   private final Proposal proposal;
   private final RetractionFiler filer;
+  private final EarlierWithdrawals earlierWithdrawals;
+  private final Consumer<Fact> readingFiler;
 
   /** The base ids of the batch's rows so far, by group. */
   private final SetMultimap<String, String> batchBaseIds = LinkedHashMultimap.create();
@@ -43,7 +47,11 @@ final class GroupCancellations {
       RecordEntries entries,
       InstanceDirectory directory,
       Proposal proposal,
-      RetractionFiler filer) {
+      RetractionFiler filer,
+      EarlierWithdrawals earlierWithdrawals,
+      Consumer<Fact> readingFiler) {
+    this.earlierWithdrawals = earlierWithdrawals;
+    this.readingFiler = readingFiler;
     this.entries = entries;
     this.directory = directory;
     this.proposal = proposal;
@@ -117,28 +125,51 @@ final class GroupCancellations {
     if (reports.isEmpty()) {
       return;
     }
-    boolean isOwn = reports.stream().anyMatch(known -> directory.isOwn(known, cancellation));
-    // Another target can only turn a withdrawal into a dispute, or end a dispute.
-    if (matcher.decide(reports, isOwn, /* hasOtherTarget= */ false) == Decision.KEEP) {
-      return;
-    }
-    boolean hasOtherTarget =
-        (matcher.withdrawal().hasTime() || !isOwn)
-            ? hasTarget.getAsBoolean()
-            : hasOtherUse(cancellation, baseId, reports.getFirst());
+    Decision decision = decideRecord(cancellation, matcher, baseId, reports, hasTarget);
     Fact retraction =
         cancellation.toBuilder()
             .clearPrefix()
             .setGroupPrefix(cancellation.getRecordId())
             .setRecordId(baseId + record.getFirst().getStoredSuffix())
             .build();
-    switch (matcher.decide(reports, isOwn, hasOtherTarget)) {
-      case WITHDRAW ->
-          filer.fileRetraction(
-              retraction, baseId, describeRetraction(cancellation, record.getFirst()));
-      case DISPUTE -> disputeRecord(retraction, matcher.withdrawal(), reports);
-      case KEEP -> {}
+    if (decision == Decision.WITHDRAW) {
+      filer.fileRetraction(retraction, baseId, describeRetraction(cancellation, record.getFirst()));
+      return;
     }
+    List<Fact> readings =
+        reports.size() == record.size()
+            ? earlierWithdrawals.restoreResult(retraction.getRecordId(), cancellation)
+            : List.of();
+    readings.forEach(readingFiler);
+    if (decision == Decision.DISPUTE && readings.isEmpty()) {
+      disputeRecord(retraction, matcher.withdrawal(), reports);
+    }
+  }
+
+  private Decision decideRecord(
+      Fact cancellation,
+      WithdrawalMatcher matcher,
+      String baseId,
+      List<RecordInstance> reports,
+      BooleanSupplier hasTarget) {
+    String label = cancellation.getFiling().getInstance().getGroupLabel();
+    boolean hasSameLabel = reports.stream().anyMatch(known -> known.getGroupLabel().equals(label));
+    boolean isOtherGroup =
+        !hasSameLabel
+            && !label.isEmpty()
+            && reports.stream().anyMatch(known -> !known.getGroupLabel().isEmpty());
+    boolean isOwn = reports.stream().anyMatch(known -> directory.isOwn(known, cancellation));
+    // Another target can only turn a withdrawal into a dispute, or end a dispute.
+    if (isOtherGroup
+        || matcher.decide(reports, isOwn, /* hasOtherTarget= */ false) == Decision.KEEP) {
+      return Decision.KEEP;
+    }
+    boolean hasOtherTarget =
+        (matcher.withdrawal().hasTime() || !isOwn)
+            ? hasTarget.getAsBoolean()
+            : hasOtherUse(cancellation, baseId, reports.getFirst());
+    Decision decision = matcher.decide(reports, isOwn, hasOtherTarget);
+    return (decision == Decision.WITHDRAW && !hasSameLabel) ? Decision.DISPUTE : decision;
   }
 
   /**

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.EarlierWithdrawals;
 import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import com.cireda.ledger.core.service.records.PatientConflicts;
 import com.cireda.ledger.core.service.records.RecordConflicts;
@@ -65,7 +66,14 @@ public final class RecordInstances {
     this.proposal = proposal;
     directory = new InstanceDirectory(snapshot, entries, releases);
     equalDraws = new EqualDraws(entries, proposal, result);
-    cancellations = new GroupCancellations(entries, directory, proposal, this::fileRetraction);
+    cancellations =
+        new GroupCancellations(
+            entries,
+            directory,
+            proposal,
+            this::fileRetraction,
+            new EarlierWithdrawals(releases, entries, proposal),
+            result::add);
   }
 
   /** The entries of {@code rows} must be loaded, and those of the result will be. */

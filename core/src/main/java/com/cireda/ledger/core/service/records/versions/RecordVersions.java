@@ -523,13 +523,20 @@ public final class RecordVersions {
                     || isPastItsWatermark(row, current)
                     || FutureVersions.precedesOriginal(
                         row, current.getSentRevision(), this::listRevisions))))
-        && !isRedelivery(row)
-        && !hasContent(
-            row,
-            stored ->
-                !stored.hasDerivation()
-                    && (stored.getRevision() == highestRevision
-                        || stored.getRevision() == row.getRevision()));
+        && ((hasOppositeExportOrder && isHiddenByEarlierRelease(row))
+            || (!isRedelivery(row)
+                && !hasContent(
+                    row,
+                    stored ->
+                        !stored.hasDerivation()
+                            && (stored.getRevision() == highestRevision
+                                || stored.getRevision() == row.getRevision()))));
+  }
+
+  /** Releases up to 0.4.0 stored {@code row} below the latest version without comparing exports. */
+  private boolean isHiddenByEarlierRelease(Fact row) {
+    return hasContent(row, stored -> releases.predatesReaders(stored.getSystemTime()))
+        && !hasContent(row, stored -> stored.getRevision() == highestRevision);
   }
 
   /**
@@ -649,6 +656,14 @@ public final class RecordVersions {
         || (sentAt != 0 && sentAt == otherSentAt)
         || (sending == Relation.SAME && revisionRelation == Relation.NEWER)) {
       return revisionRelation;
+    }
+    Relation rankRelation =
+        compareNumbers(
+            row.getRevision() % SourceZones.REVISIONS_PER_SECOND,
+            current.getSentRevision() % SourceZones.REVISIONS_PER_SECOND);
+    if (sending != Relation.SAME && sending == rankRelation && !isRepeat(row)) {
+      // One has only a date, and the change was also sent later.
+      return sending;
     }
     List<Fact> actives = listRevisions().stream().filter(FactContents::isActive).toList();
     boolean hasOriginal =

@@ -110,7 +110,7 @@ public final class ResentRows {
     long writtenAt = getDelivery(rows.getFirst()).getWrittenAt();
     if (history.isEmpty()
         || releases.isFromEarlierRelease(history.getFirst())
-        || !releases.predatesReaders(history.getLast())
+        || !releases.predatesReaders(history.getLast().getSystemTime())
         || writtenAt > history.getLast().getSystemTime()
         || writtenAt < history.getFirst().getSystemTime() - MAX_IMPORT_DELAY_MICROS) {
       return false;
@@ -123,6 +123,7 @@ public final class ResentRows {
       while (index < sent.size()
           && (hasRow(fact, sent.get(index))
               || (fact.getRevision() < highest
+                  && fact.getRevision() >= sent.get(index).getRevision()
                   && releases.isEarlierReading(fact, sent.get(index))))) {
         index++;
       }

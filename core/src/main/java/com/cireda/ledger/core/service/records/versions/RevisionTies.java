@@ -77,7 +77,7 @@ public final class RevisionTies {
         stored.stream()
             .sorted(Comparator.comparingLong(Fact::getSystemTime))
             .map(fact ->
-                releases.predatesReaders(fact)
+                releases.mayHaveEarlierReader(fact)
                     ? rows.stream()
                         .filter(row -> releases.isEarlierReading(fact, row))
                         .findFirst()

@@ -134,7 +134,9 @@ public final class TieLogs {
     // A log may have raised its revisions into those of a later time.
     boolean isCurrent = stored.getStoredRevision() == highest && stored.getTransactionsCount() > 0;
     boolean isSuperseded =
-        isCurrent ? stored.getTieFrom() > filing.getTieFrom() : highest >= filing.getTieTo();
+        isCurrent
+            ? stored.getTieFrom() > filing.getTieFrom()
+            : highest >= filing.getTieTo() && !hasOutgrownTie(rows, revisions, highest);
     if (isSuperseded) {
       return rows;
     }
@@ -169,6 +171,14 @@ public final class TieLogs {
     after.setStoredRevision(added.stream().mapToLong(Fact::getRevision).reduce(highest, Math::max));
     entries.putEntry(formatKey(last), RecordHolders.newBuilder().setTieLog(after).build());
     return added;
+  }
+
+  /** Releases up to 0.4.0 raised a transaction to the end of its range, and dropped the next. */
+  private static boolean hasOutgrownTie(List<Fact> rows, List<Fact> revisions, long highest) {
+    return highest == rows.getLast().getFiling().getTieTo()
+        && !listVariants(revisions, highest - 1).isEmpty()
+        && rows.size() > revisions.size()
+        && listVariants(revisions, highest).stream().allMatch(fact -> hasContent(rows, fact));
   }
 
   /** Stores the other rows too, below the outcome, so that the record's history has them. */

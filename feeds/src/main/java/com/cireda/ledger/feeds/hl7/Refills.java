@@ -1,0 +1,65 @@
+package com.cireda.ledger.feeds.hl7;
+
+import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.ResultValue;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** The refills that an order allows. {@code count} is 0 if they are {@code unlimited}. */
+record Refills(int count, boolean unlimited) {
+  private static final Refills NONE = new Refills(0, false);
+  private static final int COUNT_MAX = 999;
+
+  /** Takes the first that {@code segments} state of RXE-12, RXE-16 with RXE-17, and RXO-13. */
+  static Refills readRefills(List<Hl7Segment> segments) {
+    Hl7Segment encoded = findLast(segments, "RXE");
+    if (!encoded.getText(12).isEmpty()) {
+      return parseField(encoded, 12);
+    }
+    if (!encoded.getText(16).isEmpty()) {
+      Refills remaining = parseField(encoded, 16);
+      return remaining.unlimited
+          ? remaining
+          : new Refills(
+              Math.min(COUNT_MAX, remaining.count + parseField(encoded, 17).count), false);
+    }
+    return parseField(findLast(segments, "RXO"), 13);
+  }
+
+  /** As {@link #readRefills}, for a message that must take effect even if they are unreadable. */
+  static Refills readRefillsOrNone(List<Hl7Segment> segments) {
+    try {
+      return readRefills(segments);
+    } catch (InvalidRecordException _) {
+      return NONE;
+    }
+  }
+
+  boolean hasAny() {
+    return unlimited || count > 0;
+  }
+
+  private static Refills parseField(Hl7Segment segment, int field) {
+    String text = segment.getText(field).toUpperCase(Locale.ROOT);
+    if (Set.of("", "NO", "NONE", "NR").contains(text)) {
+      return NONE;
+    }
+    if (text.equals("PRN")) {
+      return new Refills(0, true);
+    }
+    if (ResultValue.parse(text).value() instanceof BigDecimal number && number.signum() >= 0) {
+      return new Refills((int) Math.min(COUNT_MAX, Math.ceil(number.doubleValue())), false);
+    }
+    throw new InvalidRecordException(
+        "%s-%d (refills) is '%s'; expected a number or PRN".formatted(segment.name(), field, text));
+  }
+
+  private static Hl7Segment findLast(List<Hl7Segment> segments, String name) {
+    return segments.reversed().stream()
+        .filter(segment -> segment.name().equals(name))
+        .findFirst()
+        .orElse(new Hl7Segment(name, null, null));
+  }
+}

@@ -1,0 +1,13 @@
+# RD23: A resolution without a choice left a record with two patients
+
+**Who found it:** a model reviewer.
+
+**How it showed:** Resolving a dispute without `--choice` ended the flag and kept a misfiled result in both charts.
+
+**Cause:** No choice meant keeping every reading, whoever had it.
+
+**Fix:** It is refused if the readings belong to several patients. `--choice keep` still keeps them all.
+
+**Test:** `DisputeResolutionTest`, whose case expected the old default.
+
+**Not changed:** A source's settings, such as `unterminatedFiles`, are an admin's statements about input that looks the same either way.
