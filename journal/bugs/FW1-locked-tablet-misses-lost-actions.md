@@ -10,4 +10,6 @@
 
 **Cost.** The times of restores are public.
 
+A relayed placeholder also differed from its resend in a compact sync, by one missing field, so the app dropped it and its notice. They are now equal.
+
 **Test.** `locked-faults.test.ts`, `RelayAccessTest#aGrantUploadsAPlaceholderOnlyBeforeAnAuthoredAction`.

@@ -1,4 +1,4 @@
-# VT4: A replaced acceptance kept or regained an open Task
+# VT4, XW8: A replaced acceptance kept or regained an open Task
 
 **Who found it.** A model tester, by reading the fix of ADV15. It was then reproduced on a node.
 

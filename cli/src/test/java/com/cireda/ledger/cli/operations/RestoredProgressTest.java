@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -78,6 +79,53 @@ class RestoredProgressTest {
           .isEqualTo(backupTime);
       assertThat(received.get(1).requiredAt("/data/memberId").asText()).isEqualTo("later");
       assertThat(bodiesByPath.get("/ended")).isEmpty();
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  /**
+   * The receiver is down until the confirmation, and then refuses the type that it does not know.
+   */
+  @Test
+  void aRefusedAnnouncementIsSkippedAndTheBacklogFollows() throws IOException {
+    var isUp = new AtomicBoolean();
+    var memberIds = new CopyOnWriteArrayList<String>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          JsonNode memberId = Json.MAPPER.readTree(exchange.getRequestBody()).at("/data/memberId");
+          boolean isAccepted =
+              isUp.get() && memberId.isTextual() && memberIds.add(memberId.asText());
+          exchange.sendResponseHeaders(isAccepted ? 204 : 400, -1);
+          exchange.close();
+        });
+    receiver.start();
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort() + "/old";
+    try (var cluster = new RestorableCluster(directory)) {
+      putSubscription(cluster, receiver, "/old");
+      raiseAlert(cluster, "backlog");
+      String since = cluster.getAdmin().get("/v1/sources").required("asOf").asText();
+      cluster.restoreBackup(cluster.createBackup());
+      raiseAlert(cluster, "later");
+      isUp.set(true);
+      cluster.sendRequest("PUT", "/v1/subscriptions/old", Map.of("url", url, "since", since));
+      Supplier<String> getRefusedId =
+          () ->
+              cluster
+                  .getAdmin()
+                  .get("/v1/subscriptions")
+                  .at("/subscriptions/0/refusedEventId")
+                  .asText();
+      EmbeddedCluster.POLLING.waitUntil("a named refusal", () -> !getRefusedId.get().isEmpty());
+
+      cluster.sendRequest(
+          "PUT", "/v1/subscriptions/old", Map.of("url", url, "skipEventId", getRefusedId.get()));
+
+      EmbeddedCluster.POLLING.waitUntil("the later event", () -> memberIds.contains("later"));
+      assertThat(memberIds).startsWith("backlog");
     } finally {
       receiver.stop(0);
     }

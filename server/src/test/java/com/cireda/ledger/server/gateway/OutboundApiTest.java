@@ -154,6 +154,27 @@ class OutboundApiTest {
   }
 
   @Test
+  void aSplitsWithdrawalNamesThePatientIdThatMoved() {
+    tablet.downloadPayload();
+    node.post(
+        "/v1/identity/splits",
+        ADMIN,
+        """
+        {'changeId': 'ID', 'memberId': 'ID', 'intoMemberId': 'ID-b', 'reason': 'Another person',
+         'identifiers': [{'sourceId': 'ID-lab', 'patientId': 'ID'}]}
+        """
+            .replace("ID", patient.memberId));
+
+    assertThat(
+            listOwnItems(
+                "/v1/events?types=recommendation.withdrawn&sourceId=%s&since=%s"
+                    .formatted(patient.labId, startTime),
+                "events"))
+        .map(event -> event.at("/patientIds/0").asText())
+        .containsExactly(patient.memberId);
+  }
+
+  @Test
   void aReplayOfWebhooksIsInTheMembersTrail() throws Exception {
     var paths = new CopyOnWriteArrayList<String>();
     HttpServer receiver =

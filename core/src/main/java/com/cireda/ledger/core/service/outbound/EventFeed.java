@@ -180,9 +180,9 @@ public final class EventFeed {
     Member member = then.findMember(event.memberId());
     if (member != null
         && action == null
-        && !member.getMergedInto().isEmpty()
+        && (!member.getMergedInto().isEmpty() || event.content() instanceof FeedEvent.Withdrawn)
         && then.getEnvironment().engineVersion() >= 5) {
-      // The merge that withdraws a member's recommendations has also taken its identifiers.
+      // The merge or split that withdraws a recommendation can also take the member's identifiers.
       member = then.rewindTo(then.asOf() - 1).findMember(event.memberId());
     }
     List<String> patientIds =

@@ -71,9 +71,9 @@ public final class Subscriptions {
               }
               Subscription.Builder next = requested.toBuilder().setConfirmedAt(snapshot.asOf());
               if (existing != null) {
-                next.setLostAfter(findLostAfter(snapshot, existing, requested.getCursor()));
+                next.setLostAfter(findLostAfter(snapshot, existing, requested));
               }
-              if (requested.getCursor().isEmpty()) {
+              if (requested.getCursor().isEmpty() || skipsBacklog(snapshot, existing, requested)) {
                 next.setCursor(
                     existing == null
                         ? FeedCursor.ofTime(snapshot.asOf() + 1).format()
@@ -131,15 +131,35 @@ public final class Subscriptions {
 
   /** Records that the receiver has accepted the announcement of a restore. */
   public void completeAnnouncement(Subscription delivered) {
-    replaceSubscription(delivered, delivered.toBuilder().clearLostAfter());
+    replaceSubscription(
+        delivered,
+        delivered.toBuilder().clearLostAfter().clearRefusedEventId().clearRefusedStatus());
+  }
+
+  /** It differs from that of every other confirmation, so a receiver can discard a repeat. */
+  public static String formatAnnouncementId(Subscription subscription) {
+    return "restore-" + subscription.getConfirmedAt();
+  }
+
+  /**
+   * The time in the confirmation of a restore says what is lost, not what the receiver has taken.
+   */
+  private static boolean skipsBacklog(
+      Snapshot snapshot, @Nullable Subscription stored, Subscription requested) {
+    return stored != null
+        && streamUnconfirmedRestores(snapshot, stored).findAny().isPresent()
+        && FeedCursor.parse(stored.getCursor()).getSystemTime()
+            < FeedCursor.parse(requested.getCursor()).getSystemTime();
   }
 
   /** Returns the earliest time after which the receiver may hold lost events, or zero. */
   private static long findLostAfter(
-      Snapshot snapshot, Subscription stored, String requestedCursor) {
+      Snapshot snapshot, Subscription stored, Subscription requested) {
+    String requestedCursor = requested.getCursor();
+    boolean isSkipped = requested.getSkippedEventId().equals(formatAnnouncementId(stored));
     OptionalLong lostAfter =
         LongStream.concat(
-                LongStream.of(stored.getLostAfter()).filter(time -> time != 0),
+                LongStream.of(stored.getLostAfter()).filter(time -> time != 0 && !isSkipped),
                 streamUnconfirmedRestores(snapshot, stored).mapToLong(Interval::backupTime))
             .min();
     return lostAfter.isEmpty() || requestedCursor.isEmpty()

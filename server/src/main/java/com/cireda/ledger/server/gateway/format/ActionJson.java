@@ -71,14 +71,17 @@ public final class ActionJson {
   }
 
   /**
-   * Decodes an action that was sealed without its sequence. A null {@code json} is a placeholder.
+   * Decodes an action that was sealed without its sequence. A null {@code json} is a placeholder,
+   * equal to the one that the tablet app resends in a compact sync, where a version is never
+   * absent.
    */
   public static Action decodeRelayedAction(
       byte @Nullable [] json, long sequence, boolean wasConflict) {
     Action.Builder action = Action.newBuilder().setSequence(sequence).setWasConflict(wasConflict);
     return json == null
         ? completeAction(
-            action.setNote("lost in a restore and no longer retained by the device"), false)
+            action.setNote("lost in a restore and no longer retained by the device"),
+            /* hasVersion= */ true)
         : JsonReader.decode(json, reader -> readAction(reader, action));
   }
 

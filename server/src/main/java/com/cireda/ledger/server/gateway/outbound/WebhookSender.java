@@ -151,7 +151,13 @@ final class WebhookSender {
     Subscription subscription = status.subscription();
     if (subscription.getLostAfter() != 0) {
       pendingSince = subscription.getConfirmedAt();
-      announceRestore(subscription);
+      try {
+        announceRestore(subscription);
+      } catch (RefusalException e) {
+        subscriptions.recordRefusal(
+            subscription, FeedCursor.parse(subscription.getCursor()), e.eventId, e.status);
+        throw e;
+      }
       subscriptions.completeAnnouncement(subscription);
       return true;
     }
@@ -233,9 +239,8 @@ final class WebhookSender {
     return subscription.toBuilder().clearRefusedEventId().clearRefusedStatus();
   }
 
-  /** Its id differs from that of every other confirmation, so a receiver can discard a repeat. */
   private void announceRestore(Subscription subscription) throws IOException, InterruptedException {
-    String eventId = "restore-" + subscription.getConfirmedAt();
+    String eventId = Subscriptions.formatAnnouncementId(subscription);
     sendMessage(
         subscription,
         eventId,
