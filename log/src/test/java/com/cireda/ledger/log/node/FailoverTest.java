@@ -1,5 +1,10 @@
 package com.cireda.ledger.log.node;
 
+import java.lang.reflect.Field;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static com.cireda.ledger.log.node.Entries.createEntry;
 import static com.cireda.ledger.log.node.Entries.createIncrement;
 import static com.cireda.ledger.log.node.Entries.readEntries;
@@ -138,6 +143,70 @@ class FailoverTest {
       TestCluster.waitUntil("a new term begins", () -> leader.getStatus().term() > term);
     } finally {
       CodeInjectionForTesting.remove(injectionPoint);
+    }
+  }
+
+  /** Ratis schedules no timeout for such a transfer, and refuses submissions while it is pending. */
+  @Test
+  void handoverIsRepeatedAfterARequestThatFailsBeforeItsTimeoutIsScheduled() throws Exception {
+    String injectionPoint = "RaftServerImpl.startLeaderElection";
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      ReplicatedLog leader = cluster.getLog(cluster.findLeader());
+      long term = leader.getStatus().term();
+      // Ratis sends the request at once only to a follower that has the last entry.
+      leader.setTicksSuspended(true);
+      long lastIndex = leader.submitBarrier().join().index();
+      TestCluster.waitUntil(
+          "the followers have the last entry",
+          () ->
+              IntStream.range(0, 3)
+                  .allMatch(node -> cluster.getLog(node).getStatus().committedIndex() >= lastIndex));
+      var executor = new InlineTransferExecutor();
+      Object division = TestCluster.readField(leader, "voter", "state", "session", "division");
+      Field field = division.getClass().getDeclaredField("serverExecutor");
+      field.setAccessible(true);
+      ((ExecutorService) field.get(division)).shutdown();
+      field.set(division, executor);
+      CodeInjectionForTesting.put(
+          injectionPoint,
+          (_, _, _) -> {
+            if (executor.isRunningFirstRequest) {
+              throw new IllegalStateException("injected failure of the successor");
+            }
+            return true;
+          });
+
+      leader.handOverLeadership();
+
+      assertThat(executor.hasRunFirstRequest).isTrue();
+      TestCluster.waitUntil("a new term begins", () -> leader.getStatus().term() > term);
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+    }
+  }
+
+  /** Runs the first request of a transfer on the thread that starts the transfer. */
+  private static final class InlineTransferExecutor extends ScheduledThreadPoolExecutor {
+    volatile boolean isRunningFirstRequest;
+    volatile boolean hasRunFirstRequest;
+
+    InlineTransferExecutor() {
+      super(1);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      boolean startsTransfer =
+          Stream.of(Thread.currentThread().getStackTrace())
+              .anyMatch(frame -> frame.getMethodName().equals("tryTransferLeadership"));
+      if (startsTransfer && !hasRunFirstRequest) {
+        isRunningFirstRequest = true;
+        task.run();
+        isRunningFirstRequest = false;
+        hasRunFirstRequest = true;
+      } else {
+        super.execute(task);
+      }
     }
   }
 

@@ -121,6 +121,18 @@ class ProtocolModelTest {
         ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
         START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
         """),
+    /** RC27 on five voters: E cannot tell this cut from the loss of its witnesses C and D. */
+    BOTH_WITNESSES_MISS_WITHDRAWAL(
+        Mutant.EARLY_RELEASE,
+        5,
+        5,
+        Assumption.A2,
+        """
+        POLL E CD; EXCLUDE E AB; POLL C E; POLL D E; END_EXCLUSION E;
+        APPEND A; REPLICATE A BE; COMMIT A;
+        ROLL_BACK E; POLL E CDCD; DECIDE E; CHECK_CAUGHT_UP E;
+        START_ELECTION C; REQUEST_VOTE C DE; BECOME_LEADER C; REPLICATE C DE; COMMIT C
+        """),
     LEASE_ENDS_BEFORE_RESTART(
         Mutant.IGNORED_LEASE,
         3,
