@@ -22,6 +22,20 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A node cannot reach {{ $value }} of its peers"}
+      - alert: CiredaPartitionUnserved
+        expr: min(cireda_unserved_partitions and cireda_ready == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions have no serving replica; the status names them"}
+      - alert: CiredaMemberSuspended
+        expr: max(cireda_suspended_members) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} members are suspended and get no advice; the status names them"}
+      - alert: CiredaDiskSpaceLow
+        expr: cireda_disk_space_low > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} lacks disk space; its status names the directory"}
       - alert: CiredaCertificateExpiring
         expr: cireda_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

@@ -1,5 +1,8 @@
 package com.cireda.ledger.cli.operations;
 
+import org.assertj.core.util.introspection.FieldSupport;
+import com.google.common.collect.Iterables;
+import com.cireda.ledger.server.gateway.Gateway;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 
 import com.cireda.ledger.client.ClusterFile;
@@ -106,6 +109,15 @@ final class EmbeddedCluster implements AutoCloseable {
   void restartNodes(String... nodeIds) throws IOException {
     Stream.of(nodeIds).filter(runningNodes::containsKey).forEach(this::stopNode);
     startNodes(nodeIds);
+  }
+
+  /** Returns the object at the dotted field {@code path} in a running node's services. */
+  Object readServiceField(String nodeId, String path) {
+    FieldSupport fields = FieldSupport.extraction();
+    Iterable<?> resources =
+        fields.fieldValue("resources.stack", Iterable.class, runningNodes.get(nodeId));
+    Gateway gateway = Iterables.getOnlyElement(Iterables.filter(resources, Gateway.class));
+    return fields.fieldValue("versionLoader.runtime." + path, Object.class, gateway);
   }
 
   void stopNode(String nodeId) {

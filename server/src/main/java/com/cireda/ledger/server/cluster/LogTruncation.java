@@ -30,7 +30,7 @@ public final class LogTruncation {
   /** Beyond this, a log that cannot be truncated takes no more requests. */
   static final long FULL_ENTRY_COUNT = 3 * MAX_ENTRY_COUNT;
 
-  /** Nor does it with less free space. A voter needs half of this to start, and so to truncate. */
+  /** A voter needs half of this free space to start, and so to truncate. */
   static final long FULL_DISK_FREE_BYTES = 128 << 20;
 
   private LogTruncation() {}
@@ -45,6 +45,26 @@ public final class LogTruncation {
               || findTwoZoneIndex(topology, partition, id -> reports.isOpen(id, partition) ? 1 : 0)
                   == 0;
         });
+  }
+
+  /** Whether a log disk with {@code freeBytes} should take no entry that cannot be discarded. */
+  public static boolean lacksLogSpace(long freeBytes) {
+    return freeBytes < FULL_DISK_FREE_BYTES;
+  }
+
+  /**
+   * Whether commits depend on a voter that {@link #lacksLogSpace}. Otherwise that voter may fail
+   * alone. A voter with space counts for the duration of a restart after its last report.
+   */
+  static boolean needsVoterWithoutSpace(List<String> voterIds, Reports reports) {
+    List<NodeReport> recent =
+        voterIds.stream()
+            .filter(id -> !reports.isSilentFor(id, Reports.MAX_RESTART_DURATION))
+            .map(reports::getLast)
+            .filter(report -> !report.getNodeId().isEmpty())
+            .toList();
+    long countWithSpace = recent.stream().filter(report -> !report.getLacksLogSpace()).count();
+    return countWithSpace < recent.size() && countWithSpace <= voterIds.size() / 2;
   }
 
   static long countEntries(LogStatus status) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.replica.LocalReader;
@@ -82,6 +83,10 @@ public final class PeerService implements AutoCloseable {
   }
 
   private byte[] serveReads(ReadBatch batch) throws IOException, InterruptedException {
+    if (reader.replicas().contradictsEntry(new Position(batch.getAppliedIndex(), batch.getAppliedTime()))) {
+      throw new IOException(
+          "this node's entries are of another history than the sender's entry " + batch.getAppliedIndex());
+    }
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
     List<List<Row>> results =
         reader.readRows(batch.getIndex(), ReadCodec.decodeReads(batch), deadlineNanos);

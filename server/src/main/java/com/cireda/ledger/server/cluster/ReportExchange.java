@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -76,12 +77,13 @@ public final class ReportExchange implements AutoCloseable {
    * Returns whether the log is full. No node is ready then, and ticks would exhaust the heap or the
    * disk.
    */
-  public boolean suspendTicksIfFull(LogStatus status, boolean lacksReplicas, long freeLogBytes) {
+  public boolean suspendTicksIfFull(LogStatus status, boolean lacksReplicas) {
+    List<String> voterIds = status.voters().stream().map(Peer::nodeId).toList();
     long entryCount = LogTruncation.countEntries(status);
     boolean isFull =
         lacksReplicas
             && (entryCount > fullEntryCount
-                || (entryCount > 0 && freeLogBytes < LogTruncation.FULL_DISK_FREE_BYTES));
+                || (entryCount > 0 && LogTruncation.needsVoterWithoutSpace(voterIds, reports)));
     log.setTicksSuspended(isFull);
     return isFull;
   }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
+import java.util.List;
+import java.util.Optional;
 import com.cireda.ledger.server.topology.Liveness;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
@@ -24,7 +26,7 @@ public final class Reports implements Liveness {
   private static final Duration MIN_DEAD_NODE_SILENCE = Duration.ofSeconds(5);
 
   /** Above the time that a restart takes. */
-  private static final Duration URGENT_DEAD_NODE_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration MAX_RESTART_DURATION = Duration.ofSeconds(30);
 
   /**
    * What is known of one node.
@@ -173,6 +175,14 @@ public final class Reports implements Liveness {
     return contact == null ? NodeReport.getDefaultInstance() : contact.report();
   }
 
+  /** Returns the first of {@code candidateIds} without a stalled task, or else the first. */
+  public Optional<String> chooseTaskRunner(List<String> candidateIds) {
+    return candidateIds.stream()
+        .filter(id -> !getLast(id).getHasStalledTask())
+        .findFirst()
+        .or(() -> candidateIds.stream().findFirst());
+  }
+
   /** Returns the current report of a store; an empty one if it is closed or unreachable. */
   StoreReport getStore(String nodeId, int storeId) {
     NodeReport report = findCurrent(nodeId);
@@ -196,7 +206,7 @@ public final class Reports implements Liveness {
     }
     long silenceNanos = contact.earlierSilenceNanos() + getSilenceNanos(contact);
     return silenceNanos > deadNodeTimeout.toNanos()
-        || (isRepairUrgent && silenceNanos > URGENT_DEAD_NODE_TIMEOUT.toNanos());
+        || (isRepairUrgent && silenceNanos > MAX_RESTART_DURATION.toNanos());
   }
 
   @Override

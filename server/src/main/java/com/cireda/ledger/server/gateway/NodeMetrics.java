@@ -102,6 +102,15 @@ final class NodeMetrics {
     Gauge.builder(
             "cireda.voter.record.failing", () -> status.get().voterRecordFailure() == null ? 0 : 1)
         .register(meters);
+    Gauge.builder("cireda.unserved.partitions", runtime::countUnservedPartitions).register(meters);
+    Gauge.builder(
+            "cireda.suspended.members",
+            () ->
+                status.get().suspensions().stream()
+                    .filter(suspension -> !suspension.hasEnded())
+                    .count())
+        .register(meters);
+    Gauge.builder("cireda.disk.space.low", () -> runtime.lacksDiskSpace() ? 1 : 0).register(meters);
     Gauge.builder("cireda.degraded.nodes", () -> status.get().listDegradedNodes().size())
         .register(meters);
 

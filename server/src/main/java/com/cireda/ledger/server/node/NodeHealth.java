@@ -269,16 +269,19 @@ final class NodeHealth {
                 .formatted(member.id(), PartitionNames.formatRanges(stalled)));
       }
     }
-    List<Integer> unserved =
-        IntStream.range(0, topology.placements().size())
-            .filter(partition -> listServingIds(topology, partition).isEmpty())
-            .boxed()
-            .toList();
+    List<Integer> unserved = listUnservedPartitions(topology);
     if (!unserved.isEmpty()) {
       problems.add(NodeStatus.UNSERVED_PREFIX + PartitionNames.formatRanges(unserved));
     }
 
     return problems;
+  }
+
+  List<Integer> listUnservedPartitions(Topology topology) {
+    return IntStream.range(0, topology.placements().size())
+        .filter(partition -> listServingIds(topology, partition).isEmpty())
+        .boxed()
+        .toList();
   }
 
   private List<String> listServingIds(Topology topology, int partition) {

@@ -82,6 +82,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeServices implements NodeRuntime {
 
   private static final int CACHED_BUNDLE_COUNT = 8;
+  /** Above the time that a step of recomputation waits for its entry to be applied. */
+  private static final Duration RECOMPUTE_STEP_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Above the period and the read timeouts of the designated member's tasks. */
+  private static final Duration DESIGNATED_STEP_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration MAX_UNLOADED_SYNC_WAIT = Duration.ofMillis(25);
 
   private final NodeConfig config;
@@ -106,6 +112,7 @@ final class NodeServices implements NodeRuntime {
   private final long logBudgetBytes;
   private final long secretFingerprint;
   private final GrowthPreparation growth;
+  private final TaskWatchdog watchdog = new TaskWatchdog(System::nanoTime);
   private final ExecutorService compactionThread;
   private volatile boolean isRestoreRecorded;
   private volatile Supplier<Duration> syncWaitSource = () -> Duration.ZERO;
@@ -226,7 +233,7 @@ final class NodeServices implements NodeRuntime {
         Duration.ofMillis(50),
         () -> {
           if (recordRestore()) {
-            recomputation.drainMembers();
+            recomputation.drainMembers(() -> watchdog.expectProgressWithin(RECOMPUTE_STEP_TIMEOUT));
           }
         });
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
@@ -296,7 +303,7 @@ final class NodeServices implements NodeRuntime {
                     logBudgetBytes,
                     freeLogBytes)
                 > logBudgetBytes);
-    boolean isLogFull = exchange.suspendTicksIfFull(logStatus, lacksReplicas, freeLogBytes);
+    boolean isLogFull = exchange.suspendTicksIfFull(logStatus, lacksReplicas);
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
@@ -308,6 +315,8 @@ final class NodeServices implements NodeRuntime {
             .putAllEvaluationFailures(supervisor.getEvaluationFailures())
             .addAllUnreplayablePartitions(supervisor.listUnreplayablePartitions())
             .setLogFull(isLogFull)
+            .setLacksLogSpace(LogTruncation.lacksLogSpace(freeLogBytes))
+            .setHasStalledTask(watchdog.hasStalledTask())
             .setLacksLeader(health.lacksLeader())
             .setLacksStorage(!storage.listProblems().isEmpty() || supervisor.hasFailedCatalog())
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
@@ -328,13 +337,18 @@ final class NodeServices implements NodeRuntime {
     }
   }
 
-  /** It is the last ready member, since the first ones are the voters, and the busiest. */
+  /**
+   * It is the last ready member, since the first ones are the voters, and the busiest. A periodic
+   * task calls this before each step.
+   */
   private boolean isDesignatedMember() {
-    return replicas.getTopology().members().reversed().stream()
-        .map(Topology.Member::id)
-        .filter(id -> reports.isReachable(id) && reports.getLast(id).getReady())
-        .limit(1)
-        .anyMatch(config.node().id()::equals);
+    watchdog.expectProgressWithin(DESIGNATED_STEP_TIMEOUT);
+    List<String> readyIds =
+        replicas.getTopology().members().reversed().stream()
+            .map(Topology.Member::id)
+            .filter(id -> reports.isReachable(id) && reports.getLast(id).getReady())
+            .toList();
+    return reports.chooseTaskRunner(readyIds).equals(Optional.of(config.node().id()));
   }
 
   /**
@@ -526,6 +540,16 @@ final class NodeServices implements NodeRuntime {
   @Override
   public long countUnreachableNodes() {
     return health.countUnreachableNodes();
+  }
+
+  @Override
+  public long countUnservedPartitions() {
+    return health.listUnservedPartitions(replicas.getTopology()).size();
+  }
+
+  @Override
+  public boolean lacksDiskSpace() {
+    return !storage.listProblems().isEmpty();
   }
 
   @Override

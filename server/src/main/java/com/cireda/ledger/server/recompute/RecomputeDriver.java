@@ -93,8 +93,11 @@ public final class RecomputeDriver {
 
   /**
    * Runs steps until no member is ready. Each is prepared while the one before it is being applied.
+   *
+   * @param progressListener is called at the start and after each step
    */
-  public void drainMembers() throws InterruptedException {
+  public void drainMembers(Runnable progressListener) throws InterruptedException {
+    progressListener.run();
     Step previous = Step.NONE;
     CompletableFuture<?> previousApplied = CompletableFuture.completedFuture(null);
     while (previous.isFull() && replicas.isCaughtUp()) {
@@ -109,6 +112,7 @@ public final class RecomputeDriver {
       }
       // One entry in flight: a slow replica slows the steps down instead of queueing them.
       completeStep(previous, previousApplied, step);
+      progressListener.run();
       if (step.candidates().isEmpty()) {
         return;
       }
@@ -160,14 +164,14 @@ public final class RecomputeDriver {
     var driven = new HashMap<Integer, PartitionReplica>();
     for (PartitionReplica replica : replicas.listPartitions()) {
       int partition = replica.getStoreId();
-      Optional<String> driverId =
+      List<String> candidateIds =
           rankings.get(partition).stream()
               .filter(id ->
                   reports.isServing(id, partition) && !budget.isStraggler(reports.getLast(id)))
               .filter(id -> !replacedSecrets.contains(reports.getLast(id).getSecretFingerprint()))
               .filter(id -> !reports.getLast(id).getLacksLeader())
-              .findFirst();
-      if (replica.isServing() && driverId.equals(Optional.of(nodeId))) {
+              .toList();
+      if (replica.isServing() && reports.chooseTaskRunner(candidateIds).equals(Optional.of(nodeId))) {
         driven.put(partition, replica);
       } else {
         // Only the driver prioritizes them.

@@ -88,6 +88,18 @@ public final class LocalReplicas {
         });
   }
 
+  /**
+   * Whether {@code entry} and the last applied one cannot be in one log, whose system time rises
+   * with the index. After a vouch, that can show before this node's tail has seen the fork.
+   */
+  public boolean contradictsEntry(Position entry) {
+    Position applied = getPosition();
+    return applied.index() > 0
+        && entry.index() > 0
+        && Long.compare(applied.index(), entry.index())
+            != Long.compare(applied.systemTime(), entry.systemTime());
+  }
+
   /** Returns the latest topology that this process has seen. */
   public Topology getTopology() {
     ApplyLoop current = applyLoop;

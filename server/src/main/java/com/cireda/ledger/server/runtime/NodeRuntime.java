@@ -79,6 +79,12 @@ public interface NodeRuntime {
 
   long countUnreachableNodes();
 
+  /** Counts the partitions that have no serving replica on any reachable node. */
+  long countUnservedPartitions();
+
+  /** Whether the disk of the stores or of the log is below its reserve, or has refused a copy. */
+  boolean lacksDiskSpace();
+
   /**
    * Takes a step toward the end of a sole voter's history. Returns false until the last is done.
    */

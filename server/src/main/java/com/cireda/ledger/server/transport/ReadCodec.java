@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.transport;
 
+import com.cireda.ledger.core.Position;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.cireda.ledger.core.model.MemberUpdate;
@@ -31,8 +32,13 @@ public final class ReadCodec {
 
   private ReadCodec() {}
 
-  public static ReadBatch encodeReads(long index, List<? extends Read> reads) {
-    var batch = ReadBatch.newBuilder().setIndex(index);
+  /** {@code applied} is the last entry that the sending node has applied. */
+  public static ReadBatch encodeReads(long index, List<? extends Read> reads, Position applied) {
+    var batch =
+        ReadBatch.newBuilder()
+            .setIndex(index)
+            .setAppliedIndex(applied.index())
+            .setAppliedTime(applied.systemTime());
     reads.forEach(read -> batch.addItems(encodeRead(read)));
     return batch.build();
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.replica.Replica;
@@ -160,6 +161,46 @@ class ReportDecisionsTest {
 
     reports.recordFailure("n2");
     assertThat(ClusterConditions.listWaitReasons(topology, reports, 0)).isEmpty();
+  }
+
+  @Test
+  void oneVoterWithoutLogSpaceIsNeededOnlyOnceAnotherHasBeenDownForLongerThanARestart() {
+    reports.recordReport(createReport("n1", 0).setLacksLogSpace(true).build());
+    reports.recordReport(createReport("n2", 0).build());
+    reports.recordReport(createReport("n3", 0).build());
+    reports.recordFailure("n3");
+    assertThat(LogTruncation.needsVoterWithoutSpace(VOTER_IDS, reports)).isFalse();
+
+    nowNanos += Reports.MAX_RESTART_DURATION.toNanos() + 1;
+    reports.recordReport(createReport("n1", 0).setLacksLogSpace(true).build());
+    reports.recordReport(createReport("n2", 0).build());
+    assertThat(LogTruncation.needsVoterWithoutSpace(VOTER_IDS, reports)).isTrue();
+
+    reports.recordReport(createReport("n1", 0).build());
+    assertThat(LogTruncation.needsVoterWithoutSpace(VOTER_IDS, reports)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "3, 1, false", "3, 2, true", "4, 2, true", "5, 2, false", "5, 3, true"})
+  void votersWithoutLogSpaceAreNeededUnlessTheOthersAreAMajority(
+      int voterCount, int countWithoutSpace, boolean expected) {
+    List<String> voterIds = IntStream.range(0, voterCount).mapToObj(index -> "n" + index).toList();
+    for (int index = 0; index < voterCount; index++) {
+      reports.recordReport(
+          createReport(voterIds.get(index), 0).setLacksLogSpace(index < countWithoutSpace).build());
+    }
+
+    assertThat(LogTruncation.needsVoterWithoutSpace(voterIds, reports)).isEqualTo(expected);
+  }
+
+  @Test
+  void nodeWithAStalledTaskRunsSharedTasksOnlyIfAllHaveOne() {
+    reports.recordReport(createReport("n1", 0).setHasStalledTask(true).build());
+    reports.recordReport(createReport("n2", 0).build());
+    reports.recordReport(createReport("n3", 0).setHasStalledTask(true).build());
+
+    assertThat(reports.chooseTaskRunner(VOTER_IDS)).contains("n2");
+    assertThat(reports.chooseTaskRunner(List.of("n3", "n1"))).contains("n3");
   }
 
   @Test

@@ -182,6 +182,34 @@ class HaltedSyncTest {
         .isEqualTo(200);
   }
 
+  @Test
+  @KnownIssue(value = "RD30", failure = "a record of a served member")
+  void feedBatchForAServedMemberIsSavedWhereverItsRecordIsIndexed() throws Exception {
+    haltPartition();
+
+    Response reply =
+        node.tryPost(
+            "/v1/sources/" + served.labId + "/observations",
+            served.labToken,
+            """
+            {'observations': [{'patientId': '%s', 'recordId': '%s', 'revision': 1, 'type': 'lab',
+              'system': 'http://loinc.org', 'code': '33914-3', 'value': 20, 'unit': 'mL/min/{1.73_m2}',
+              'validFrom': '%s'}]}
+            """
+                .formatted(served.memberId, chooseMemberId("record", true), node.getSystemTime()));
+
+    assertThat(reply.status()).as("the status for a record of a served member").isEqualTo(200);
+  }
+
+  @Test
+  void haltedPartitionIsCountedInTheMetrics() throws Exception {
+    assertThat(node.get("/metrics", null).http().body()).contains("cireda_unserved_partitions 0");
+
+    haltPartition();
+
+    assertThat(node.get("/metrics", null).http().body()).contains("cireda_unserved_partitions 1");
+  }
+
   private Response mergeHaltedMember() {
     return node.tryPost(
         "/v1/identity/merges",

@@ -1,5 +1,16 @@
 package com.cireda.ledger.server.gateway;
 
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.server.cluster.PeerService;
+import com.cireda.ledger.server.transport.ReadCodec;
+import com.cireda.ledger.server.transport.wire.PeerRequest;
+import java.util.List;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static com.cireda.ledger.server.gateway.TestNode.getField;
 import static com.cireda.ledger.server.gateway.TestNode.readField;
@@ -78,6 +89,7 @@ class NodeFaultReadinessTest {
       ToLongFunction<Path> measureFreeBytes =
           path -> DiskReserve.RESERVED_BYTES - (path.endsWith("log") ? 1 : 0);
 
+      assertThat(node.get("/metrics", null).http().body()).contains("cireda_disk_space_low 0");
       getField(disks, "measureFreeBytes").set(disks, measureFreeBytes);
 
       POLLING.waitUntil(
@@ -87,6 +99,7 @@ class NodeFaultReadinessTest {
                   .http()
                   .body()
                   .contains("MiB is free for " + node.config.dataDir().resolve("log")));
+      assertThat(node.get("/metrics", null).http().body()).contains("cireda_disk_space_low 1");
       var fetcher =
           (CheckpointSource)
               readField(node.findComponent(ReplicaSupervisor.class), "recovery", "checkpoints");
@@ -95,6 +108,30 @@ class NodeFaultReadinessTest {
       assertThatIOException()
           .isThrownBy(() -> fetcher.copyCheckpoint(0, target))
           .withMessageContaining("would leave less than 512 MiB");
+    }
+  }
+
+  /** After a vouch for a shorter log, the sender has a later time at an earlier index. */
+  @Test
+  void readFromANodeWhoseLogHasForkedIsRefused() throws Exception {
+    try (var node = new TestNode()) {
+      var replicas = (LocalReplicas) readField(findServices(node), "replicas");
+      Position applied = replicas.getPosition();
+      var forked = new Position(applied.index() - 1, applied.systemTime() + 3_600_000_000L);
+      PeerService peers = node.findComponent(PeerService.class);
+      Function<Position, CompletableFuture<byte[]>> sendRead =
+          sender ->
+              peers.handleRequest(
+                  PeerRequest.newBuilder()
+                      .setRead(
+                          ReadCodec.encodeReads(
+                              forked.index(),
+                              List.of(new Read.Get(0, Table.AUDIT, Keys.FIRST)),
+                              sender))
+                      .build());
+
+      assertThat(sendRead.apply(applied).join()).isNotEmpty();
+      assertThatThrownBy(sendRead.apply(forked)::join).hasMessageContaining("another history");
     }
   }
 
