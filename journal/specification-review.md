@@ -42,7 +42,7 @@ the whole library.
 | A joint configuration binds until it is committed | `LeaderStateImpl.StartupLogEntry` | **A new leader's first entry keeps only the new voters, so two disjoint majorities could commit; [fixed](raft-library.md#found-by-reading-the-source).** |
 | Every voter of a joint configuration can vote | `RaftServerImpl.start`, `requestVote`, `containsInBothConfs` | **An added voter, and a restarted one that is in only one half, refuses until a leader reaches it.** Growing from one voter to three could leave no leader for good; steps of one voter remove that. It remains for the step from two voters to one, if the removed voter restarts and the leader steps down before the joint entry commits. Neither was reproduced. |
 | A follower acknowledges only synced entries | `SegmentedRaftLogWorker.WriteLogTasks`, `TruncateLog` | **Not between a truncation and the next sync: a write at or below the old flush index completes at once if another is queued behind it; fixed** by capping the reply's match index at the flush index. `RaftInboxTest` reproduced the early acknowledgement. |
-| A follower's configuration is the last one in its log | `ServerState.updateConfiguration` | A resent batch drops later configurations although their entries stay. That needs a request from a closed connection to overtake its successor during a change of voters. Not reproduced, and not fixed. |
+| A follower's configuration is the last one in its log | `ServerState.updateConfiguration` | A resent batch drops later configurations although their entries stay. That needs a request from a closed connection to overtake its successor during a change of voters. [Reproduced and fixed](bugs/RC7-RC35-RC36-unconfirmed-fixes.md). |
 | A leader commits only synced entries of its own term | `LeaderStateImpl.updateCommit`, `RaftLogBase.updateCommitIndex` | Holds. A reply to a request without entries raises no match index. |
 | A repeated commit notice or a heartbeat commits no unmatched entry | `checkInconsistentAppendEntries`, `effectiveCommitIndex` | Holds: the commit index is capped at the previous entry, which must match |
 

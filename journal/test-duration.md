@@ -108,4 +108,4 @@ Concurrent modules load the machine more, which exposed two races in the product
 | Symptom | Cause | Check |
 |---|---|---|
 | A request to a restarted in-process node was never answered | Netty's event loop can end without closing its channels, so the old connection stayed open | 2 failures in 49 runs before; 0 in 80 after |
-| A handover failed for 60 s after a fault of 1.5 s | Ratis leaves a transfer pending if its request fails before the timeout is scheduled | Read in its bytecode; seen once, and not forced by a test |
+| A handover failed for 60 s after a fault of 1.5 s | Ratis leaves a transfer pending if its request fails before the timeout is scheduled | Read in its bytecode, and [forced by a test](bugs/RC7-RC35-RC36-unconfirmed-fixes.md) |

@@ -16,6 +16,7 @@ A lease only chooses that delay.
 
 **What was tried.** In the model, a voter that ends its exclusion alone serves in RC27, and a witness that ignores the lease serves in RC28. Each loses an entry.
 A refused connection is no proof of a crash, because a firewall also refuses. A record on B's disk is rolled back in run 3.
+The argument holds for five voters too, with both witnesses in C's role. A lease there would end RC27's wait, but a slow restart during a zone's loss would then need a vouch, and that takes three lost voters instead of four.
 
-**Test.** `ProtocolModelTest.unsafeMutantsEndTheWaitsForAWitnessAndAfterALease`, with the counterexamples `WITNESS_MISSES_WITHDRAWAL` and `LEASE_ENDS_BEFORE_RESTART`.
+**Test.** `ProtocolModelTest.unsafeMutantsEndTheWaitsForAWitnessAndAfterALease`, with the counterexamples `WITNESS_MISSES_WITHDRAWAL`, `BOTH_WITNESSES_MISS_WITHDRAWAL` (five voters) and `LEASE_ENDS_BEFORE_RESTART`.
 Expected to fail: `majorityCommitsAfterTheLossOfAllWitnesses` and `majorityCommitsAfterASlowRestartEarlyInAnOutage`.

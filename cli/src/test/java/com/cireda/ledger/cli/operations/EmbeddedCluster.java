@@ -1,8 +1,5 @@
 package com.cireda.ledger.cli.operations;
 
-import org.assertj.core.util.introspection.FieldSupport;
-import com.google.common.collect.Iterables;
-import com.cireda.ledger.server.gateway.Gateway;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 
 import com.cireda.ledger.client.ClusterFile;
@@ -10,11 +7,13 @@ import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.gateway.Gateway;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.simulator.cluster.PortRange;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /** Real nodes inside the test's JVM, which starts and restarts them in about a second. */
 final class EmbeddedCluster implements AutoCloseable {

@@ -42,7 +42,8 @@ class StalledRecomputationTest {
       Instant now = Instant.now();
       for (String id : MEMBER_IDS) {
         admin.enrollMembers(
-            List.of(new Member(id, id, "1950", "female", null, List.of(new Identifier("lab", id)))));
+            List.of(
+                new Member(id, id, "1950", "female", null, List.of(new Identifier("lab", id)))));
         admin.scheduleVisits(List.of(new Visit(id, "nurse", id, now, false)));
       }
       var diskRecovery = new CompletableFuture<Long>();

@@ -1,10 +1,5 @@
 package com.cireda.ledger.log.node;
 
-import java.lang.reflect.Field;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static com.cireda.ledger.log.node.Entries.createEntry;
 import static com.cireda.ledger.log.node.Entries.createIncrement;
 import static com.cireda.ledger.log.node.Entries.readEntries;
@@ -22,6 +17,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.voter.Voter;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -31,7 +27,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,7 +146,9 @@ class FailoverTest {
     }
   }
 
-  /** Ratis schedules no timeout for such a transfer, and refuses submissions while it is pending. */
+  /**
+   * Ratis schedules no timeout for such a transfer, and refuses submissions while it is pending.
+   */
   @Test
   void handoverIsRepeatedAfterARequestThatFailsBeforeItsTimeoutIsScheduled() throws Exception {
     String injectionPoint = "RaftServerImpl.startLeaderElection";
@@ -160,7 +162,8 @@ class FailoverTest {
           "the followers have the last entry",
           () ->
               IntStream.range(0, 3)
-                  .allMatch(node -> cluster.getLog(node).getStatus().committedIndex() >= lastIndex));
+                  .allMatch(
+                      node -> cluster.getLog(node).getStatus().committedIndex() >= lastIndex));
       var executor = new InlineTransferExecutor();
       Object division = TestCluster.readField(leader, "voter", "state", "session", "division");
       Field field = division.getClass().getDeclaredField("serverExecutor");

@@ -83,9 +83,12 @@ public final class PeerService implements AutoCloseable {
   }
 
   private byte[] serveReads(ReadBatch batch) throws IOException, InterruptedException {
-    if (reader.replicas().contradictsEntry(new Position(batch.getAppliedIndex(), batch.getAppliedTime()))) {
+    if (reader
+        .replicas()
+        .contradictsEntry(new Position(batch.getAppliedIndex(), batch.getAppliedTime()))) {
       throw new IOException(
-          "this node's entries are of another history than the sender's entry " + batch.getAppliedIndex());
+          "this node's entries are of another history than the sender's entry "
+              + batch.getAppliedIndex());
     }
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
     List<List<Row>> results =

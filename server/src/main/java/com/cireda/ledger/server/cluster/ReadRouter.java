@@ -360,7 +360,9 @@ public final class ReadRouter {
     }
 
     private CompletableFuture<List<List<Row>>> readRemotely(NodeAddress node, List<Read> batch) {
-      var request = PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch, replicas.getPosition()));
+      var request =
+          PeerRequest.newBuilder()
+              .setRead(ReadCodec.encodeReads(index, batch, replicas.getPosition()));
       return isLarge
           ? transport.sendBulkRequest(node, request, ReadCodec::decodeResults)
           : transport.sendRequest(node, request, ReadCodec::decodeResults);

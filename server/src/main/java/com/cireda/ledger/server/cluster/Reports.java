@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.cluster;
 
-import java.util.List;
-import java.util.Optional;
 import com.cireda.ledger.server.topology.Liveness;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

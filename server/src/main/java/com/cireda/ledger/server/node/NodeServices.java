@@ -82,6 +82,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeServices implements NodeRuntime {
 
   private static final int CACHED_BUNDLE_COUNT = 8;
+
   /** Above the time that a step of recomputation waits for its entry to be applied. */
   private static final Duration RECOMPUTE_STEP_TIMEOUT = Duration.ofSeconds(3);
 

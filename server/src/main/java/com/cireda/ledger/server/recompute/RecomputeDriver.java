@@ -171,7 +171,8 @@ public final class RecomputeDriver {
               .filter(id -> !replacedSecrets.contains(reports.getLast(id).getSecretFingerprint()))
               .filter(id -> !reports.getLast(id).getLacksLeader())
               .toList();
-      if (replica.isServing() && reports.chooseTaskRunner(candidateIds).equals(Optional.of(nodeId))) {
+      if (replica.isServing()
+          && reports.chooseTaskRunner(candidateIds).equals(Optional.of(nodeId))) {
         driven.put(partition, replica);
       } else {
         // Only the driver prioritizes them.

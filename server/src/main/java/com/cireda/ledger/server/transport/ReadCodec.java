@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.transport;
 
-import com.cireda.ledger.core.Position;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.partition.InheritanceRead;
 import com.cireda.ledger.core.partition.MovedFactsRead;

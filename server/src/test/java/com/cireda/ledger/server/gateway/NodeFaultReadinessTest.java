@@ -1,36 +1,36 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.server.cluster.PeerService;
-import com.cireda.ledger.server.transport.ReadCodec;
-import com.cireda.ledger.server.transport.wire.PeerRequest;
-import java.util.List;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static com.cireda.ledger.server.gateway.TestNode.getField;
 import static com.cireda.ledger.server.gateway.TestNode.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.server.cluster.PeerService;
 import com.cireda.ledger.server.replica.CheckpointSource;
 import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.ReplicaException;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.transport.ReadCodec;
+import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.testing.Polling;
 import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
