@@ -8,6 +8,6 @@
 
 **Fix.** The new function `overlapping` tests the whole period, for bleeds, dialysis, hospice and palliative care. The FHIR reader keeps a procedure's end. A stop ends a fill. The checker's model follows.
 
-**Cost and stored data.** `anticoagulant-nsaid`, `opioid-benzodiazepine`, `fall-risk-medication` and `statin-gap` have new versions, so their recommendations start open again. The inpatient stays that only contradict `inr-overdue` and `refill-gap` still count from their start, which spares those rules a version.
+**Cost and stored data.** `anticoagulant-nsaid`, `opioid-benzodiazepine`, `fall-risk-medication` and `statin-gap` have new versions, so their recommendations start open again. So do `inr-overdue` and `refill-gap`, which omitted a long inpatient stay from their contradicting evidence.
 
 **Test.** `rule-cases.csv`, `FhirReaderTest#readsThePeriodOfAProcedure`.

@@ -82,6 +82,15 @@ for (const verdict of [
   });
 }
 
+test("the banner omits an allergen that is only ruled out", () => {
+  const items = [createItem("Latex", 1), { ...createItem("Peanut", 2), negated: true }];
+  assert.deepEqual(listAllergens(createPackage(items).allergies, []), {
+    certain: ["Latex"],
+    inReview: [],
+    denials: [],
+  });
+});
+
 test("a disputed finding is marked in the banner, the own findings and the evidence", () => {
   const items = [createItem("Latex", 1), createItem("Penicillin", 2, true)];
   const { allergies, payload } = createPackage(items, true);

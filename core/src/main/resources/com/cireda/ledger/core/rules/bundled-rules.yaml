@@ -572,7 +572,7 @@ rules:
       - nsaid.negatedMedications().since(nsaids)
 
   - id: inr-overdue
-    version: 2
+    version: 3
     title: INR overdue on warfarin
     citations:
       - Pharmacy Quality Alliance, INR monitoring for individuals on warfarin
@@ -587,7 +587,7 @@ rules:
     supporting: [drugs, last]
     contradicting:
       - inrService.events().within(56)
-      - inpatientStay.events().within(56)
+      - inpatientStay.events().overlapping(56)
       - warfarin.negatedMedications().since(drugs)
 
   - id: opioid-benzodiazepine
@@ -680,7 +680,7 @@ rules:
       - palliativeCare.events().overlapping(365).latest()
 
   - id: refill-gap
-    version: 2
+    version: 3
     title: Refill gap in a long-term medication
     citations:
       - Pharmacy Quality Alliance, proportion of days covered
@@ -697,7 +697,7 @@ rules:
         summary: Refills of a long-term medication cover less than 80% of days. Ask about barriers.
     supporting: [fills]
     contradicting:
-      - inpatientStay.events().within(180)
+      - inpatientStay.events().overlapping(180)
       - drugClass.ofType('medicationStatement').active()
 
   - id: heart-failure-weight

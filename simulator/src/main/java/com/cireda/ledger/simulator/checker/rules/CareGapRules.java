@@ -35,7 +35,7 @@ final class CareGapRules {
                 List.of(drugs, latest.results()),
                 List.of(
                     terms.selectWithinDays(56, terms.selectEvents(ValueSet.INR_SERVICE)),
-                    terms.selectWithinDays(56, terms.selectEvents(ValueSet.INPATIENT_STAY)),
+                    terms.selectOverlapping(56, ValueSet.INPATIENT_STAY),
                     terms.selectNegatedSince(ValueSet.WARFARIN, drugs))));
   }
 
@@ -139,9 +139,7 @@ final class CareGapRules {
             createFinding(
                 "info",
                 supporting,
-                List.of(
-                    terms.selectWithinDays(180, terms.selectEvents(ValueSet.INPATIENT_STAY)),
-                    statements)));
+                List.of(terms.selectOverlapping(180, ValueSet.INPATIENT_STAY), statements)));
   }
 
   static Outcome evaluateDischarge(Terms terms) {

@@ -1,0 +1,151 @@
+package com.cireda.ledger.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.EarlierReading;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.core.service.records.UnorderedRows;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A fuller reading of a record replaces the partial one, and neither repeats nor disputes it. */
+class PartialReadingsTest {
+  private static final String POTASSIUM = "k lab loinc:2823-3 1 value=6.8";
+
+  private final ScenarioLedger scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
+
+  PartialReadingsTest() {
+    scenario.enrollMember("patient");
+  }
+
+  @Test
+  void completesAnOrderWhoseEventNowHasItsTransactionTime() {
+    Fact.Builder row = createEvent("o order rx:855332 9", RecordEvent.Kind.ORDER);
+    sendRows(row);
+    upgradeEngine();
+    row.setDirections("QHS").getFilingBuilder().getEventBuilder().setTransactionTime("20261229");
+
+    sendRows(row);
+
+    assertThat(listFacts()).map(Fact::getDirections).containsExactly("QHS");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Sulfa, Sulfa & penicillin, Sulfa & penicillin",
+    "Other, Latex; Other, Latex; Other",
+    "Sulfa, Sulfasalazine, Sulfa/Sulfasalazine"
+  })
+  void completesTheTextOfALocalAllergen(String stored, String sent, String expectedDisplays) {
+    sendRows(createAllergy(stored));
+    upgradeEngine();
+
+    sendRows(createAllergy(sent));
+
+    assertThat(listFacts())
+        .map(Fact::getDisplay)
+        .containsExactlyInAnyOrder(expectedDisplays.split("/", -1));
+  }
+
+  @Test
+  void separatesTheReactionsOfEntriesThatWereReadAlike() {
+    sendRows(createAllergy("Sulfa"), createAllergy("Sulfa"));
+    upgradeEngine();
+
+    sendRows(createAllergy("Sulfa").setDetails("Rash"), createAllergy("Sulfa").setDetails("Shock"));
+
+    assertThat(listFacts()).map(Fact::getRecordId).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void doesNotReviveAReadingThatAStewardWithdrew() {
+    sendRows(createRow(POTASSIUM));
+    sendRows(UnorderedRows.createRetraction(listFacts().getFirst(), "item", "steward").toBuilder());
+    assertThat(listFacts()).isEmpty();
+    upgradeEngine();
+
+    sendRows(createRow(POTASSIUM).setDetails("High"));
+
+    assertThat(listFacts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "High, High; Repeated, High; Repeated",
+    "High; Repeated, High, High; Repeated",
+    "High, Low; Repeated, High/Low; Repeated"
+  })
+  void aRevisionWithFurtherDetailsDoesNotContradictItself(
+      String first, String second, String expectedDetails) {
+    upgradeEngine();
+
+    sendRows(createRow(POTASSIUM).setDetails(first));
+    sendRows(createRow(POTASSIUM).setDetails(second));
+
+    assertThat(listFacts())
+        .map(Fact::getDetails)
+        .containsExactlyInAnyOrder(expectedDetails.split("/", -1));
+  }
+
+  private static Fact.Builder createRow(String notation) {
+    Fact.Builder row =
+        FactNotation.parseFact(notation + " source=clinic revision=1").toBuilder()
+            .clearSystemTime();
+    row.getFilingBuilder().setEarlierReading(EarlierReading.getDefaultInstance());
+    return row;
+  }
+
+  private static Fact.Builder createEvent(String notation, RecordEvent.Kind kind) {
+    Fact.Builder row = createRow(notation);
+    var filing = row.getFilingBuilder();
+    filing.getEventBuilder().setKind(kind).setAction(RecordEvent.Action.START);
+    filing.getClockBuilder().setSecond(TimeUnit.MICROSECONDS.toSeconds(row.getValidFrom()));
+    filing.getDeliveryBuilder().setId("file");
+    return row;
+  }
+
+  private static Fact.Builder createAllergy(String display) {
+    Fact.Builder row = createEvent("allergy/patient//1 allergy local:1 9", RecordEvent.Kind.LIST);
+    var filing = row.setDisplay(display).getFilingBuilder().setInherits(Inheritance.START);
+    filing.getEventBuilder().setAction(RecordEvent.Action.SNAPSHOT).setListId("allergy/patient/");
+    filing.getInstanceBuilder().setLabel(display);
+    return row;
+  }
+
+  private void upgradeEngine() {
+    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.advanceClock(1);
+  }
+
+  private void sendRows(Fact.Builder... rows) {
+    scenario.ingestBatch(
+        "clinic", Stream.of(rows).map(Fact.Builder::build).toList(), OptionalLong.empty());
+  }
+
+  private List<Fact> listFacts() {
+    return scenario
+        .ledger
+        .getReads()
+        .listFacts(
+            Principal.ROOT,
+            "patient",
+            new ReadService.FactFilter(false, OptionalLong.empty()),
+            ScenarioLedger.FIRST_PAGE)
+        .items()
+        .stream()
+        .map(view -> view.fact().toBuilder().clearCodeName().build())
+        .toList();
+  }
+}
