@@ -158,7 +158,7 @@ class EvaluationScenarioTest {
         .activateBundle(
             ROOT,
             RuleBundles.readBundledSource()
-                .replaceFirst("(id: hyperkalemia-raas\\s+version:) 3", "$1 4")
+                .replaceFirst("(id: hyperkalemia-raas\\s+version:) 2", "$1 3")
                 .replace("above(5.5)", "above(" + threshold + ")"));
     assertThat(scenario.formatStanding("m", "hyperkalemia-raas")).isEqualTo(expected);
   }
