@@ -6,8 +6,9 @@
 
 **Cause:** Each action was stored once.
 
-**Fix:** Each file has a copy, written first and without packages, which a load reads if the file is damaged. A lost encryption key still loses the actions: without it, nobody can read them.
+**Fix:** Each file has a copy, written first and without packages, which a load reads if the file is damaged.
+Against a lost encryption key, an encrypted storage also keeps each pending action sealed to the cluster, as a relay would send it. That copy needs no key of the tablet, and `relayActions` uploads it.
 
-**Cost:** Twice the synchronous writes for each action and save.
+**Cost:** Twice the synchronous writes for each action and save, and four times with a key. The sealed copies show the ids of the device and its clinicians, and the relay grant, without encryption. They omit decided actions, so they cannot fill the gap that a restore leaves.
 
-**Test:** `TabletTest.anActionIsLostOnlyIfItsFileAndTheCopyAreDamaged` and `noFlippedBitInTheStateFileChangesAnAction`.
+**Test:** `TabletTest.anActionIsLostOnlyIfItsFileAndTheCopyAreDamaged` and `noFlippedBitInTheStateFileChangesAnAction`; `RelayBatchTest.sealedCopiesSurviveTheLossOfTheStorageKey` and `TabletHandoverTest.anotherDeviceRelaysTheSealedCopiesIfTheKeyIsLost`.

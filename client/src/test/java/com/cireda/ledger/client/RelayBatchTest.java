@@ -1,5 +1,8 @@
 package com.cireda.ledger.client;
 
+import com.cireda.ledger.client.tablet.FileTabletStorage;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,6 +71,40 @@ class RelayBatchTest {
       }
     }
     assertThat(savedCount).hasValue(40);
+  }
+
+  @Test
+  void sealedCopiesSurviveTheLossOfTheStorageKey(@TempDir Path directory) throws Exception {
+    Path storageDirectory = directory.resolve("tablet");
+    var storage = new FileTabletStorage(storageDirectory, new SecretKeySpec(new byte[32], "AES"));
+    var _ = storage.loadState();
+    storage.saveState(createStorage().loadState());
+    storage.appendAction(
+        new Action(41, "m", "p", "m:r", 1, "accept", StubLedger.START, null, "private note", null));
+    var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
+    assertThat(sealedCopies.loadState().toString()).doesNotContain("private note", "m:r");
+    assertThat(sealedCopies.loadState().deviceKeys()).map(DeviceKeys::authorKey).containsOnly("");
+
+    try (var stubs = new StubGateways(directory)) {
+      URI gateway =
+          stubs.startGateway((request, body) ->
+              sendJson(
+                  request,
+                  200,
+                  request.path().endsWith("/relay")
+                      ? saveActions(Json.decode(body, JsonNode.class).path("actions"))
+                      : KEYS));
+      try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
+        var carrier =
+            new Tablet(
+                new DeviceClient(transport, "d-1", "token"),
+                new MemoryTabletStorage(),
+                InstantSource.system());
+        assertThat(carrier.relayActions(sealedCopies).failure()).isNull();
+      }
+    }
+    assertThat(savedCount).hasValue(41);
+    assertThat(sealedCopies.loadState().outbox()).isEmpty();
   }
 
   private Map<String, Object> saveActions(JsonNode actions) {

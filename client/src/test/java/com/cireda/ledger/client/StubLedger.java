@@ -48,6 +48,7 @@ final class StubLedger {
 
   volatile int maxBodyBytes = 8 << 20;
   volatile boolean refusesActions;
+  volatile boolean rejectsActions;
 
   /** The verdicts before this time are lost, and the backup has no action. */
   volatile Instant restoreTime = Instant.EPOCH;
@@ -157,6 +158,16 @@ final class StubLedger {
     sync.actions().stream()
         .findFirst()
         .ifPresent(first -> reply.setFirstSequence(first.sequence()));
+    if (rejectsActions) {
+      sync.actions()
+          .forEach(action ->
+              reply
+                  .addResultsBuilder()
+                  .setSequence(action.sequence())
+                  .setOutcome(Wire.Result.Outcome.REJECTED)
+                  .setReason(Wire.Result.Reason.INVALID)
+                  .setSystemTime(StubCodec.toMicros(now)));
+    }
     if (recallHeld) {
       sync.held()
           .forEach(held ->

@@ -476,7 +476,7 @@ class TabletTest {
 
     assertThat(getPackage().isStale()).isTrue();
     assertThat(tablet.recordFinding(shown, WEIGHT).observation().validFrom())
-        .isEqualTo(StubLedger.START.plus(Duration.ofHours(20)));
+        .isEqualTo(StubLedger.START.plus(Duration.ofHours(20)).plusMillis(recordsAction ? 1 : 0));
   }
 
   @ParameterizedTest
@@ -486,6 +486,45 @@ class TabletTest {
     tablet.sync();
     deviceTime = deviceTime.plus(Duration.ofDays(12));
     assertThat(tablet.getPackages()).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, -12})
+  void aConstantClockErrorDoesNotMisdateAFinding(int errorHours) {
+    deviceTime = StubLedger.START.plus(Duration.ofHours(errorHours));
+    tablet.sync();
+    deviceTime = deviceTime.plus(Duration.ofHours(1));
+    tablet = openTablet(transport);
+
+    assertThat(tablet.recordFinding(getPackage().payload(), WEIGHT).observation().validFrom())
+        .isEqualTo(StubLedger.START.plus(Duration.ofHours(1)));
+  }
+
+  @Test
+  void findingsKeepTheirOrderWhileTheClockIsSetBack() {
+    MemberPackage shown = getPackage().payload();
+    deviceTime = StubLedger.START.plus(Duration.ofHours(20));
+    Action first = tablet.recordFinding(shown, WEIGHT);
+    deviceTime = Instant.EPOCH;
+    Action second = tablet.recordFinding(shown, WEIGHT);
+    tablet = openTablet(transport);
+    Action third = tablet.recordFinding(shown, WEIGHT);
+
+    assertThat(second.observation().validFrom())
+        .isStrictlyBetween(first.observation().validFrom(), third.observation().validFrom());
+  }
+
+  @Test
+  void aRejectedActionIsUnreadUntilItIsMarked() {
+    ledger.rejectsActions = true;
+    tablet.recordFinding(getPackage().payload(), WEIGHT);
+    tablet.sync();
+    tablet = openTablet(transport);
+
+    assertThat(tablet.getUnreadConflicts()).map(SyncReply.Notice::reason).containsExactly("invalid");
+    tablet.markNoticeRead(tablet.getUnreadConflicts().getFirst());
+    assertThat(tablet.sync().failure()).isNull();
+    assertThat(tablet.getUnreadConflicts()).isEmpty();
   }
 
   @Test

@@ -77,6 +77,32 @@ class TransportTest {
     return stubs.startGateway((request, _) -> sendJson(request, 200, Map.of("ok", true)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {202, 500})
+  void requestsLeaveAPreferredGatewayThatNeverCompletesThem(int status) {
+    URI failing = stubs.startGateway((request, _) -> sendJson(request, status, Map.of()));
+    try (var transport = new Transport(createOptions(failing, startHealthyGateway()))) {
+      // The hash code of the empty key selects the first gateway.
+      Request request = WRITE.withAffinityKey("");
+      assertThat(transport.send(request).join().status()).isEqualTo(status == 500 ? 200 : 202);
+      assertThat(transport.send(request).join().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aSecondInternalErrorIsFinal() {
+    BiConsumer<HttpServerRequest, byte[]> handler =
+        (request, _) -> sendJson(request, 500, Map.of());
+    TransportOptions options =
+        createOptions(
+            stubs.startGateway(handler), stubs.startGateway(handler), stubs.startGateway(handler));
+    try (var transport = new Transport(options)) {
+      assertThat(transport.send(WRITE).join().status()).isEqualTo(500);
+      transport.awaitAttempts();
+    }
+    assertThat(attempts).hasSize(2);
+  }
+
   @Test
   void requestsWithOneAffinityKeyReachOneGateway() {
     try (var transport =

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
-import com.cireda.ledger.testing.KnownIssue;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.URI;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TricklingReplyTest {
   @Test
-  @KnownIssue(value = "RC52", failure = "the gateway that answers")
   void aReplyThatTricklesIsHedged(@TempDir Path directory) throws Exception {
     var isFirst = new AtomicBoolean(true);
     try (var stubs = new StubGateways(directory)) {

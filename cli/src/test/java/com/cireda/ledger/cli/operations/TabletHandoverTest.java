@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import java.io.File;
 import static com.cireda.ledger.cli.operations.RestoredClientTest.recordDecision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -214,15 +215,23 @@ class TabletHandoverTest {
   }
 
   @Test
-  void anotherDeviceRelaysTheEncryptedStorageOfARevokedOne(@TempDir Path directory)
-      throws Exception {
+  void anotherDeviceRelaysTheEncryptedStorageOfARevokedOne(@TempDir Path directory) {
+    relayEncryptedStorage(directory, /* isKeyLost= */ false);
+  }
+
+  @Test
+  void anotherDeviceRelaysTheSealedCopiesIfTheKeyIsLost(@TempDir Path directory) {
+    relayEncryptedStorage(directory, /* isKeyLost= */ true);
+  }
+
+  private void relayEncryptedStorage(Path directory, boolean isKeyLost) {
     var key = new SecretKeySpec(new byte[32], "AES");
     new FileTabletStorage(directory).saveState(storage.loadState());
     Tablet encrypted =
         new Tablet(
             registerDevice(id, id), new FileTabletStorage(directory, key), InstantSource.system());
     recordDecision(encrypted, "second note");
-    assertThat(directory.toFile().listFiles())
+    assertThat(directory.toFile().listFiles(File::isFile))
         .as("the state, the action, a copy of each, and the lock")
         .hasSize(5)
         .allSatisfy(file ->
@@ -236,8 +245,11 @@ class TabletHandoverTest {
     cluster.getAdmin().post("/v1/credentials/revocations", Map.of("kind", "device", "id", id));
 
     Tablet carrier = syncTablet(id + "-2", "carrier", new MemoryTabletStorage());
+    TabletStorage sealedCopies = new FileTabletStorage(directory.resolve("sealed"));
+    assertThat(sealedCopies.loadState().toString()).doesNotContain("second note");
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(carrier.relayActions(new FileTabletStorage(directory, key)).failure()).isNull();
+      TabletStorage relayed = isKeyLost ? sealedCopies : new FileTabletStorage(directory, key);
+      assertThat(carrier.relayActions(relayed).failure()).isNull();
     }
     assertThat(cluster.getAdmin().getAllPages("/v1/members/" + id + "/actions", "actions"))
         .map(action ->

@@ -1,22 +1,16 @@
 package com.cireda.ledger.client.tablet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Objects;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
-import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.UnavailableException;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import org.bouncycastle.crypto.InvalidCipherTextException;
-import org.bouncycastle.crypto.hpke.HPKE;
-import org.bouncycastle.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Seals and uploads the outbox of a device id whose token has ended. */
@@ -58,7 +52,12 @@ final class ActionRelay {
     }
     for (boolean isDone = false; !isDone; ) {
       isDone = sendBatch();
-      storage.saveState(state.withOutbox(outbox.getLastSequence(), outbox.getEntries()));
+      // Sealed copies are stored without encryption, and a verdict can quote its action.
+      List<OutboxEntry> retained =
+          outbox.getEntries().stream()
+              .filter(entry -> entry.result() == null || !SealedActions.isSealed(entry.action()))
+              .toList();
+      storage.saveState(state.withOutbox(outbox.getLastSequence(), retained));
     }
   }
 
@@ -116,44 +115,15 @@ final class ActionRelay {
   }
 
   private SealedAction sealAction(Action action) {
-    String authorId =
-        outbox.findEarlierClinicianId(action.sequence()).orElse(state.notices().clinicianId());
-    String sealingKey = state.deviceKeys().getLast().sealingKey();
-    DeviceKeys keys =
-        state.deviceKeys().stream()
-            .filter(candidate ->
-                candidate.clinicianId().equals(authorId)
-                    && candidate.sealingKey().equals(sealingKey))
-            .findAny()
-            .orElseThrow(ActionRelay::createMissingKeyException);
-    byte[] content =
-        Json.encode(
-            Json.decode(Json.encode(action), ObjectNode.class)
-                .remove(List.of("sequence", "wasConflict")));
-    var suite =
-        new HPKE(
-            HPKE.mode_psk,
-            HPKE.kem_X25519_SHA256,
-            HPKE.kdf_HKDF_SHA256,
-            HPKE.aead_CHACHA20_POLY1305);
-    var sender =
-        suite.SetupPSKS(
-            suite.deserializePublicKey(Base64.getDecoder().decode(sealingKey)),
-            ("action:" + keys.deviceId()).getBytes(UTF_8),
-            Base64.getDecoder().decode(keys.authorKey()),
-            "author".getBytes(UTF_8));
-    try {
-      return new SealedAction(
-          action.sequence(),
-          action.wasConflict(),
-          keys.clinicianId(),
-          Base64.getEncoder()
-              .encodeToString(
-                  Arrays.concatenate(
-                      sender.getEncapsulation(), sender.seal(new byte[0], content))));
-    } catch (InvalidCipherTextException e) {
-      throw new IllegalStateException(e);
-    }
+    var entry =
+        new OutboxEntry(action, null, outbox.findEarlierClinicianId(action.sequence()).orElse(null));
+    Action sealed =
+        SealedActions.sealEntry(entry, state).orElseThrow(ActionRelay::createMissingKeyException);
+    return new SealedAction(
+        sealed.sequence(),
+        sealed.wasConflict(),
+        Objects.requireNonNull(sealed.overrideReason()),
+        Objects.requireNonNull(sealed.note()));
   }
 
   private static IllegalStateException createMissingKeyException() {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import com.cireda.ledger.client.api.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +17,9 @@ import javax.crypto.SecretKey;
 
 /**
  * Keeps {@code state.json} and one file per action appended since, readable by their owner only.
- * Each has a copy without packages, which is read if the file is damaged.
+ * Each has a copy without packages, which is read if the file is damaged. With a key, the
+ * subdirectory {@code sealed} is a storage without one, from which {@link Tablet#relayActions}
+ * uploads the pending actions if the key is lost. Only the cluster can read them.
  */
 public final class FileTabletStorage implements TabletStorage {
   private static final String COPY_PREFIX = "copy-";
@@ -24,6 +28,10 @@ public final class FileTabletStorage implements TabletStorage {
   private final Path directory;
   private final Path stateFile;
   private final FileCipher cipher;
+  private final SealedCopies sealedCopies = new SealedCopies();
+
+  /** Null without a key. The lock of this directory guards its writes. */
+  private final @Nullable FileTabletStorage sealedStorage;
 
   /** Does not encrypt. */
   public FileTabletStorage(Path directory) {
@@ -40,6 +48,7 @@ public final class FileTabletStorage implements TabletStorage {
     this.directory = directory;
     lock = new DirectoryLock(directory);
     stateFile = directory.resolve("state.json");
+    sealedStorage = cipher.key() == null ? null : new FileTabletStorage(directory.resolve("sealed"));
   }
 
   @Override
@@ -61,24 +70,54 @@ public final class FileTabletStorage implements TabletStorage {
       for (Path file : listFiles("action-*")) {
         appended.add(readFile(file, Action.class));
       }
-      return saved.withActions(appended);
+      TabletState state = saved.withActions(appended);
+      sealedCopies.setState(state);
+      if (sealedStorage != null && !Files.exists(sealedStorage.stateFile)) {
+        writeSealedState(sealedStorage);
+      }
+      return state;
     });
   }
 
   @Override
   public void appendAction(Action action) {
-    Path file =
-        directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence()));
-    lock.runWrite(() -> writeFile(file, action, action));
+    lock.runWrite(() -> {
+      if (sealedStorage != null) {
+        Optional<Action> sealed = sealedCopies.sealAction(action);
+        if (sealed.isPresent()) {
+          sealedStorage.writeAction(sealed.get());
+        }
+      }
+      writeAction(action);
+    });
   }
 
   @Override
   public void saveState(TabletState state) {
     lock.runWrite(() -> {
-      writeFile(stateFile, state, state.withoutPackages());
-      // Action files that survive a crash here are ignored on loading, by lastSequence.
-      deleteFiles("{action-*," + COPY_PREFIX + "action-*,.*.tmp}");
+      writeState(state);
+      sealedCopies.setState(state);
+      if (sealedStorage != null) {
+        writeSealedState(sealedStorage);
+      }
     });
+  }
+
+  private void writeSealedState(FileTabletStorage target) throws IOException {
+    Files.createDirectories(target.directory);
+    target.writeState(sealedCopies.sealState());
+  }
+
+  private void writeAction(Action action) throws IOException {
+    Path file =
+        directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence()));
+    writeFile(file, action, action);
+  }
+
+  private void writeState(TabletState state) throws IOException {
+    writeFile(stateFile, state, state.withoutPackages());
+    // Action files that survive a crash here are ignored on loading, by lastSequence.
+    deleteFiles("{action-*," + COPY_PREFIX + "action-*,.*.tmp}");
   }
 
   /** The copy is never older than a write that has returned. */

@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
+import com.cireda.ledger.client.api.Action;
+import java.util.ArrayList;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncReply.Notice;
 import com.cireda.ledger.client.api.SyncRequest;
@@ -97,6 +99,43 @@ public record NoticeInbox(
         reply.clinicianId(),
         earlierCursors,
         unsentReads);
+  }
+
+  /**
+   * Adds a notice for each of {@code actions} that {@code results} rejects. The cluster sends one
+   * only for a package that a restore lost.
+   */
+  NoticeInbox withRejections(List<Action> actions, List<SyncReply.Result> results, String deviceId) {
+    Map<Long, Action> actionsBySequence =
+        actions.stream()
+            .filter(action -> !Outbox.isPlaceholder(action))
+            .collect(Collectors.toMap(Action::sequence, action -> action));
+    var extended = new ArrayList<>(unread);
+    for (SyncReply.Result result : results) {
+      Action action = actionsBySequence.get(result.sequence());
+      if (action != null
+          && result.outcome().equals("rejected")
+          && !"unknownPackage".equals(result.reason())) {
+        extended.add(
+            new Notice(
+                action.sequence(),
+                action.memberId(),
+                "",
+                action.recommendationId(),
+                action.kind(),
+                "",
+                "rejection",
+                result.systemTime(),
+                List.of(),
+                0,
+                false,
+                deviceId,
+                action.packageId(),
+                result.reason()));
+      }
+    }
+    return new NoticeInbox(
+        List.copyOf(extended), read, receivedThrough, clinicianId, earlierCursors, unsentReads);
   }
 
   /** Only a notice of the identity change itself keeps its summary, which says what to recheck. */

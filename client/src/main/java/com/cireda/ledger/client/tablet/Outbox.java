@@ -146,7 +146,7 @@ final class Outbox {
         .map(entry -> new SyncRequest.Held(entry.action().memberId(), entry.action().packageId()));
   }
 
-  private static boolean isPlaceholder(Action action) {
+  static boolean isPlaceholder(Action action) {
     return action.memberId().isEmpty();
   }
 

@@ -55,7 +55,10 @@ public final class Tablet {
     return store.getNotices().unread().stream().filter(notice -> notice.reason() == null).toList();
   }
 
-  /** Returns the clinician's unapplied decisions on any device, until they are marked as read. */
+  /**
+   * Returns the clinician's conflicts on any device and this device's rejected actions, until they
+   * are marked as read.
+   */
   public List<SyncReply.Notice> getUnreadConflicts() {
     return store.getNotices().unread().stream().filter(notice -> notice.reason() != null).toList();
   }
@@ -120,7 +123,7 @@ public final class Tablet {
         shown,
         sequence ->
             Action.ofFinding(
-                sequence, shown, "observe", now, finding.withDefaultTime(store.toSystemTime(now))));
+                sequence, shown, "observe", now, finding.withDefaultTime(store.estimateFindingTime(now))));
   }
 
   /**
@@ -151,7 +154,7 @@ public final class Tablet {
     if (text != null && text.getBytes(UTF_8).length > TEXT_BYTES_MAX) {
       throw new IllegalArgumentException(field + " exceeds " + TEXT_BYTES_MAX + " bytes of UTF-8");
     }
-    return text == null ? null : new String(text.getBytes(UTF_8), UTF_8);
+    return SealedActions.replaceSurrogates(text);
   }
 
   /**

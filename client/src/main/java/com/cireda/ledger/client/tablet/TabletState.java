@@ -17,7 +17,8 @@ import java.util.Objects;
  * @param packages those that release 0.1.0 downloaded
  * @param bundle the other packages: a {@code PackageBundle} in base64
  * @param latestDeviceTime the device time that the packages are known to have reached
- * @param clockLagMillis how far the device's clock was behind the cluster's at the last download
+ * @param clockLagMillis how far the device's clock was behind the cluster's at the last download;
+ *     negative if it was ahead
  * @param deviceKeys those of each clinician that has synced, the latest last
  */
 public record TabletState(

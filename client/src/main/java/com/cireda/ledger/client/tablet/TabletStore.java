@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.tablet;
 
+import com.cireda.ledger.client.api.Finding;
+import java.util.Comparator;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -88,13 +90,15 @@ final class TabletStore {
   /** Reads the clock, deletes long-expired packages, and stores a reading that ages any other. */
   private Function<MemberPackage, PackageView> createViewFactory() {
     Instant deviceTime = clock.instant();
-    Instant previous = latestDeviceTime.plusMillis(clockLagMillis);
+    // A fast clock may be corrected, so it only ages packages sooner.
+    long lagMillis = Math.max(0, clockLagMillis);
+    Instant previous = latestDeviceTime.plusMillis(lagMillis);
     if (!deviceTime.isAfter(latestDeviceTime)) {
       boolean wasSetBack = deviceTime.plus(CLOCK_TOLERANCE).isBefore(latestDeviceTime);
       return held -> new PackageView(held, previous, wasSetBack, packages.isOutdated(held));
     }
     latestDeviceTime = deviceTime;
-    Instant now = deviceTime.plusMillis(clockLagMillis);
+    Instant now = deviceTime.plusMillis(lagMillis);
     // A clock that has reached the time of the download may have been corrected, and lag no more.
     Instant certainTime =
         deviceTime.plus(CORRECTION_TOLERANCE).isBefore(packages.getDownloadTime())
@@ -145,9 +149,23 @@ final class TabletStore {
     return List.copyOf(outbox.getPendingActions());
   }
 
-  /** Returns the estimate of the cluster's time at {@code deviceTime}, which never falls. */
-  synchronized Instant toSystemTime(Instant deviceTime) {
-    return Collections.max(List.of(deviceTime, latestDeviceTime)).plusMillis(clockLagMillis);
+  /**
+   * Estimates the cluster's time at {@code deviceTime}. The result follows the earlier findings,
+   * also while the clock is set back.
+   */
+  synchronized Instant estimateFindingTime(Instant deviceTime) {
+    Instant estimate =
+        Collections.max(List.of(deviceTime, latestDeviceTime)).plusMillis(clockLagMillis);
+    // A later start was stated by the application, or read from a clock that a download corrected.
+    Instant horizon = estimate.plus(CLOCK_SAVE_INTERVAL).plus(CLOCK_TOLERANCE);
+    return outbox.getEntries().stream()
+        .map(entry -> entry.action().observation())
+        .filter(Objects::nonNull)
+        .map(Finding::validFrom)
+        .filter(start -> start != null && !start.isBefore(estimate) && start.isBefore(horizon))
+        .max(Comparator.naturalOrder())
+        .map(start -> start.plusMillis(1))
+        .orElse(estimate);
   }
 
   synchronized void markNoticeRead(SyncReply.Notice notice) {
@@ -352,7 +370,11 @@ final class TabletStore {
           notices.withUnsentReads(
               notices.listUnsentReads().stream().skip(received.readCount()).toList());
     }
-    newNotices = newNotices.withReply(reply, deviceId).withoutRecalled(reply.recalls());
+    newNotices =
+        newNotices
+            .withReply(reply, deviceId)
+            .withRejections(getPendingActions(), ownResults, deviceId)
+            .withoutRecalled(reply.recalls());
     if (!reply.tokenReplaced()) {
       newOutbox.revealEntries(reply.clinicianId());
       newNotices = received.isPartial() ? newNotices : newNotices.withCursor(reply.systemTime());
@@ -361,7 +383,7 @@ final class TabletStore {
     Instant deviceTime = downloadTime != null ? clock.instant() : latestDeviceTime;
     long lagMillis =
         downloadTime != null
-            ? Math.max(0, Duration.between(downloadTime, reply.systemTime()).toMillis())
+            ? Duration.between(downloadTime, reply.systemTime()).toMillis()
             : clockLagMillis;
     saveState(newOutbox, newPackages, newNotices, deviceTime, lagMillis);
     return ownResults;

@@ -111,6 +111,7 @@ final class Call {
 
   private @Nullable Target streamingTarget;
   private boolean hasMeasuredLink;
+  private boolean hasRetriedInternalError;
   private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
@@ -417,7 +418,19 @@ final class Call {
       return;
     }
     Reply reply = attempt.reply();
-    if (reply != null && !reply.isRetryLater() && reply.status() != 502 && reply.status() != 504) {
+    if (reply != null && (reply.status() == 202 || reply.status() == 500)) {
+      gateways.markSuspect(target.index); // The cause may be local to this gateway.
+    }
+    if (reply != null
+        && reply.status() == 500
+        && !hasRetriedInternalError
+        && request.idempotent()
+        && targets.size() > 1) {
+      hasRetriedInternalError = true;
+    } else if (reply != null
+        && !reply.isRetryLater()
+        && reply.status() != 502
+        && reply.status() != 504) {
       completeRequest(target, reply);
       return;
     }

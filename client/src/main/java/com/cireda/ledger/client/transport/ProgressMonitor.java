@@ -14,7 +14,11 @@ final class ProgressMonitor extends ChannelDuplexHandler {
   /** More than the session tickets that follow a handshake. */
   private static final int REPLY_BYTES_MIN = 1024;
 
+  /** Received bytes count as progress in steps of this size, so that a trickle is none. */
+  private static final int PROGRESS_STEP_BYTES = 2048;
+
   private @Nullable ChannelHandlerContext socket;
+  private long receivedBytesAtProgress;
   private long receivedBytes;
   private long lastProgressNanos;
 
@@ -47,8 +51,11 @@ final class ProgressMonitor extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    recordProgress();
+    boolean isFirstRead = receivedBytes == 0;
     receivedBytes += ((ByteBuf) message).readableBytes();
+    if (isFirstRead || receivedBytes - receivedBytesAtProgress >= PROGRESS_STEP_BYTES) {
+      recordProgress();
+    }
     context.fireChannelRead(message);
   }
 
@@ -64,5 +71,6 @@ final class ProgressMonitor extends ChannelDuplexHandler {
 
   void recordProgress() {
     lastProgressNanos = System.nanoTime();
+    receivedBytesAtProgress = receivedBytes;
   }
 }
