@@ -1,4 +1,4 @@
-# VS2: A retraction misses a finding that a reviewer has moved (open)
+# VS2: A retraction misses a finding that a reviewer has moved
 
 **Who found it:** a model tester.
 
@@ -6,6 +6,9 @@
 
 **Cause:** `FindingRecorder` sees only the cited member's effective findings, and a filing changes no identity version.
 
-**Next step:** Return `observationInDoubt` if a filing withdrew a fitting finding after the cited package, and follow that finding to its holder.
+**Fix:** The gateway reads the cited member's chart, and follows each fitting finding that a filing withdrew from it (`MovedFindings`). The retraction is then `observationInDoubt`, and disputes the finding in its new chart. A filing under an unrelated member, which only a restore allows, names that member in the withdrawal.
+The same work found FS1: a retraction that cited the other side of a split did not dispute a finding that a reviewer then left where it was.
 
-**Test:** `FindingReviewTest.aRetractionReachesAFindingThatWasFiledUnderAnotherMember`, which is expected to fail. `FindingPropertiesTest` exempts this case.
+**Cost:** One chart read for a sync that retracts a finding of a member who was ever merged or split, or in a restored cluster. Such a request saves no action while that member's partition is halted.
+
+**Test:** `FindingReviewTest.aRetractionReachesAFindingThatWasFiledUnderAnotherMember` and the two tests after it. `FindingPropertiesTest` no longer exempts the case, and now discards reviews.

@@ -139,9 +139,18 @@ abstract sealed class FindingApplication
       while (!referred.isEmpty() && referred.getFirst().getSequence() < action.getSequence()) {
         recorder.markAction(referred.removeFirst());
       }
+      // The gateway refers a retraction to its own member if its finding was filed under another.
+      boolean isMoved =
+          !referred.isEmpty() && referred.getFirst().getSequence() == action.getSequence();
+      if (isMoved) {
+        referred.removeFirst();
+      }
       verdicts[index] = revalidation.decideVerdict(citations.get(index));
       if (verdicts[index].getReason() == Verdict.Reason.APPLIED) {
-        verdicts[index] = recorder.applyAction(action, head.state().getIdentityVersion());
+        verdicts[index] =
+            isMoved
+                ? FindingRecorder.IN_DOUBT
+                : recorder.applyAction(action, head.state().getIdentityVersion());
       }
       // The gateway refers the findings of a merged member to its survivor.
       if (recorder.awaitsReview(action, verdicts[index])

@@ -14,6 +14,9 @@ import java.util.List;
 
 /** Turns one sync's findings and retractions into facts and markers of one member's chart. */
 final class FindingRecorder {
+  static final Verdict IN_DOUBT =
+      Verdict.newBuilder().setReason(Verdict.Reason.OBSERVATION_IN_DOUBT).build();
+
   private final DeviceAuthors authors;
   private final ApplyContext context;
   private final String deviceId;
@@ -80,8 +83,10 @@ final class FindingRecorder {
           .setIdentityVersion(identityVersion)
           .build();
     }
-    if (carriers.size() > 1 || retracted.hasPossibleFinding()) {
-      return Verdict.newBuilder().setReason(Verdict.Reason.OBSERVATION_IN_DOUBT).build();
+    if (carriers.size() > 1
+        || retracted.hasPossibleFinding()
+        || !retraction.hasSameAuthor(retracted)) {
+      return IN_DOUBT;
     }
     for (Fact fact : effective.removeFinding(retracted.getRecordId())) {
       addedFacts.add(
@@ -106,6 +111,23 @@ final class FindingRecorder {
                 carrier, retraction.formatDisputeId(), context.systemTime()))
         .distinct()
         .forEach(this::addFact);
+  }
+
+  /** As {@link #markAction}, for a chart that is not read: a retraction flags its fact type. */
+  void markActionUnread(Action action) {
+    markAction(action);
+    if (action.getKind() == Action.Kind.RETRACT && context.isSuspended(memberId)) {
+      String disputeId =
+          new FindingRetraction(action, deviceId, findAuthor(action)).formatDisputeId();
+      Fact marker =
+          FindingMarkers.createMarker(disputeId, memberId, context.systemTime())
+              .setDisplay("The retraction of a visit finding awaits review")
+              .addPossibleTypes(action.getObservation().getType())
+              .build();
+      if (addedFacts.isEmpty() || !addedFacts.getLast().equals(marker)) {
+        addFact(marker);
+      }
+    }
   }
 
   private void addFact(Fact fact) {

@@ -1,9 +1,9 @@
 package com.cireda.ledger.core.service;
 
+import java.util.stream.Stream;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.FindingOrigin;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Verdict;
@@ -137,7 +137,7 @@ final class FindingFiling {
 
   private void fileFinding() {
     if (isCharted) {
-      loadHolders(reviewed.action().getObservation());
+      charts.loadHolders(reviewed.action().getObservation());
     }
     boolean isRelated = loadTarget();
     List<Fact> effective = charts.listEffective();
@@ -154,23 +154,36 @@ final class FindingFiling {
     } else if (charts.listEffective(targetId).stream()
         .anyMatch(fact -> fact.getRecordId().equals(recordId))) {
       withdrawMarkers(disputeId);
+      charts.listEffective(targetId).stream()
+          .filter(marker -> marker.getDisputedRecordIdsList().contains(recordId))
+          .forEach(marker -> retractionIds.remove(marker.getQuarantineId()));
+      markRetractable(finding.build(), retractionIds);
     } else if (!isRelated && !retractionIds.isEmpty()) {
       throw new LedgerException(
           Code.INVALID_REQUEST,
           "a retraction that may concern this finding awaits review; resolve that first");
     } else {
-      withdrawFinding(recordId);
       finding
           .getOriginBuilder()
           .setActionTime(reviewed.systemTime())
           .setMemberId(reviewed.getMemberId())
           .setVerdict(reviewed.verdict().toByteString());
       charts.addFact(targetId, charts.addCodeSource(targetId, finding).setPatientId(targetId));
-      for (String id : retractionIds) {
-        charts.addFact(
-            targetId,
-            FindingMarkers.markRetractable(finding.build(), id, snapshot.asOf() + 1).toBuilder());
+      Fact.Builder withdrawal = createWithdrawal();
+      if (!isRelated) {
+        // No merge or split leads a later retraction to the target.
+        withdrawal.setPossibleFinding(finding.clone().setSystemTime(snapshot.asOf()));
       }
+      charts.withdrawFacts(
+          fact -> FindingMarkers.concernsFinding(fact, recordId), withdrawal.build());
+      markRetractable(finding.build(), retractionIds);
+    }
+  }
+
+  private void markRetractable(Fact finding, Set<String> retractionIds) {
+    for (String id : retractionIds) {
+      charts.addFact(
+          targetId, FindingMarkers.markRetractable(finding, id, snapshot.asOf() + 1).toBuilder());
     }
   }
 
@@ -207,8 +220,9 @@ final class FindingFiling {
 
   private void fileRetraction() {
     var retraction = new FindingRetraction(reviewed.action(), reviewed.deviceId(), findAuthor());
+    Set<Fact> moved = charts.findMoved(listSurvivors(), retraction::fitsFinding).keySet();
     Set<String> markedIds = listMarkedIds(retraction.formatDisputeId());
-    loadHolders(markedIds);
+    charts.loadHolders(markedIds);
     if (!targetId.isEmpty()) {
       // The finding may have been unreadable or unsent when the retraction arrived.
       if (markedIds.isEmpty() && hasLostPackage()) {
@@ -216,7 +230,7 @@ final class FindingFiling {
       }
       // Without markers every finding is a candidate, and otherwise also the one that is named.
       List<Fact> unmarked =
-          charts.listEffective().stream()
+          Stream.concat(moved.stream(), charts.listEffective().stream())
               .filter(fact ->
                   resolution.getRecordId().isEmpty()
                       ? markedIds.isEmpty()
@@ -228,7 +242,7 @@ final class FindingFiling {
       retraction
           .listCarriers(unmarked)
           .forEach(carrier -> candidateIds.add(FindingMarkers.getFinding(carrier).getRecordId()));
-      loadHolders(candidateIds);
+      charts.loadHolders(candidateIds);
       var _ = loadTarget();
       withdrawFinding(selectRetracted(candidateIds));
     }
@@ -262,34 +276,6 @@ final class FindingFiling {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Loads every chart that the findings with {@code recordIds}, or their markers, have reached. */
-  private void loadHolders(Set<String> recordIds) {
-    for (int holderCount = 0; holderCount < charts.getHolderIds().size(); ) {
-      holderCount = charts.getHolderIds().size();
-      charts
-          .streamRevisions()
-          .map(FindingMarkers::getFinding)
-          .filter(fact -> fact.hasOrigin() && recordIds.contains(fact.getRecordId()))
-          .toList()
-          .forEach(this::loadHolders);
-    }
-  }
-
-  private void loadHolders(Fact finding) {
-    FindingOrigin origin = finding.getOrigin();
-    long packageTime = PackageIds.parseSystemTime(origin.getPackageId());
-    boolean isFiled = origin.getActionTime() != 0;
-    long savedAt = finding.getSystemTime();
-    charts.loadCharts(
-        FactHolders.listSurvivors(
-            snapshot, finding.getPatientId(), isFiled ? savedAt : packageTime, savedAt));
-    if (isFiled) {
-      charts.loadCharts(
-          FactHolders.listSurvivors(
-              snapshot, origin.getMemberId(), packageTime, origin.getActionTime()));
-    }
-  }
-
   /**
    * Returns whether merges and splits relate the target to the action. Only a lost package, which
    * shows no lineage, allows another: a mistyped id must not put a finding in a stranger's chart.
@@ -317,10 +303,14 @@ final class FindingFiling {
 
   private void withdrawFinding(String findingId) {
     charts.withdrawFacts(
-        fact -> FindingMarkers.concernsFinding(fact, findingId), resolution.getUserId());
+        fact -> FindingMarkers.concernsFinding(fact, findingId), createWithdrawal().build());
   }
 
   private void withdrawMarkers(String disputeId) {
-    charts.withdrawFacts(fact -> fact.getQuarantineId().equals(disputeId), resolution.getUserId());
+    charts.withdrawFacts(fact -> fact.getQuarantineId().equals(disputeId), createWithdrawal().build());
+  }
+
+  private Fact.Builder createWithdrawal() {
+    return Fact.newBuilder().setAuthor(resolution.getUserId());
   }
 }

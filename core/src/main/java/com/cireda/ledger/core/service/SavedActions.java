@@ -100,7 +100,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
   }
 
   /** Returns the verdicts of the leading {@code actions} that are saved, with the same content. */
-  List<ActionView> matchResent(List<Action> actions) {
+  List<ActionView> matchResent(List<Action> actions, boolean isRelayed) {
     long first = actions.getFirst().getSequence();
     long cursor = checkNoGap(first);
     var saved = new ActionView[(int) Math.min(cursor - first + 1, actions.size())];
@@ -115,7 +115,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
               long index = view.action().getSequence() - first;
               if (index >= 0
                   && index < saved.length
-                  && hasSameContent(view, actions.get((int) index))) {
+                  && hasSameContent(view, actions.get((int) index), isRelayed)) {
                 saved[(int) index] = shareContent(view, actions.get((int) index));
               }
             });
@@ -143,14 +143,18 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     }
   }
 
-  private static boolean hasSameContent(ActionView saved, Action resent) {
+  private static boolean hasSameContent(ActionView saved, Action resent, boolean isRelayed) {
     // Release 0.1.0 saved no extra fields.
-    return saved.action().toBuilder()
-        .clearExtraFields()
-        .clearAuthor()
-        .setMemberId(saved.getMemberId())
-        .build()
-        .equals(resent.toBuilder().clearExtraFields().clearAuthor().clearWasConflict().build());
+    Action.Builder first =
+        saved.action().toBuilder().clearExtraFields().setMemberId(saved.getMemberId());
+    Action.Builder second = resent.toBuilder().clearExtraFields().clearWasConflict();
+    // A sealed copy is JSON, in which an invalid value is quoted otherwise than in a compact sync.
+    if (isRelayed
+        && !first.getInvalidCause().isEmpty()
+        && !second.getInvalidCause().isEmpty()) {
+      second.setInvalidCause(first.getInvalidCause());
+    }
+    return first.clearAuthor().build().equals(second.clearAuthor().build());
   }
 
   /** Returns a view that takes little memory beyond {@code resent}, whatever was saved with it. */

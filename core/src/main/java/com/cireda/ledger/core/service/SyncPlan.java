@@ -137,7 +137,7 @@ final class SyncPlan {
             .setDeviceId(device.id())
             .addAllActionMemberIds(actionsByMember.keySet());
     record.setDiscardedTime(offer.discardedTime());
-    record.setRelayed(device.generation() == Assignments.RELAY_GENERATION);
+    record.setRelayed(isRelayed());
     Map<String, String> offeredIds =
         snapshot.getEnvironment().engineVersion() < 4 ? Map.of() : offer.packageIdsByMember();
     if (request.statesCursor()) {
@@ -184,6 +184,10 @@ final class SyncPlan {
     return proposal;
   }
 
+  private boolean isRelayed() {
+    return device.generation() == Assignments.RELAY_GENERATION;
+  }
+
   private List<FlatAction> listNewActions() {
     return isBlocked ? List.of() : sentActions.subList(savedResults.size(), sentActions.size());
   }
@@ -195,7 +199,8 @@ final class SyncPlan {
     }
     ListMultimap<String, Action> referrals =
         FindingReferrals.planReferrals(snapshot, listNewActions(), proposal);
-    if (referrals.isEmpty()) {
+    var moved = new MovedFindings(snapshot, device.id(), listNewActions());
+    if (referrals.isEmpty() && !moved.needsCharts()) {
       return referrals;
     }
     if (!mayBlock) {
@@ -203,8 +208,9 @@ final class SyncPlan {
           LedgerException.Code.UNAVAILABLE, "a referred finding needs a thread that may block");
     }
     try {
-      FindingReferrals.removeUnissued(snapshot, device.id(), referrals);
-      return referrals;
+      ListMultimap<String, Action> extended = moved.addReferrals(referrals, proposal);
+      FindingReferrals.removeUnissued(snapshot, device.id(), extended);
+      return extended;
     } catch (LedgerException e) {
       blockActions(snapshot, e);
       return ImmutableListMultimap.of();
@@ -214,7 +220,7 @@ final class SyncPlan {
   private void matchSavedActions(Snapshot snapshot) {
     isBlocked = false;
     try {
-      savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
+      savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions(), isRelayed());
     } catch (LedgerException e) {
       blockActions(snapshot, e);
     }

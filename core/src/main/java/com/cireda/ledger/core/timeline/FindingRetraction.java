@@ -63,8 +63,8 @@ public record FindingRetraction(Action action, String deviceId, String author) {
         .findFirst();
   }
 
-  private boolean fitsFinding(Fact finding) {
-    if (!Timeline.isObservation(finding) || !hasCode(finding) || !isOwnEarlierFinding(finding)) {
+  public boolean fitsFinding(Fact finding) {
+    if (!Timeline.isObservation(finding) || !hasCode(finding) || !mayBeOwnEarlierFinding(finding)) {
       return false;
     }
     String recordId = action.getObservation().getRecordId();
@@ -73,15 +73,22 @@ public record FindingRetraction(Action action, String deviceId, String author) {
         : recordId.equals(finding.getRecordId());
   }
 
-  /** Where an author is unknown, the device stands for them. */
-  private boolean isOwnEarlierFinding(Fact finding) {
-    boolean isSameDevice = Findings.parseDeviceId(finding.getRecordId()).equals(deviceId);
-    if (isSameDevice && Findings.parseSequence(finding.getRecordId()) > action.getSequence()) {
+  /** For a {@code finding} that fits. Where an author is unknown, the device stands for them. */
+  public boolean hasSameAuthor(Fact finding) {
+    return author.equals(finding.getAuthor()) || isSameDevice(finding);
+  }
+
+  /** An unknown author may be anyone, so a reviewer decides. */
+  private boolean mayBeOwnEarlierFinding(Fact finding) {
+    if (isSameDevice(finding)
+        && Findings.parseSequence(finding.getRecordId()) > action.getSequence()) {
       return false;
     }
-    return (author.isEmpty() || finding.getAuthor().isEmpty())
-        ? isSameDevice
-        : author.equals(finding.getAuthor());
+    return author.isEmpty() || finding.getAuthor().isEmpty() || author.equals(finding.getAuthor());
+  }
+
+  private boolean isSameDevice(Fact finding) {
+    return Findings.parseDeviceId(finding.getRecordId()).equals(deviceId);
   }
 
   private boolean hasCode(Fact finding) {

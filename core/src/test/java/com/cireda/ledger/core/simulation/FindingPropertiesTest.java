@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.model.ReviewResolution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Action;
@@ -54,6 +55,8 @@ class FindingPropertiesTest {
     final Action action;
     final String personId;
     Action retraction;
+    boolean isDiscarded;
+    boolean isRetractionDiscarded;
 
     Recorded(Device device, Action action, String personId) {
       this.device = device;
@@ -69,11 +72,8 @@ class FindingPropertiesTest {
       return sent != null && sent.getSequence() <= device.results.size();
     }
 
-    /** A retraction misses a finding that has left the member of its package. */
-    boolean isRetracted() {
-      return isAcknowledged(retraction)
-          && device.results.get((int) retraction.getSequence() - 1).verdict().getReason()
-              != Verdict.Reason.UNKNOWN_OBSERVATION;
+    boolean isWithdrawn() {
+      return isDiscarded || (isAcknowledged(retraction) && !isRetractionDiscarded);
     }
   }
 
@@ -225,10 +225,19 @@ class FindingPropertiesTest {
                               && item.retraction.getSequence() == sequence)));
       assertThat(review.action().clinicianId()).isEqualTo("nurse");
       String memberId = survivorIds.get(finding.personId);
+      boolean isRetraction = review.action().action().getKind() == Action.Kind.RETRACT;
+      // A discarded finding may leave nothing for its retraction to withdraw.
+      if (random.nextInt(5) == 0 || (isRetraction && finding.isDiscarded)) {
+        visits.resolveReview(review, ReviewResolution.newBuilder().setDiscard(true));
+        finding.isRetractionDiscarded |= isRetraction;
+        finding.isDiscarded |= !isRetraction;
+        visits.takeBackup();
+        return true;
+      }
       visits.fileReview(review, memberId);
       assertThat(isCharted(finding, memberId))
           .as("%s after its filing", finding.getRecordId())
-          .isEqualTo(!finding.isRetracted() || isRetractionInReview(finding));
+          .isEqualTo(!finding.isWithdrawn() || isRetractionInReview(finding));
       return true;
     }
 
@@ -300,7 +309,7 @@ class FindingPropertiesTest {
 
     private boolean belongsTo(Recorded finding, String memberId) {
       return finding.isAcknowledged(finding.action)
-          && !finding.isRetracted()
+          && !finding.isWithdrawn()
           && survivorIds.get(finding.personId).equals(memberId);
     }
 

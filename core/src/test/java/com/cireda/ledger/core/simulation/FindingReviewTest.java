@@ -23,7 +23,6 @@ import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.ReviewView;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -220,22 +219,103 @@ class FindingReviewTest {
     assertThat(tablet.findAlert(targetId, "drug-allergy")).isPresent();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, b", "true, false, a", "false, true, a", "false, false, b"})
+  void aRetractionReachesAFindingThatWasFiledUnderAnotherMember(
+      boolean isCharted, boolean downloadsFiling, String targetId) {
+    mergeAndDownload();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    if (isCharted) {
+      var _ = tablet.syncActions();
+    }
+    visits.splitMember("a", "b");
+    var _ = tablet.syncActions();
+    visits.fileReview(visits.listFindingReviews().getFirst(), "b");
+    if (downloadsFiling) {
+      var _ = tablet.syncActions();
+    }
+    tablet.retractFinding("a", finding.getObservation());
+
+    assertThat(tablet.syncActions()).containsExactly("OBSERVATION_IN_DOUBT");
+    assertThat(tablet.listIncompleteSections("a")).isEmpty();
+    assertThat(tablet.listIncompleteSections("b")).containsExactly(ChartSection.ALLERGIES);
+    visits.fileReview(Iterables.getOnlyElement(visits.listFindingReviews()), targetId);
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
   @Test
-  @KnownIssue(value = "VS2", failure = "the verdict of the retraction")
-  void aRetractionReachesAFindingThatWasFiledUnderAnotherMember() {
+  void aRetractionReachesAFindingThatWasFiledUnderAnUnrelatedMember() {
+    visits.takeBackup();
+    var _ = tablet.syncActions();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    visits.restoreBackup();
+    var _ = tablet.syncActions();
+    visits.fileReview(visits.listFindingReviews().getFirst(), "b");
+    tablet.retractFinding("a", finding.getObservation());
+
+    assertThat(tablet.syncActions()).containsExactly("OBSERVATION_IN_DOUBT");
+    assertThat(tablet.listIncompleteSections("b")).containsExactly(ChartSection.ALLERGIES);
+    visits.fileReview(visits.listFindingReviews().getFirst(), "b");
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
+  @Test
+  void aRetractionOnTheOtherSideDisputesAFindingThatStays() {
     mergeAndDownload();
     Action finding = tablet.recordFinding("a", ALLERGY);
     var _ = tablet.syncActions();
     visits.splitMember("a", "b");
     var _ = tablet.syncActions();
-    tablet.retractFinding("a", finding.getObservation());
-    visits.fileReview(visits.listFindingReviews().getFirst(), "b");
+    tablet.retractFinding("b", finding.getObservation());
+    var _ = tablet.syncActions();
+    visits.fileReview(visits.listFindingReviews().getFirst(), "a");
 
-    assertThat(tablet.syncActions())
-        .as("the verdict of the retraction")
-        .doesNotContain("UNKNOWN_OBSERVATION");
-    visits.listFindingReviews().forEach(review -> visits.fileReview(review, "b"));
+    var _ = tablet.syncActions();
+    assertThat(tablet.listIncompleteSections("a")).containsExactly(ChartSection.ALLERGIES);
+    visits.fileReview(visits.listFindingReviews().getFirst(), "a");
     assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tablet/1"})
+  void aRetractionWithoutAnAuthorReachesAnotherDevicesFinding(String recordId) {
+    Action finding = tablet.recordFinding("a", WEIGHT + "kg");
+    var _ = tablet.syncActions();
+    Device second = visits.addDevice("second");
+    second.assignClinician("other");
+    visits.takeBackup();
+    second.assignClinician("nurse");
+    var _ = second.syncActions();
+    second.retractFinding("a", finding.getObservation().toBuilder().setRecordId(recordId).build());
+    visits.restoreBackup();
+    second.assignClinician("nurse");
+
+    assertThat(second.syncActions()).containsExactly("UNKNOWN_PACKAGE");
+    assertThat(second.listIncompleteSections("a")).containsExactly(ChartSection.VITALS);
+    visits.fileReview(visits.listFindingReviews().getFirst(), "a");
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
+  @Test
+  void aFindingWithoutAnAuthorIsRetractedFromAnotherDeviceOnlyByReview() {
+    Device second = visits.addDevice("second");
+    second.assignClinician("other");
+    visits.takeBackup();
+    second.assignClinician("nurse");
+    var _ = second.syncActions();
+    Action finding = second.recordFinding("a", ALLERGY);
+    visits.restoreBackup();
+    second.assignClinician("nurse");
+    var _ = second.syncActions();
+    visits.fileReview(visits.listFindingReviews().getFirst(), "a");
+    tablet.retractFinding("a", finding.getObservation());
+
+    assertThat(tablet.syncActions()).containsExactly("OBSERVATION_IN_DOUBT");
+    assertThat(listFindings()).containsExactly("a second/1");
   }
 
   @Test
@@ -362,6 +442,24 @@ class FindingReviewTest {
     assertThat(visits.listFindingReviews())
         .map(review -> review.action().clinicianId())
         .containsExactly("", "third");
+  }
+
+  @Test
+  void aSealedCopyRepeatsAnInvalidActionWhoseCauseHasOtherWords() {
+    Action sent =
+        tablet.queueAction("a", Action.newBuilder().setInvalidCause("deferUntil cannot be 4e17"));
+    assertThat(tablet.syncActions()).containsExactly("INVALID");
+    Action sealed = sent.toBuilder().setInvalidCause("deferUntil cannot be +14645-06-30").build();
+
+    var relayed = List.of(new TabletService.AuthoredAction("nurse", sealed));
+    assertThat(
+            visits
+                .scenario
+                .ledger
+                .getTablets()
+                .relayActions(tablet.principal, "tablet", relayed, 0)
+                .acknowledgedThrough())
+        .isEqualTo(1);
   }
 
   @Test

@@ -120,6 +120,38 @@ class SuspensionTest {
   }
 
   @Test
+  void retractionDuringASuspensionFlagsTheRepairedMember() throws Exception {
+    try (var node = new TestNode()) {
+      plantDefect(node);
+      activateRules(node, "defective");
+      var patient = new TestPatient(node, "failing");
+      var tablet = new TestTablet(node, patient);
+      String template =
+          """
+          {'actions': [{'sequence': %%d, 'kind': '%%s', 'memberId': 'failing', 'packageId': %s,
+            'occurredAt': '%s', 'observation': {'type': 'allergy',
+            'system': 'http://www.nlm.nih.gov/research/umls/rxnorm', 'code': '6809'}}]}
+          """
+              .formatted(tablet.downloadPayload().get("packageId"), node.getSystemTime());
+      assertThat(tablet.sendSync(template.formatted(1, "observe")).getText("/results/0/outcome"))
+          .isEqualTo("applied");
+      patient.reportEgfr("defect", 1, 25, node.getSystemTime());
+      waitUntilSuspended(node, "failing");
+      assertThat(tablet.sendSync(template.formatted(2, "retract")).getText("/results/0/reason"))
+          .isEqualTo("memberSuspended");
+
+      isDefective = false;
+      activateRules(node, "repaired");
+      POLLING.waitUntil(
+          "the member is evaluated again",
+          () -> !tablet.downloadPayload().required("recommendations").isEmpty());
+
+      assertThat(node.get("/v1/members/failing/chart", ADMIN).getText("/allergies/incomplete"))
+          .isEqualTo("true");
+    }
+  }
+
+  @Test
   void suspendedMemberIsPreviewedAndMergedWithoutHaltingItsPartition() throws Exception {
     try (var node = new TestNode(config -> config.withSetting("partitionCount", 1))) {
       plantDefect(node);

@@ -1,0 +1,97 @@
+package com.cireda.ledger.core.service;
+
+import java.util.Objects;
+import com.cireda.ledger.core.catalog.DeviceAuthors;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.partition.FlatAction;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.timeline.FindingRetraction;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Refers a sync's retractions to the members under which a reviewer has filed their findings. A
+ * filing changes no identity version, so the cited member's partition cannot detect it.
+ */
+final class MovedFindings {
+  private final Snapshot snapshot;
+  private final ListMultimap<HeldPackage, FindingRetraction> retractionsByPackage =
+      LinkedListMultimap.create();
+
+  /** Reads no partition. */
+  MovedFindings(Snapshot snapshot, String deviceId, List<FlatAction> actions) {
+    this.snapshot = snapshot;
+    for (FlatAction flat : actions) {
+      Action original = flat.original();
+      if (original.getKind() == Action.Kind.RETRACT
+          && original.getInvalidCause().isEmpty()
+          && mayHaveMovedFindings(flat.memberId())) {
+        Action action = flat.toMessage();
+        String author =
+            DeviceAuthors.of(snapshot.catalog(), deviceId, snapshot.asOf())
+                .findAuthor(action, PackageIds.parseSystemTime(flat.packageId()), snapshot.asOf());
+        retractionsByPackage.put(
+            new HeldPackage(flat.memberId(), flat.packageId()),
+            new FindingRetraction(action, deviceId, author));
+      }
+    }
+  }
+
+  boolean needsCharts() {
+    return !retractionsByPackage.isEmpty();
+  }
+
+  /**
+   * Returns {@code referrals} with each such retraction under its finding's holder, and under the
+   * cited member, whose partition then makes it a conflict. Each list is in sequence order.
+   */
+  ListMultimap<String, Action> addReferrals(
+      ListMultimap<String, Action> referrals, Proposal proposal) {
+    ListMultimap<String, Action> extended = ArrayListMultimap.create(referrals);
+    var charts = FindingCharts.createReader(snapshot, proposal);
+    for (HeldPackage cited : retractionsByPackage.keySet()) {
+      List<FindingRetraction> retractions = retractionsByPackage.get(cited);
+      Set<String> holderIds =
+          FactHolders.listSurvivors(
+              snapshot,
+              cited.memberId(),
+              PackageIds.parseSystemTime(cited.packageId()),
+              snapshot.asOf());
+      Map<Fact, String> holdersByFinding =
+          charts.findMoved(
+              holderIds,
+              finding -> retractions.stream().anyMatch(item -> item.fitsFinding(finding)));
+      for (FindingRetraction retraction : retractions) {
+        List<Fact> moved = retraction.listCarriers(List.copyOf(holdersByFinding.keySet()));
+        for (Fact finding : moved) {
+          Action.Builder named = retraction.action().toBuilder();
+          named.getObservationBuilder().setRecordId(finding.getRecordId());
+          extended.put(Objects.requireNonNull(holdersByFinding.get(finding)), named.build());
+        }
+        if (!moved.isEmpty() && holderIds.contains(cited.memberId())) {
+          extended.put(cited.memberId(), retraction.action());
+        }
+      }
+    }
+    extended
+        .keySet()
+        .forEach(id -> extended.get(id).sort(Comparator.comparingLong(Action::getSequence)));
+    return extended;
+  }
+
+  /** Only a merge, a split or a restore lets a reviewer select another member. */
+  private boolean mayHaveMovedFindings(String memberId) {
+    Member member = snapshot.findMember(memberId);
+    return member != null
+        && (member.getIdentityVersion() > 1
+            || snapshot.catalog().getLostIntervals().findLastInterval(snapshot.asOf()).isPresent());
+  }
+}
