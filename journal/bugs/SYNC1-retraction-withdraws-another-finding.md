@@ -10,6 +10,7 @@
 
 **Cost:** One reason and two optional fields in the API. The tablets of 0.4.0 accept an unknown reason.
 
-**Stored by 0.4.0:** A member's actions reveal a wrong withdrawal, as a retraction whose fields differ from the withdrawn finding's. The upgrade does not repair it.
+**Stored by 0.4.0:** A member's actions reveal a wrong withdrawal, as a retraction whose fields differ from the withdrawn finding's. `EarlierFindingCheck` replays each chart's applied retractions under the new rule. Where the results differ, it restores the withdrawn finding, disputes both, and opens a review of each. It cannot judge a retraction that fits several findings, or one that a reviewer filed.
+That check reads every chart once while the cluster serves, and skips a suspended one.
 
-**Test:** `FindingReviewTest.aRetraction…`, `FindingPropertiesTest` and `findings.test.ts`.
+**Test:** `FindingReviewTest.aRetraction…`, `FindingPropertiesTest`, `FindingsAfterUpgradeTest` and `findings.test.ts`.

@@ -8,6 +8,6 @@
 
 **Fix:** A start that equals the device's clock, and precedes the cited package by over 5 minutes, becomes the package's time; an end that would then have passed moves with it. A future date is dropped with its instant. The origin keeps the stated time. The Java tablet's default time never falls.
 
-**Stored by 0.4.0:** Such a finding starts before its package. The upgrade does not change it.
+**Stored by 0.4.0:** Such a finding starts before its package. The upgrade adds a revision with the times that the new rule gives (`EarlierFindingCheck`).
 
-**Test:** `FindingReviewTest.aTimeFromAResetClockStartsWithThePackage` and `onlyAStatedDateInTheFutureIsReplaced`.
+**Test:** `FindingReviewTest.aTimeFromAResetClockStartsWithThePackage` and `onlyAStatedDateInTheFutureIsReplaced`; `FindingsAfterUpgradeTest`.

@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.partition.ActionReviews;
@@ -8,17 +11,23 @@ import java.util.OptionalLong;
 
 /**
  * Adds, once per cluster, the markers of the findings and retractions that engine version 4 left in
- * review. Each step is idempotent, so several nodes may run it at once. Not thread-safe.
+ * review, and then runs {@link EarlierFindingCheck} on each member. Each step is idempotent, so
+ * several nodes may run it at once. Not thread-safe.
  */
 public final class EarlierFindings {
   /** Its applied request marks the end of the work. */
   private static final String REQUEST_ID = "earlier-findings";
 
   private static final int REVIEWS_PER_STEP = 1000;
+  private static final int MEMBERS_PER_STEP = 200;
 
   private final Cluster cluster;
   private final Transactions transactions;
-  private String cursor = "";
+
+  /** Null after the last review. */
+  private @Nullable String cursor = "";
+
+  private String lastMemberId = "";
 
   public EarlierFindings(Cluster cluster) {
     this.cluster = cluster;
@@ -36,19 +45,29 @@ public final class EarlierFindings {
             .isEmpty();
   }
 
-  /** Flags the members of the next page of open reviews. */
+  /** Flags the members of the next page of open reviews, or else checks the next members. */
   public void flagNextReviews() {
     Snapshot snapshot = transactions.getLocalSnapshot();
     if (!isPending(snapshot)) {
       return;
     }
     long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    if (cursor != null) {
+      cursor = flagReviews(snapshot, upgradeTime, cursor);
+    }
+    if (cursor == null && checkMembers(snapshot, upgradeTime)) {
+      var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
+    }
+  }
+
+  /** Returns the next page's cursor. */
+  private @Nullable String flagReviews(Snapshot snapshot, long upgradeTime, String pageCursor) {
     Page<StoredReview> page =
         ReviewService.readPage(
             snapshot.rewindTo(upgradeTime),
             "",
             /* openOnly= */ true,
-            new PageRequest(OptionalLong.of(upgradeTime), cursor, REVIEWS_PER_STEP));
+            new PageRequest(OptionalLong.of(upgradeTime), pageCursor, REVIEWS_PER_STEP));
     for (StoredReview review : page.items()) {
       if (FindingFiling.needsFiling(review.getItem())
           && !ActionReviews.isUndermined(review.getItem())) {
@@ -57,12 +76,32 @@ public final class EarlierFindings {
                 Principal.ROOT, latest -> planMarkers(latest, review.toView().reviewId()));
       }
     }
-    String nextCursor = page.nextCursor();
-    if (nextCursor == null) {
-      var _ = new Transactions(cluster, REQUEST_ID).commitPlan(Principal.ROOT, _ -> new Proposal());
-    } else {
-      cursor = nextCursor;
+    return page.nextCursor();
+  }
+
+  /** Returns whether no member remains. */
+  private boolean checkMembers(Snapshot snapshot, long upgradeTime) {
+    List<Member> members =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listMembers("", lastMemberId, upgradeTime - 1, MEMBERS_PER_STEP);
+    for (Member member : members) {
+      if (planRepair(snapshot, member.getMemberId()).countSlices() > 0) {
+        var _ =
+            transactions.commitPlan(
+                Principal.ROOT, latest -> planRepair(latest, member.getMemberId()));
+      }
+      lastMemberId = member.getMemberId();
     }
+    return members.size() < MEMBERS_PER_STEP;
+  }
+
+  private static Proposal planRepair(Snapshot snapshot, String memberId) {
+    String holderId = snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf());
+    return snapshot.catalog().getSuspensions().isChartSuspended(holderId, snapshot.asOf())
+        ? new Proposal()
+        : new EarlierFindingCheck(snapshot, holderId).planRepair();
   }
 
   private static Proposal planMarkers(Snapshot snapshot, String reviewId) {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.ReviewResolution;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,8 +116,17 @@ class FindingPropertiesTest {
                     + "%1$s4 order rx:5640 9; %1$s5 condition icd:I50.9 9; "
                     + "%1$s6 vital loinc:29463-7 1 value=70 unit=kg")
                 .formatted(personId));
+        Visit.Builder visit = Visit.newBuilder().setVisitId(personId).setMemberId(personId);
+        visits
+            .scenario
+            .ledger
+            .getSetup()
+            .putVisits(
+                Principal.ROOT,
+                List.of(visit.setClinicianId("aide").setStart(visits.scenario.getTime()).build()));
       }
-      devices = List.of(visits.addDevice("first"), visits.addDevice("second"));
+      devices = Stream.of("first", "second", "aide").map(visits::addDevice).toList();
+      devices.getLast().assignClinician("aide");
       observer = visits.addDevice("observer");
       devices.forEach(this::syncDevice);
       visits.takeBackup();
@@ -223,7 +234,8 @@ class FindingPropertiesTest {
                       && (item.action.getSequence() == sequence
                           || (item.retraction != null
                               && item.retraction.getSequence() == sequence)));
-      assertThat(review.action().clinicianId()).isEqualTo("nurse");
+      assertThat(review.action().clinicianId())
+          .isEqualTo(finding.device.deviceId.equals("aide") ? "aide" : "nurse");
       String memberId = survivorIds.get(finding.personId);
       boolean isRetraction = review.action().action().getKind() == Action.Kind.RETRACT;
       // A discarded finding may leave nothing for its retraction to withdraw.

@@ -146,8 +146,8 @@ class SuspensionTest {
           "the member is evaluated again",
           () -> !tablet.downloadPayload().required("recommendations").isEmpty());
 
-      assertThat(node.get("/v1/members/failing/chart", ADMIN).getText("/allergies/incomplete"))
-          .isEqualTo("true");
+      assertThat(tablet.downloadPayload().required("cannotAssess").toString())
+          .contains("The retraction of a visit finding awaits review");
     }
   }
 

@@ -1,0 +1,209 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.DeviceAuthors;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FindingOrigin;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.timeline.FindingMarkers;
+import com.cireda.ledger.core.timeline.FindingRetraction;
+import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.core.view.ActionView;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Plans the repair of one chart's findings that engine version 4 dated by a wrong clock, or
+ * confused in a retraction. A repeat plans nothing.
+ */
+final class EarlierFindingCheck {
+  private final Snapshot snapshot;
+  private final String memberId;
+  private final long upgradeTime;
+  private final Proposal proposal = new Proposal();
+  private final FindingCharts charts;
+
+  /** The last revision of each finding before the upgrade, oldest first. */
+  private final Map<String, Fact> findingsById = new LinkedHashMap<>();
+
+  EarlierFindingCheck(Snapshot snapshot, String memberId) {
+    this.snapshot = snapshot;
+    this.memberId = memberId;
+    upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    charts = new FindingCharts(snapshot, proposal);
+  }
+
+  /** The result has no slice if the chart is right. */
+  Proposal planRepair() {
+    charts.loadCharts(List.of(memberId));
+    List<Fact> earlier =
+        charts
+            .streamRevisions()
+            .filter(fact -> fact.getSystemTime() < upgradeTime)
+            .sorted(Comparator.comparingLong(Fact::getSystemTime))
+            .toList();
+    earlier.stream()
+        .filter(Fact::hasOrigin)
+        .forEach(finding -> findingsById.put(finding.getRecordId(), finding));
+    // The upgrade or a later action has decided these.
+    Set<String> changedIds = new HashSet<>();
+    charts
+        .streamRevisions()
+        .filter(fact -> fact.getSystemTime() >= upgradeTime)
+        .forEach(fact -> {
+          changedIds.add(fact.getRecordId());
+          changedIds.addAll(fact.getDisputedRecordIdsList());
+        });
+    Set<String> effectiveIds =
+        charts.listEffective().stream().map(Fact::getRecordId).collect(Collectors.toSet());
+    Set<String> confusedIds = findConfusedIds(earlier);
+    for (Fact finding : findingsById.values()) {
+      String recordId = finding.getRecordId();
+      boolean isConfused = confusedIds.contains(recordId);
+      boolean isEffective = effectiveIds.contains(recordId);
+      if (changedIds.contains(recordId) || !(isEffective || isConfused)) {
+        continue;
+      }
+      Fact redated = redateFinding(finding);
+      if (!isEffective || !redated.equals(finding)) {
+        charts.addFact(memberId, keepAction(redated));
+      }
+      if (isConfused) {
+        disputeFinding(finding);
+      }
+    }
+    charts.writeFacts();
+    return proposal;
+  }
+
+  /**
+   * Replays the retractions of the syncs under the current rule. Returns the findings that only
+   * this replay withdraws, or that only engine version 4 withdrew.
+   */
+  private Set<String> findConfusedIds(List<Fact> earlier) {
+    ListMultimap<Long, Fact> withdrawalsByTime =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    for (Fact fact : earlier) {
+      Fact finding = findingsById.get(fact.getRecordId());
+      // A filing withdraws a finding from one member as it adds it to another.
+      if (finding != null
+          && fact.getStatus() != Fact.Status.ACTIVE
+          && fact.getPatientId().equals(finding.getPatientId())
+          && fact.getRevision() > finding.getRevision()) {
+        withdrawalsByTime.put(fact.getSystemTime(), fact);
+      }
+    }
+    var actualIds = new HashSet<String>();
+    var expectedIds = new HashSet<String>();
+    for (long time : withdrawalsByTime.keySet()) {
+      List<Fact> withdrawals = withdrawalsByTime.get(time);
+      Set<String> withdrawnIds =
+          withdrawals.stream().map(Fact::getRecordId).collect(Collectors.toSet());
+      actualIds.addAll(withdrawnIds);
+      List<FindingRetraction> retractions = readRetractions(withdrawals.getFirst());
+      if (retractions.isEmpty()) {
+        expectedIds.addAll(withdrawnIds); // A reviewer's resolution.
+      }
+      for (FindingRetraction retraction : retractions) {
+        List<String> fittingIds =
+            retraction
+                .listCarriers(
+                    findingsById.values().stream()
+                        .filter(finding ->
+                            finding.getSystemTime() <= time
+                                && !expectedIds.contains(finding.getRecordId()))
+                        .toList())
+                .stream()
+                .map(Fact::getRecordId)
+                .toList();
+        // Of several that fit, the one that was withdrawn may be right.
+        fittingIds.stream()
+            .max(Comparator.comparing(withdrawnIds::contains))
+            .ifPresent(expectedIds::add);
+      }
+    }
+    return new TreeSet<>(Sets.symmetricDifference(actualIds, expectedIds));
+  }
+
+  private List<FindingRetraction> readRetractions(Fact withdrawal) {
+    long time = withdrawal.getSystemTime();
+    String holderId =
+        snapshot.catalog().getDirectory().resolveMerges(withdrawal.getPatientId(), time);
+    MemberEvent event =
+        FlatEvent.parseFirst(snapshot.readRows(snapshot.planEventRead(holderId, time)));
+    if (event == null || event.getDeviceId().isEmpty()) {
+      return List.of();
+    }
+    DeviceAuthors authors = DeviceAuthors.of(snapshot.catalog(), event.getDeviceId(), time);
+    return ActionView.listAll(holderId, event).stream()
+        .filter(view -> view.verdict().getReason() == Verdict.Reason.APPLIED)
+        .map(ActionView::action)
+        .filter(action -> action.getKind() == Action.Kind.RETRACT)
+        .sorted(Comparator.comparingLong(Action::getSequence))
+        .map(action ->
+            new FindingRetraction(
+                action,
+                event.getDeviceId(),
+                authors.findAuthor(
+                    action, PackageIds.parseSystemTime(action.getPackageId()), time)))
+        .toList();
+  }
+
+  /** Returns {@code finding} with the times that the current engine version would give it. */
+  private Fact redateFinding(Fact finding) {
+    ReviewItem item = Findings.createReviewItem(finding);
+    FindingOrigin origin = finding.getOrigin();
+    Action.Builder action = item.getAction().getAction().toBuilder();
+    action.getObservationBuilder().setValidFrom(origin.getStatedTime());
+    return Findings.createFact(
+            action.build(),
+            item.getDeviceId(),
+            finding.getAuthor(),
+            PackageIds.parseSystemTime(origin.getPackageId()),
+            // A filed finding has the filing's system time, and starts no later than its action.
+            origin.getStatedTime() > finding.getValidFrom()
+                ? finding.getValidFrom()
+                : finding.getSystemTime(),
+            snapshot.getEnvironment().engineVersion())
+        .setRevision(finding.getRevision())
+        .setOrigin(origin)
+        .build();
+  }
+
+  /** A new revision has another system time, from which a review would derive another action. */
+  private static Fact.Builder keepAction(Fact finding) {
+    Fact.Builder revised = finding.toBuilder();
+    revised
+        .getOriginBuilder()
+        .setActionTime(finding.getSystemTime())
+        .setMemberId(finding.getPatientId());
+    return revised;
+  }
+
+  private void disputeFinding(Fact finding) {
+    charts.addFact(
+        memberId,
+        FindingMarkers.markRetractable(
+            finding, FindingMarkers.formatDisputeId(finding.getRecordId()), snapshot.asOf())
+            .toBuilder());
+    proposal
+        .editSlice(snapshot.catalog().getPartition(memberId))
+        .getAccessReviewBuilder()
+        .setMemberId(memberId)
+        .addItems(
+            Findings.createReviewItem(finding).toBuilder().setCause(ReviewItem.Cause.RETRACTION));
+  }
+}

@@ -1,0 +1,104 @@
+package com.cireda.ledger.core.simulation;
+
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.rules.RuleBundles;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.EarlierFindings;
+import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.simulation.VisitScenario.Device;
+import com.cireda.ledger.core.view.ChartSection;
+import com.cireda.ledger.core.view.ReviewView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The findings that engine version 4 stored wrongly. */
+class FindingsAfterUpgradeTest {
+  private static final String LATEX = "allergy sct:419199007 0 display=Latex";
+  private static final String PENICILLIN = "allergy sct:419199007 0 display=Penicillin";
+
+  private final VisitScenario visits =
+      new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a", "b");
+  private final Device tablet = visits.addDevice("tablet");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void bothFindingsOfAWrongRetractionAreDisputed(boolean isMerged) {
+    Action latex = tablet.recordFinding("a", LATEX);
+    tablet.recordFinding("a", PENICILLIN);
+    tablet.retractFinding("a", latex.getObservation());
+    var _ = tablet.syncActions(isMerged ? 1 : 3);
+    if (isMerged) {
+      visits.mergeMembers("a", "b");
+    }
+    String memberId = isMerged ? "b" : "a";
+    assertThat(visits.listFindings(memberId)).map(Fact::getDisplay).containsExactly("Latex");
+
+    upgradeCluster();
+    assertThat(tablet.listIncompleteSections(memberId)).containsExactly(ChartSection.ALLERGIES);
+    assertThat(visits.listFindings(memberId)).hasSize(2);
+    assertThat(tablet.notices).hasSize(2);
+    List<ReviewView> reviews = visits.listFindingReviews();
+    assertThat(reviews).hasSize(2);
+    visits.resolveReview(reviews.getFirst(), ReviewResolution.newBuilder().setDiscard(true));
+    visits.fileReview(reviews.getLast(), memberId);
+
+    var _ = tablet.syncActions();
+    assertThat(visits.listFindings(memberId)).map(Fact::getDisplay).containsExactly("Penicillin");
+    assertThat(tablet.listIncompleteSections(memberId)).isEmpty();
+  }
+
+  @Test
+  void rightFindingsAndRetractionsAreNotTouched() {
+    tablet.recordFinding("a", LATEX);
+    tablet.retractFinding("a", tablet.recordFinding("a", PENICILLIN).getObservation());
+    tablet.recordFinding("a", "vital loinc:29463-7 400 value=70 unit=kg");
+    tablet.recordFinding("a", "allergy rx:1191 @2001");
+    // Each of these two withdraws the other's finding.
+    List<Action> swapped =
+        List.of(tablet.recordFinding("b", LATEX), tablet.recordFinding("b", PENICILLIN));
+    swapped.forEach(finding -> tablet.retractFinding("b", finding.getObservation()));
+    assertThat(tablet.syncActions(1)).containsOnly("APPLIED");
+    List<Fact> before = visits.listFindings("a");
+
+    upgradeCluster();
+    assertThat(visits.listFindings("a")).isEqualTo(before);
+    assertThat(visits.listFindings("b")).isEmpty();
+    assertThat(visits.listFindingReviews()).isEmpty();
+  }
+
+  @Test
+  void aFindingUnderAResetClockStartsWithItsPackage() {
+    Fact weight = VisitScenario.parseFinding("vital loinc:29463-7 0 value=70 unit=kg");
+    tablet.queueAction(
+        "a",
+        Action.newBuilder()
+            .setKind(Action.Kind.OBSERVE)
+            .setObservation(weight.toBuilder().clearValidFrom())
+            .setOccurredAt(FactNotation.DAY));
+    tablet.recordFinding("b", "allergy rx:7980 @2027-03");
+    long issuedAt = tablet.packages.get("a").getSystemTime();
+    var _ = tablet.syncActions();
+
+    upgradeCluster();
+    assertThat(visits.listFindings("a")).map(Fact::getValidFrom).containsExactly(issuedAt);
+    assertThat(visits.listFindings("b")).map(Fact::getValidFromDate).containsExactly("");
+    assertThat(tablet.listIncompleteSections("a")).isEmpty();
+  }
+
+  private void upgradeCluster() {
+    visits.scenario.cluster.getLog().raiseEngineVersion(5);
+    Cluster gateway = visits.scenario.cluster.connectGateway(_ -> {});
+    gateway.awaitCatalog(visits.scenario.cluster.getLastPosition().index());
+    new EarlierFindings(gateway).flagNextReviews();
+    gateway.awaitCatalog(visits.scenario.cluster.getLastPosition().index());
+    new ReviewIndexer(gateway).indexNewItems();
+    var _ = tablet.syncActions();
+  }
+}
