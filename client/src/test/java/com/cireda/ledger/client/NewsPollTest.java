@@ -1,5 +1,9 @@
 package com.cireda.ledger.client;
 
+import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.vertx.core.http.HttpServerRequest;
+import com.cireda.ledger.testing.KnownIssue;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +55,30 @@ class NewsPollTest {
       }
     }
     assertThat(failedPaths).hasSize(20);
+  }
+
+  @Test
+  @KnownIssue(value = "RD40", failure = "news beside a paused gateway")
+  void aPausedGatewayDelaysNoNews(@TempDir Path directory) throws Exception {
+    var isFirst = new AtomicBoolean(true);
+    BiConsumer<HttpServerRequest, byte[]> handler =
+        (request, _) -> {
+          if (!isFirst.getAndSet(false)) {
+            sendJson(request, 200, Map.of("news", true));
+          }
+        };
+    try (var stubs = new StubGateways(directory);
+        var transport =
+            new Transport(
+                TransportOptions.of(
+                    List.of(stubs.startGateway(handler), stubs.startGateway(handler)),
+                    stubs.caFile))) {
+      assertThat(
+              new DeviceClient(transport, "d-1", "token")
+                  .awaitNews(Instant.EPOCH, Duration.ofSeconds(2)))
+          .as("news beside a paused gateway")
+          .isTrue();
+    }
   }
 
   @Test

@@ -1,5 +1,9 @@
 package com.cireda.ledger.core.service;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Member;
@@ -12,14 +16,12 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ public final class NewsDetector {
   private static final long WINDOW_MICROS = TimeUnit.MINUTES.toMicros(15);
 
   private static final int MAX_MEMBER_COUNT = 100_000;
+
+  /** A later call reports the news of a slower partition. */
+  private static final long SCAN_WAIT_MILLIS = 250;
 
   /** A device that has everything up to {@code afterTime}. */
   public static final class Watch {
@@ -48,10 +53,12 @@ public final class NewsDetector {
 
   private final Transactions transactions;
   private final SequencedMap<String, Long> newsTimesByMember = new LinkedHashMap<>();
-  private final Map<Integer, Long> scannedTimesByPartition = new HashMap<>();
+  private final Map<Integer, Long> scannedTimesByPartition = new ConcurrentHashMap<>();
+  private final Map<Integer, CompletableFuture<Void>> scansByPartition = new HashMap<>();
+  private final AtomicBoolean hasUnreportedNews = new AtomicBoolean();
   private long scannedTime;
 
-  /** The time of the last scan that found news, which is older if its partition had halted. */
+  /** The time of the last scan that found news, which is older if its partition was slow. */
   private long lastNewsTime;
 
   public NewsDetector(Cluster cluster) {
@@ -71,36 +78,46 @@ public final class NewsDetector {
     return watch -> watch.checkedTime < snapshot.asOf() && hasNews(watch, snapshot);
   }
 
-  /** A halted partition is read once it serves again, so that it delays no other's news. */
+  /** Each partition has a task of its own, so that a silent one delays no other's news. */
   private void scanIndex(Snapshot snapshot) {
+    var started = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < snapshot.catalog().getPartitionCount(); index++) {
+      int partition = index;
+      CompletableFuture<Void> earlier = scansByPartition.get(partition);
+      if ((earlier == null || earlier.isDone()) && !snapshot.cluster().isHalted(partition)) {
+        started.add(
+            CompletableFuture.runAsync(
+                () -> scanPartition(snapshot, partition), snapshot.cluster()::startBlockingTask));
+        scansByPartition.put(partition, started.getLast());
+      }
+    }
+    CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, SCAN_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+    if (hasUnreportedNews.getAndSet(false)) {
+      lastNewsTime = snapshot.asOf();
+    }
+  }
+
+  private void scanPartition(Snapshot snapshot, int partition) {
+    long afterTime =
+        Math.max(
+            scannedTimesByPartition.getOrDefault(partition, 0L), snapshot.asOf() - WINDOW_MICROS);
+    byte[] from = ListIndex.encodeNewsKey(afterTime + 1);
     byte[] to = ListIndex.encodeNewsKey(snapshot.asOf() + 1);
-    List<Read.Scan> scans =
-        IntStream.range(0, snapshot.catalog().getPartitionCount())
-            .filter(partition -> !snapshot.cluster().isHalted(partition))
-            .mapToObj(partition -> {
-              long afterTime =
-                  Math.max(
-                      scannedTimesByPartition.getOrDefault(partition, 0L),
-                      snapshot.asOf() - WINDOW_MICROS);
-              byte[] from = ListIndex.encodeNewsKey(afterTime + 1);
-              return new Read.Scan(partition, Table.LIST_INDEXES, from, to, ScanLimit.BATCH, false);
-            })
-            .toList();
-    Iterator<List<Row>> answers = snapshot.streamRows(scans);
-    for (Read.Scan scan : scans) {
-      List<Row> firstRows = answers.next();
-      for (Row row :
-          RowScanner.scanRows(
-              scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read))) {
+    var scan = new Read.Scan(partition, Table.LIST_INDEXES, from, to, ScanLimit.BATCH, false);
+    try {
+      for (Row row : RowScanner.scanRows(scan, snapshot::readRows)) {
         String memberId = Keys.decodeId(Arrays.copyOfRange(row.key(), to.length, row.key().length));
         if (mayBeInCaseload(memberId, snapshot)) {
-          lastNewsTime = snapshot.asOf();
           addNews(
               memberId,
               Keys.decodeNumber(Arrays.copyOfRange(row.key(), to.length - Long.BYTES, to.length)));
         }
       }
-      scannedTimesByPartition.put(scan.partition(), snapshot.asOf());
+      scannedTimesByPartition.put(partition, snapshot.asOf());
+    } catch (LedgerException _) {
+      // The next scan of this partition starts at the same time.
     }
   }
 
@@ -114,11 +131,16 @@ public final class NewsDetector {
     return member != null && member.getIdentityVersion() > 1;
   }
 
-  private void addNews(String memberId, long systemTime) {
+  private synchronized void addNews(String memberId, long systemTime) {
     newsTimesByMember.putLast(memberId, systemTime);
     if (newsTimesByMember.size() > MAX_MEMBER_COUNT) {
       newsTimesByMember.pollFirstEntry();
     }
+    hasUnreportedNews.set(true);
+  }
+
+  private synchronized long getNewsTime(String memberId) {
+    return newsTimesByMember.getOrDefault(memberId, 0L);
   }
 
   private boolean hasNews(Watch watch, Snapshot snapshot) {
@@ -139,7 +161,7 @@ public final class NewsDetector {
         watch.memberIds = List.copyOf(schedule.listCaseload(clinicianId, snapshot.asOf()).keySet());
       }
       for (String memberId : watch.memberIds) {
-        if (newsTimesByMember.getOrDefault(memberId, 0L) > watch.afterTime) {
+        if (getNewsTime(memberId) > watch.afterTime) {
           return true;
         }
       }

@@ -140,7 +140,6 @@ class RepeatedSyncTest {
   }
 
   @Test
-  @KnownIssue(value = "RD40", failure = "news beside a silent partition")
   void aPartitionThatIsNotYetHaltedDelaysNoOtherNews() {
     var watch = new NewsDetector.Watch(tablet.principal, scenario.getTime());
     scenario.ingestFacts("a", "o order rx:860975 9; e lab loinc:33914-3 1 value=24 unit=mL/min");
@@ -154,6 +153,27 @@ class RepeatedSyncTest {
     var hasNews = new AtomicBoolean();
     Throwable failure = catchThrowable(() -> hasNews.set(detector.readNews().test(watch)));
     assertThat(hasNews).as("news beside a silent partition, after %s", failure).isTrue();
+  }
+
+  @Test
+  void aScanThatNeverEndsDelaysNoOtherNews() {
+    var watch = new NewsDetector.Watch(tablet.principal, scenario.getTime());
+    scenario.ingestFacts("a", "o order rx:860975 9; e lab loinc:33914-3 1 value=24 unit=mL/min");
+    var _ = tablet.syncActions();
+    Cluster gateway = createFailingGateway(-1, /* isHalted= */ false);
+    int silentIndex = (gateway.getCatalog().getPartition("a") + 1) % SimulatedNode.PARTITION_COUNT;
+    var taskCount = new AtomicInteger();
+    Cluster stalling =
+        Reflection.newProxy(
+            Cluster.class,
+            (_, method, arguments) ->
+                (method.getName().equals("startBlockingTask")
+                        && taskCount.getAndIncrement() == silentIndex)
+                    ? null
+                    : method.invoke(gateway, arguments));
+
+    assertThat(new NewsDetector(stalling).readNews().test(watch)).isTrue();
+    assertThat(taskCount).hasValue(SimulatedNode.PARTITION_COUNT);
   }
 
   /** Returns a current gateway whose reads of {@code partition} fail. */
