@@ -1,14 +1,12 @@
 package com.cireda.ledger.client;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.vertx.core.http.HttpServerRequest;
-import com.cireda.ledger.testing.KnownIssue;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.testing.KnownIssue;
+import io.vertx.core.http.HttpServerRequest;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +18,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -1,8 +1,5 @@
 package com.cireda.ledger.client;
 
-import com.cireda.ledger.client.tablet.FileTabletStorage;
-import javax.crypto.spec.SecretKeySpec;
-import org.junit.jupiter.api.Test;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +7,7 @@ import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
+import com.cireda.ledger.client.tablet.FileTabletStorage;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.NoticeInbox;
 import com.cireda.ledger.client.tablet.OutboxEntry;
@@ -30,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

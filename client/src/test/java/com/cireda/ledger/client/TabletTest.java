@@ -521,7 +521,9 @@ class TabletTest {
     tablet.sync();
     tablet = openTablet(transport);
 
-    assertThat(tablet.getUnreadConflicts()).map(SyncReply.Notice::reason).containsExactly("invalid");
+    assertThat(tablet.getUnreadConflicts())
+        .map(SyncReply.Notice::reason)
+        .containsExactly("invalid");
     tablet.markNoticeRead(tablet.getUnreadConflicts().getFirst());
     assertThat(tablet.sync().failure()).isNull();
     assertThat(tablet.getUnreadConflicts()).isEmpty();

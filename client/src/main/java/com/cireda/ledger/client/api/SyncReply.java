@@ -64,8 +64,8 @@ public record SyncReply(
   /**
    * An action of {@code deviceId} that needs its clinician's attention since {@code systemTime}.
    *
-   * @param cause split or retraction if it was applied and undermined; otherwise conflict,
-   *     restore or, from a tablet's own verdict, rejection
+   * @param cause split or retraction if it was applied and undermined; otherwise conflict, restore
+   *     or, from a tablet's own verdict, rejection
    * @param deviceId null, like {@code packageId}, in a notice that an earlier release stored
    * @param reason why it was not applied
    */

@@ -1,7 +1,5 @@
 package com.cireda.ledger.client.tablet;
 
-
-import java.util.Objects;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
@@ -10,6 +8,7 @@ import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.UnavailableException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +115,8 @@ final class ActionRelay {
 
   private SealedAction sealAction(Action action) {
     var entry =
-        new OutboxEntry(action, null, outbox.findEarlierClinicianId(action.sequence()).orElse(null));
+        new OutboxEntry(
+            action, null, outbox.findEarlierClinicianId(action.sequence()).orElse(null));
     Action sealed =
         SealedActions.sealEntry(entry, state).orElseThrow(ActionRelay::createMissingKeyException);
     return new SealedAction(

@@ -1,7 +1,5 @@
 package com.cireda.ledger.client.tablet;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.cireda.ledger.client.api.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.StreamSupport;
 import javax.crypto.SecretKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@code state.json} and one file per action appended since, readable by their owner only.
@@ -48,7 +48,8 @@ public final class FileTabletStorage implements TabletStorage {
     this.directory = directory;
     lock = new DirectoryLock(directory);
     stateFile = directory.resolve("state.json");
-    sealedStorage = cipher.key() == null ? null : new FileTabletStorage(directory.resolve("sealed"));
+    sealedStorage =
+        cipher.key() == null ? null : new FileTabletStorage(directory.resolve("sealed"));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package com.cireda.ledger.client.tablet;
 
 import com.cireda.ledger.client.api.Action;
-import java.util.ArrayList;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncReply.Notice;
 import com.cireda.ledger.client.api.SyncRequest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,7 +105,8 @@ public record NoticeInbox(
    * Adds a notice for each of {@code actions} that {@code results} rejects. The cluster sends one
    * only for a package that a restore lost.
    */
-  NoticeInbox withRejections(List<Action> actions, List<SyncReply.Result> results, String deviceId) {
+  NoticeInbox withRejections(
+      List<Action> actions, List<SyncReply.Result> results, String deviceId) {
     Map<Long, Action> actionsBySequence =
         actions.stream()
             .filter(action -> !Outbox.isPlaceholder(action))

@@ -1,8 +1,8 @@
 package com.cireda.ledger.client.tablet;
 
-import java.util.Comparator;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -123,7 +123,11 @@ public final class Tablet {
         shown,
         sequence ->
             Action.ofFinding(
-                sequence, shown, "observe", now, finding.withDefaultTime(store.estimateFindingTime(now))));
+                sequence,
+                shown,
+                "observe",
+                now,
+                finding.withDefaultTime(store.estimateFindingTime(now))));
   }
 
   /**

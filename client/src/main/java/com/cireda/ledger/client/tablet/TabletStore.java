@@ -1,9 +1,8 @@
 package com.cireda.ledger.client.tablet;
 
-import com.cireda.ledger.client.api.Finding;
-import java.util.Comparator;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
+import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.model.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.cireda.ledger.core.catalog.Environments;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.view.Page;
+import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds, once per cluster, the markers of the findings and retractions that engine version 4 left in

@@ -1,28 +1,28 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.timeline.FindingMarkers;
-import com.cireda.ledger.core.partition.PackageIds;
-import com.cireda.ledger.core.model.FindingOrigin;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.Comparator;
 import com.cireda.ledger.core.catalog.RoutedFacts;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FindingOrigin;
 import com.cireda.ledger.core.partition.FindingCodes;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads and edits the findings and markers in the charts that one request concerns. */
@@ -138,7 +138,9 @@ final class FindingCharts {
         .flatMap(record -> record.getRevisions().stream());
   }
 
-  /** Withdraws each effective fact that passes {@code filter}, by a revision with {@code fields}. */
+  /**
+   * Withdraws each effective fact that passes {@code filter}, by a revision with {@code fields}.
+   */
   void withdrawFacts(Predicate<Fact> filter, Fact fields) {
     for (String holderId : getHolderIds()) {
       listEffective(holderId).stream()

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import java.util.stream.Stream;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -307,7 +307,8 @@ final class FindingFiling {
   }
 
   private void withdrawMarkers(String disputeId) {
-    charts.withdrawFacts(fact -> fact.getQuarantineId().equals(disputeId), createWithdrawal().build());
+    charts.withdrawFacts(
+        fact -> fact.getQuarantineId().equals(disputeId), createWithdrawal().build());
   }
 
   private Fact.Builder createWithdrawal() {

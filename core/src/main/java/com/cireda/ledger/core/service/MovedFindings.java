@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import java.util.Objects;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
@@ -15,6 +14,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**

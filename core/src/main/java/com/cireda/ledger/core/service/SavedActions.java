@@ -149,9 +149,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
         saved.action().toBuilder().clearExtraFields().setMemberId(saved.getMemberId());
     Action.Builder second = resent.toBuilder().clearExtraFields().clearWasConflict();
     // A sealed copy is JSON, in which an invalid value is quoted otherwise than in a compact sync.
-    if (isRelayed
-        && !first.getInvalidCause().isEmpty()
-        && !second.getInvalidCause().isEmpty()) {
+    if (isRelayed && !first.getInvalidCause().isEmpty() && !second.getInvalidCause().isEmpty()) {
       second.setInvalidCause(first.getInvalidCause());
     }
     return first.clearAuthor().build().equals(second.clearAuthor().build());

@@ -220,7 +220,8 @@ final class SyncPlan {
   private void matchSavedActions(Snapshot snapshot) {
     isBlocked = false;
     try {
-      savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions(), isRelayed());
+      savedResults =
+          new SavedActions(snapshot, device.id()).matchResent(request.actions(), isRelayed());
     } catch (LedgerException e) {
       blockActions(snapshot, e);
     }

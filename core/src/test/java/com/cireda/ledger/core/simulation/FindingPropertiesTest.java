@@ -1,14 +1,14 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.model.ReviewResolution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
 import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.RecommendationView;

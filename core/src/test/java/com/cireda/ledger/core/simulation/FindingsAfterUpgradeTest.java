@@ -1,12 +1,12 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.core.rules.FactNotation;
-import com.cireda.ledger.core.rules.RuleBundles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.EarlierFindings;
 import com.cireda.ledger.core.service.ReviewIndexer;
