@@ -27,4 +27,13 @@ The conditions were later tried again on 99a21e11: 1 GiB heaps, with the three n
 We expected the last row to fail, since its cooldown exceeds what was served, and it did not. An idle machine at `scale` 0.2 recovered within 3 s.
 So it is no longer listed as a known issue, although no cause was found and no change is known to have fixed it. Scenario `overload` still fails a recovery of over 10 s.
 
+**With charts (RD29, RC30, RC38).** One run each of 8f935403 with incremental syncs and held charts: 1,000 syncs/s offered for 45 s beside feeds, then 20. Three nodes with 1 GiB heaps shared 4 CPUs with the load, whose own lateness reached 8 s. Neither had a violation.
+
+| `scale` | Fault | Served under overload | Backlog gone, s | Waits normal, s | Longest wait, s |
+|---|---|---|---|---|---|
+| 0.05 | None | 92 | 3.3 | 3 | 14 |
+| 0.04 | The leader cut off for 20 s | 68 | 3.9 | 5 | 18 |
+
+Every sync that was sent had its actions accepted. Nothing was changed for these ids, and no run at full size was made.
+
 **Test.** None: it would be a timed test. One source of extra work under overload (RD29) is the expected failure `BoundedReadTest#lateRowsDeriveNoUnchangedChart`. It is not known to cause the late recovery.

@@ -12,4 +12,5 @@
 
 **Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).
 
-**Open.** An operation on a node that is not ready has no audit record: `WriteAuditTest#aVouchIsAuditedOnceItsNodeIsReady`, an expected failure. The start just after a revocation has no test.
+**The audit record (L14).** A vouch, compaction or backup had none if its node was not ready, or if its user was revoked before the record. `PendingAudit` now commits it whoever has been revoked, and keeps it in a file until the node is ready: `WriteAuditTest#aVouchIsAuditedOnceItsNodeIsReady`, `#anOperationIsAuditedAlthoughItsUserIsRevokedMeanwhile`.
+Such an operation can still start after a revocation that is acknowledged while its request is in flight. Its token is confirmed by the log after the request arrives, so the operation is ordered before that revocation, like any concurrent write.

@@ -169,6 +169,23 @@ class RestoreSetupTest {
   }
 
   @Test
+  void aNodeContinuesTheFileOfADeadNodeInASharedBackupDir() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
+      String backup = cluster.createBackup();
+      Path journal = findJournal(backup);
+      Files.move(journal, Path.of(journal + "-dead"));
+      cluster
+          .getAdmin()
+          .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
+
+      cluster.restoreBackup(backup, "--keep-tokens");
+
+      assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(401);
+    }
+  }
+
+  @Test
   void aStopSavesTheLastRevocation() throws IOException {
     try (var cluster = new RestorableCluster(directory)) {
       String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");

@@ -39,11 +39,18 @@ public final class WriteAudit {
     return hasPlannedEntry;
   }
 
-  /** Commits the record in an entry of its own, for a request that has no entry. */
-  public void commitRecord(Cluster cluster) {
+  public AuditRecord getRecord() {
+    return template;
+  }
+
+  /**
+   * Commits {@code record} once, in an entry of its own. Its request has taken effect, so a later
+   * revocation of its actor does not prevent that.
+   */
+  public static void commitRecord(Cluster cluster, AuditRecord record, String requestId) {
     var _ =
-        new Transactions(cluster, null)
-            .commitPlan(caller, snapshot -> putRecord(snapshot, new Proposal(), template));
+        new Transactions(cluster, requestId)
+            .commitPlan(Principal.ROOT, snapshot -> putRecord(snapshot, new Proposal(), record));
   }
 
   /** Returns the current request's record, for an entry that {@link Transactions} does not plan. */

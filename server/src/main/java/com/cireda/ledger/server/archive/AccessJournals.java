@@ -109,7 +109,10 @@ public final class AccessJournals implements AutoCloseable {
         credentials.equals(savedCredentials)
             && credentials.getChangeCount() == savedChangeCount
             && replica.getTopology().replacedFingerprints().equals(savedFingerprints);
-    return isSaved || !Files.exists(file) ? 0 : writeFile(replica);
+    // In a shared backupDir every node keeps a file, because the cluster can outlive any one.
+    return isSaved || listJournals(file.resolveSibling("."), historyId).isEmpty()
+        ? 0
+        : writeFile(replica);
   }
 
   @CanIgnoreReturnValue
@@ -146,6 +149,13 @@ public final class AccessJournals implements AutoCloseable {
     return scanNanos;
   }
 
+  private static List<Path> listJournals(Path directory, String historyId) throws IOException {
+    String prefix = FILE_PREFIX + historyId + '@';
+    return DurableFiles.listFiles(directory).stream()
+        .filter(candidate -> String.valueOf(candidate.getFileName()).startsWith(prefix))
+        .toList();
+  }
+
   /** A rename within the directory keeps both parts. */
   private static String describeOrigin(Path journalFile) throws IOException {
     return journalFile.toRealPath().getParent() + "#" + Files.getAttribute(journalFile, "unix:ino");
@@ -156,24 +166,21 @@ public final class AccessJournals implements AutoCloseable {
     if (manifest.historyId() == null) {
       return Optional.empty();
     }
-    String prefix = FILE_PREFIX + new HistoryId(manifest.historyId()).getOriginal().value() + '@';
+    String historyId = new HistoryId(manifest.historyId()).getOriginal().value();
     long backupTime = manifest.logState().systemTimeMicros();
     var candidates = new ArrayList<LaterChanges>();
-    for (Path candidate : DurableFiles.listFiles(backup.toRealPath().resolve("..").normalize())) {
-      if (String.valueOf(candidate.getFileName()).startsWith(prefix)) {
-        AccessJournal journal = readJournal(candidate);
-        candidates.add(
-            new LaterChanges(
-                journal.toBuilder()
-                    .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
-                    .clearChanges()
-                    .addAllChanges(
-                        Iterables.filter(
-                            journal.getChangesList(),
-                            change -> change.getSystemTime() > backupTime))
-                    .build(),
-                !journal.getOrigin().equals(describeOrigin(candidate))));
-      }
+    for (Path candidate : listJournals(backup.toRealPath().resolve("..").normalize(), historyId)) {
+      AccessJournal journal = readJournal(candidate);
+      candidates.add(
+          new LaterChanges(
+              journal.toBuilder()
+                  .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
+                  .clearChanges()
+                  .addAllChanges(
+                      Iterables.filter(
+                          journal.getChangesList(), change -> change.getSystemTime() > backupTime))
+                  .build(),
+              !journal.getOrigin().equals(describeOrigin(candidate))));
     }
     return candidates.stream()
         .max(

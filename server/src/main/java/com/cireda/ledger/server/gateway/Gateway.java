@@ -47,6 +47,7 @@ public final class Gateway implements AutoCloseable {
 
   private final SyncMetrics syncMetrics;
   private final HealthChecks healthChecks = new HealthChecks();
+  private final PendingAudit pendingAudit;
   private final HttpsServer server;
   private final NewsDispatcher news;
   private final VersionLoader versionLoader;
@@ -81,6 +82,7 @@ public final class Gateway implements AutoCloseable {
                 runtime.getCluster(),
                 new ClusterSecret(config.clusterSecret()),
                 () -> OutboundTasks.isReadyLeader(runtime));
+    pendingAudit = new PendingAudit(runtime, config.dataDir());
     server =
         new HttpsServer(
             new HttpsServer.Binding(
@@ -100,7 +102,8 @@ public final class Gateway implements AutoCloseable {
                 clinicians,
                 meters,
                 admission,
-                healthChecks),
+                healthChecks,
+                pendingAudit),
             new ExchangeContext(
                 tokens,
                 new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
@@ -119,6 +122,7 @@ public final class Gateway implements AutoCloseable {
                         : platformThreads,
                 meters));
     news.startTimers();
+    pendingAudit.startRetries();
     versionLoader = new VersionLoader(versionCache, runtime);
     outbound = new OutboundTasks(runtime, worklist, meters);
     grantDeadlines =
@@ -140,6 +144,7 @@ public final class Gateway implements AutoCloseable {
     }
     versionLoader.close();
     server.close();
+    pendingAudit.close();
     news.close();
     syncMetrics.close();
     virtualThreads.shutdownNow();

@@ -63,7 +63,8 @@ final class RoutingTable {
       @Nullable ClinicianChecker clinicians,
       PrometheusMeterRegistry meters,
       Admission admission,
-      HealthChecks healthChecks)
+      HealthChecks healthChecks,
+      PendingAudit pendingAudit)
       throws IOException {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
     var confirmation = new CallerConfirmation(ledger.getAccess(), runtime);
@@ -109,7 +110,7 @@ final class RoutingTable {
             confirmation.wrapRoutes(new FingerprintRoutes(config.resolveHistoryId()).getRoutes()),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)
-        .map(new WriteAuditing(runtime)::wrapRoute)
+        .map(new WriteAuditing(pendingAudit)::wrapRoute)
         .toList();
   }
 }

@@ -3,14 +3,12 @@ package com.cireda.ledger.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.WriteAudit;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
-import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Suppliers;
@@ -29,7 +27,7 @@ import org.yaml.snakeyaml.Yaml;
  * Runs every route that may write in a {@link WriteAudit}, under the {@code operationId} that
  * {@code openapi.yaml} gives it.
  */
-record WriteAuditing(NodeRuntime runtime) {
+record WriteAuditing(PendingAudit pending) {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAuditing.class);
   private static final Supplier<JsonNode> PATHS = Suppliers.memoize(WriteAuditing::readPaths);
 
@@ -56,21 +54,12 @@ record WriteAuditing(NodeRuntime runtime) {
     var audit = new WriteAudit(caller, operation, request.describePathParameters());
     Reply reply = audit.runRequest(() -> route.handler().handle(request));
     if (caller.kind() == Credential.Kind.USER && !audit.hasPlannedEntry()) {
-      recordLocalOperation(audit, caller, operation);
+      LOG.info("{} called {}", caller.formatActor(), operation);
+      if (!operation.equals(GROWTH_OPERATION)) {
+        pending.addRecord(audit.getRecord());
+      }
     }
     return reply;
-  }
-
-  /** Such an operation may be what restores the log, so it succeeds without a record there. */
-  private void recordLocalOperation(WriteAudit audit, Principal caller, String operation) {
-    LOG.info("{} called {}", caller.formatActor(), operation);
-    try {
-      if (runtime.isReady() && !operation.equals(GROWTH_OPERATION)) {
-        audit.commitRecord(runtime.getCluster());
-      }
-    } catch (LedgerException e) {
-      LOG.warn("The audit trail may lack that call of {}: {}", operation, e.getMessage());
-    }
   }
 
   private static JsonNode readPaths() {

@@ -52,6 +52,7 @@ class ApiContractTest {
                 null,
                 null,
                 null,
+                null,
                 null)
             .stream()
             .filter(route -> !route.path().equals("/") && !route.path().endsWith("/*"))

@@ -3,8 +3,11 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.WriteAudit;
+import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.OpenApi.Operation;
 import com.cireda.ledger.server.gateway.TestNode.Response;
@@ -13,17 +16,16 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.http.TestRequests;
 import com.cireda.ledger.server.runtime.NodeRuntime;
-import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
-import java.util.Collections;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -76,37 +78,42 @@ class WriteAuditTest {
             Iterables.concat(calledIds, READS, UNCALLED_WRITES, WRITES_WITHOUT_LOG));
   }
 
+  /** The record waits in the node's directory, where the node's own retries find it. */
   @Test
-  @KnownIssue(value = "L14", failure = "the records of a vouch on a node that was not ready")
   void aVouchIsAuditedOnceItsNodeIsReady() throws ReflectiveOperationException {
-    assertThat(countVouchRecords(/* isReadyAtCall= */ true)).isEqualTo(1);
-    assertThat(countVouchRecords(/* isReadyAtCall= */ false))
-        .as("the records of a vouch on a node that was not ready")
-        .isEqualTo(1);
-  }
-
-  /** The node is ready after the call. */
-  private long countVouchRecords(boolean isReadyAtCall) throws ReflectiveOperationException {
     NodeRuntime runtime = getRuntime();
-    var isReady = new AtomicBoolean(isReadyAtCall);
-    var auditing =
-        new WriteAuditing(
-            Reflection.newProxy(
-                NodeRuntime.class,
-                (_, method, arguments) ->
-                    method.getName().equals("isReady")
-                        ? isReady.get()
-                        : method.invoke(runtime, arguments)));
+    NodeRuntime unready =
+        Reflection.newProxy(
+            NodeRuntime.class,
+            (_, method, arguments) ->
+                method.getName().equals("isReady") ? false : method.invoke(runtime, arguments));
     Route route =
-        auditing.wrapRoute(Route.post("/v1/admin/vouch", Access.ADMIN, _ -> Reply.ofJson(_ -> {})));
+        new WriteAuditing(new PendingAudit(unready, node.config.dataDir()))
+            .wrapRoute(Route.post("/v1/admin/vouch", Access.ADMIN, _ -> Reply.ofJson(_ -> {})));
     String since = node.getSystemTime();
 
     var _ = route.handler().handle(TestRequests.createRequest(route));
-    isReady.set(true);
 
-    return Collections.frequency(
-        node.get("/v1/audit?since=" + since, ADMIN).listTexts("/records", "operation"),
-        "vouchForDisk");
+    new Polling(Duration.ofMillis(100), Duration.ofMinutes(1))
+        .waitUntil(
+            "no record waits",
+            () -> node.config.dataDir().resolve("pending-audit").toFile().list().length == 0);
+    assertThat(node.get("/v1/audit?since=" + since, ADMIN).listTexts("/records", "operation"))
+        .containsOnlyOnce("vouchForDisk");
+  }
+
+  @Test
+  void anOperationIsAuditedAlthoughItsUserIsRevokedMeanwhile() throws ReflectiveOperationException {
+    NodeRuntime runtime = getRuntime();
+    AccessService access = new Ledger(runtime.getCluster()).getAccess();
+    Principal user = access.putUser(Principal.ROOT, "leaver", Credential.Role.ADMIN).principal();
+    AuditRecord record = new WriteAudit(user, "compact", "").getRecord();
+    access.revokeCredential(Principal.ROOT, user.kind(), user.id());
+
+    new PendingAudit(runtime, node.config.dataDir()).addRecord(record);
+
+    assertThat(node.get("/v1/audit?actor=user:leaver", ADMIN).listTexts("/records", "operation"))
+        .containsExactly("compact");
   }
 
   private void checkMemberWrites(String id) {
