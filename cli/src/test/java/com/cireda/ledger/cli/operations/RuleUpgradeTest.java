@@ -70,7 +70,7 @@ class RuleUpgradeTest {
         Fixture.NODE_ID,
         status ->
             status.path("ready").asBoolean()
-                && !status.path("warnings").toString().contains("losses is unfinished"));
+                && !status.path("warnings").toString().contains("is unfinished"));
   }
 
   private static List<JsonNode> readEarlierAnswers(Path directory) throws IOException {

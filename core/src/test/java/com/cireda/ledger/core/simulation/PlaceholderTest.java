@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
+import com.cireda.ledger.core.patient.matching.BlockingKeys;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import java.util.ArrayList;
@@ -116,14 +117,18 @@ class PlaceholderTest {
     assertThat(node.dumpRows())
         .filteredOn(row -> row.startsWith("STRONG_IDS") || row.startsWith("SHARED_STRONG_IDS"))
         .extracting(hexRow -> hexRow.length() / 2)
-        .hasSize(2)
+        // The members share the number and their namesake key.
+        .hasSize(4)
         .allSatisfy(byteCount -> assertThat(byteCount).isLessThan(32 << 10));
     StrongIdIndex strongIds = node.getCatalog().getDirectory().getStrongIds();
     for (int index = 1; index < systemTimes.size(); index++) {
       StrongIdHolders holders =
           strongIds.getHolders("medicareNumber:shared", systemTimes.get(index));
       assertThat(holders.getIdentifiersCount() + holders.getOmittedCount()).isEqualTo(index + 1);
-      assertThat(strongIds.scanShared("", systemTimes.get(index))).containsExactly(holders);
+      assertThat(strongIds.scanShared("", systemTimes.get(index)))
+          .hasSize(2)
+          .filteredOn(shared -> !BlockingKeys.isNamesakeKey(shared.getStrongId()))
+          .containsExactly(holders);
     }
   }
 
