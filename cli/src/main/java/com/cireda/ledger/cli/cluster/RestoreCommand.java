@@ -349,6 +349,7 @@ final class RestoreCommand implements Callable<Integer> {
     var overrides = new TreeMap<>(old.overrides());
     String clusterId = "restored-" + UUID.randomUUID();
     overrides.put("clusterId", clusterId);
+    overrides.put("restored", "true");
     // The old cluster may use the same hosts, as in a rehearsal.
     overrides.replaceAll((key, value) ->
         key.endsWith("voterRecordFile") && Path.of(value).isAbsolute()

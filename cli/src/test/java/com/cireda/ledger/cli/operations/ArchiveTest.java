@@ -474,6 +474,12 @@ class ArchiveTest {
           object, Files.readAllBytes(objects.get(object.equals(objects.getFirst()) ? 1 : 0)));
       assertThat(verifyArchive().errorOutput()).contains(name + " is altered");
       Files.delete(object);
+      if (name.equals("head")) {
+        assertThat(verifyArchive().requireSuccess().errorOutput()).contains("head is missing");
+        assertThat(readPlan().systemTime()).isEqualTo(plan.systemTime());
+        Files.write(object, content);
+        continue;
+      }
       assertThat(
               runCommand(
                       "cluster",

@@ -19,9 +19,11 @@ import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.LogDisk;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -296,6 +298,44 @@ class RestoreSetupTest {
       assertThat(restored.voterRecordFile()).isNotEqualTo(voterRecord);
       assertThat(Files.getPosixFilePermissions(restored.dataDir().resolve("stores/catalog/LOCK")))
           .contains(PosixFilePermission.OWNER_WRITE);
+      Files.createDirectory(logDirectory.resolve("n2"));
+      assertThat(
+              LogDisk.selectDirectoryName(
+                  restored.withSetting(
+                      "node",
+                      Json.MAPPER.<ObjectNode>valueToTree(restored.node()).put("id", "n2"))))
+          .as("the log of a node that is added on an old host")
+          .isNotEqualTo("n2");
+    }
+  }
+
+  @Test
+  void aNodeThatStartsWithoutItsRestoredDataWaitsForIt() throws IOException {
+    String backup;
+    try (var cluster = new RestorableCluster(directory)) {
+      cluster.createCaseload("member");
+      backup = cluster.createBackup();
+    }
+    try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
+      restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64");
+      NodeConfig config = restored.readConfig("n1");
+      Path data = Files.move(config.dataDir().resolve("restored"), directory.resolve("data"));
+
+      restored.startNodes("n1");
+
+      JsonNode status =
+          restored.waitForStatus(
+              "n1",
+              reply ->
+                  reply.path("ready").asBoolean()
+                      || reply.path("waitingFor").toString().contains("operator"));
+      assertThat(status.path("waitingFor").toString()).contains("[n1] with their restored data");
+      restored.stopNode("n1");
+      Files.move(data, config.dataDir().resolve("restored"));
+      restored.startNodes("n1");
+      restored.waitUntilHealthy();
+      var admin = new AdminClient(restored.getTransport(), config.adminToken());
+      assertThat(admin.find("/v1/members/member")).isPresent();
     }
   }
 

@@ -238,7 +238,13 @@ final class RecoveryPolicy {
     List<NodeStatus> empty = replies.stream().filter(RecoveryPolicy::isEmpty).toList();
     if (!history.isSuccessor() && !empty.stream().allMatch(NodeStatus::hasInitialStateHash)) {
       return new Decision.Wait(
-          "an operator: every copy of the log was lost, but stores remain; put the log back or restore a backup");
+          "an operator: every copy of the log was lost; put it back or restore a backup. If this is the first start after a restore, restart the nodes "
+              + empty.stream()
+                  .filter(status -> !status.hasInitialStateHash())
+                  .map(NodeStatus::getNodeId)
+                  .sorted()
+                  .toList()
+              + " with their restored data");
     }
     if (!recordingIds.isEmpty()) {
       return new Decision.Wait(

@@ -103,6 +103,11 @@ public final class Archive implements AutoCloseable {
     return findLaterSegment(stored.getLastSystemTime()).map(ArchiveSegment::getHead).orElse(stored);
   }
 
+  /** Returns the newest head of the segments, or throws {@code damage}, that of {@code head}. */
+  ArchiveHead recoverHead(DamagedObjectException damage) throws IOException {
+    return findSegmentHead().orElseThrow(() -> damage);
+  }
+
   /**
    * Returns the newest head, also if the object {@code head} is missing or damaged. It ignores the
    * single object that a writer leaves in a mount point whose volume has just been unmounted.

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segmentNames oldest first, with every entry from the checkpoint through {@code systemTime}
  * @param head the archive's newest
+ * @param warnings has one if the object {@code head} is damaged
  */
 public record RestorePlan(
-    ArchiveHead head, ArchiveCheckpoint checkpoint, List<String> segmentNames, long systemTime) {
+    ArchiveHead head,
+    ArchiveCheckpoint checkpoint,
+    List<String> segmentNames,
+    long systemTime,
+    List<String> warnings) {
   /**
    * What a restore that keeps the tokens also reads.
    *
@@ -51,7 +57,17 @@ public record RestorePlan(
 
   private static RestorePlan read(Archive archive, OptionalLong until, long maxCheckpointTime)
       throws IOException {
-    ArchiveHead head = archive.readHead();
+    ArchiveHead head;
+    List<String> warnings = List.of();
+    try {
+      head = archive.readHead();
+    } catch (DamagedObjectException e) {
+      head = archive.recoverHead(e);
+      warnings =
+          List.of(
+              "%s; using its copy in the newest intact segment, which ends at %s"
+                  .formatted(e.getMessage(), Transactions.formatTime(head.getLastSystemTime())));
+    }
     long maxTime = until.orElse(Long.MAX_VALUE);
     var names = new ArrayDeque<String>();
     ArchiveCheckpoint checkpoint = null;
@@ -99,7 +115,7 @@ public record RestorePlan(
                   .formatted(
                       Transactions.formatTime(systemTime), Transactions.formatTime(endTime)));
         }
-        return new RestorePlan(head, checkpoint, List.copyOf(names), systemTime);
+        return new RestorePlan(head, checkpoint, List.copyOf(names), systemTime, warnings);
       }
       name = segment.getPreviousName();
     }
@@ -168,7 +184,8 @@ public record RestorePlan(
   /**
    * The plan whose checkpoint was downloaded.
    *
-   * @param warnings why each later checkpoint was skipped, or why the tokens cannot be kept
+   * @param warnings the plan's, why each later checkpoint was skipped, or why the tokens cannot be
+   *     kept
    */
   public record Download(RestorePlan plan, long byteCount, List<String> warnings) {}
 
@@ -203,8 +220,10 @@ public record RestorePlan(
               plan,
               CheckpointDownload.downloadFiles(
                   archive, plan.checkpoint.getFilesList(), directory, keepsTables),
-              failures.stream()
-                  .map(failure -> failure.getMessage() + "; using an earlier checkpoint")
+              Stream.concat(
+                      warnings.stream(),
+                      failures.stream()
+                          .map(failure -> failure.getMessage() + "; using an earlier checkpoint"))
                   .toList());
         } catch (DamagedObjectException e) {
           failures.add(e);

@@ -32,26 +32,32 @@ public final class RestoredData {
     return getPendingDirectory(dataDirectory).resolve(STORES_DIRECTORY);
   }
 
-  /** Whether the node is restored, and has not started yet. */
-  public static boolean hasPendingData(Path dataDirectory) {
-    return Files.exists(getPendingStores(dataDirectory))
-        && !Files.exists(dataDirectory.resolve(STORES_DIRECTORY));
-  }
-
-  /** Moves restored data into place, unless the node has run. The stores are moved last. */
+  /** Moves restored data into place, unless the node has stores. The stores are moved last. */
   public static void installPendingData(Path dataDirectory) throws IOException {
     Path pending = getPendingDirectory(dataDirectory);
     if (!DurableFiles.exists(getPendingStores(dataDirectory))) {
       return;
     }
-    if (DurableFiles.exists(dataDirectory.resolve(STORES_DIRECTORY))) {
+    Path stores = dataDirectory.resolve(STORES_DIRECTORY);
+    if (hasStoreFiles(stores)) {
       LOG.warn("{} is ignored, because this node has later data; delete it", pending);
       return;
     }
     BackupManifest.read(pending).write(dataDirectory);
-    Files.move(getPendingStores(dataDirectory), dataDirectory.resolve(STORES_DIRECTORY));
+    StoreDirectory.deleteRecursively(stores);
+    Files.move(getPendingStores(dataDirectory), stores);
     DurableFiles.syncPath(dataDirectory);
     StoreDirectory.deleteRecursively(pending);
+  }
+
+  /** A node that was started before it got its restored data has only empty subdirectories. */
+  private static boolean hasStoreFiles(Path stores) throws IOException {
+    for (Path child : DurableFiles.listFiles(stores)) {
+      if (Files.isDirectory(child) && !DurableFiles.listFiles(child).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the time after which writes are lost, until {@link #finishRestore}. */

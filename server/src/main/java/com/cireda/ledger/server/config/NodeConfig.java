@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId identical on all nodes; a cluster restored from a backup needs a new one
  * @param historyId identical on all nodes; if absent, as in release 0.1.0, it is derived from
  *     {@code clusterId} and {@code clusterSecret}
+ * @param restored whether the cluster starts from a backup, and so never with an empty log
  * @param clusterSecret key for tokens and signing keys, identical on all nodes
  * @param partitionCount fixed at cluster creation
  * @param simulatedClock whether {@code POST /v1/admin/clock} may advance system time
@@ -68,6 +69,7 @@ public record NodeConfig(
     TlsFiles tls,
     String clusterId,
     @Nullable String historyId,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored,
     String clusterSecret,
     String adminToken,
     int partitionCount,

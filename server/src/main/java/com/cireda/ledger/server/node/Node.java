@@ -3,7 +3,6 @@ package com.cireda.ledger.server.node;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
-import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.Gateway;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -57,10 +56,7 @@ public final class Node implements AutoCloseable {
 
   private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = lockDataDirectory(config);
-    LogDisk.linkLog(
-        data.getLogPath(),
-        config.logDir(),
-        LogDisk.selectDirectoryName(config, RestoredData.hasPendingData(config.dataDir())));
+    LogDisk.linkLog(data.getLogPath(), config.logDir(), LogDisk.selectDirectoryName(config));
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));

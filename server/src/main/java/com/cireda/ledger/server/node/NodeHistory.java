@@ -81,7 +81,7 @@ final class NodeHistory {
     }
     return BackupManifest.find(config.dataDir())
         .map(BackupManifest::logState)
-        .orElse(data.hasCatalog() ? null : LogState.INITIAL);
+        .orElse(config.restored() || data.hasCatalog() ? null : LogState.INITIAL);
   }
 
   /**

@@ -13,13 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Replays the log into checkpoints taken at different indexes until all are at the same one. */
 public final class BackupReplay {
-  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
-
   private BackupReplay() {}
 
   private interface Replay {
@@ -31,15 +30,26 @@ public final class BackupReplay {
   public static void replayThrough(
       long index, StoreDirectory directory, ReplicatedLog log, ApplyContext context)
       throws IOException, InterruptedException, LogTruncatedException {
+    replayThrough(index, directory, log, context, System::nanoTime);
+  }
+
+  static void replayThrough(
+      long index,
+      StoreDirectory directory,
+      ReplicatedLog log,
+      ApplyContext context,
+      LongSupplier nanoClock)
+      throws IOException, InterruptedException, LogTruncatedException {
     var numbers = IntStream.range(0, context.partitionCount()).boxed().collect(Collectors.toSet());
     var _ =
         replayStores(
             directory,
             context,
             new ArrayList<>(),
+            nanoClock,
             (catalog, router) -> {
               try (var follower = new LogFollower(log, numbers, catalog, router, "")) {
-                if (!follower.routeThrough(index, STALL_TIMEOUT)) {
+                if (!follower.routeThrough(index, ReplayMonitor.STALL_TIMEOUT)) {
                   throw new IOException(
                       "the log did not deliver index " + (follower.getIndex() + 1));
                 }
@@ -66,6 +76,7 @@ public final class BackupReplay {
           directory,
           context,
           partitions,
+          System::nanoTime,
           (catalog, router) -> {
             // A suspension is logged after the entry from which it applies.
             if (latest.version() > catalog.getTopology().version()) {
@@ -85,9 +96,11 @@ public final class BackupReplay {
       StoreDirectory directory,
       ApplyContext context,
       List<PartitionReplica> partitions,
+      LongSupplier nanoClock,
       Replay replay)
       throws IOException, InterruptedException, LogTruncatedException {
     var opened = new ArrayList<Replica>();
+    var monitor = new ReplayMonitor(partitions, nanoClock);
     try {
       var catalog =
           new CatalogReplica(
@@ -104,13 +117,12 @@ public final class BackupReplay {
                 context,
                 context.partitionCount()));
         opened.add(partitions.getLast());
-        partitions.getLast().setMaxImportStall(STALL_TIMEOUT);
+        partitions.getLast().setImportTimeout(monitor::isStalled);
       }
       SliceRouter router = SliceRouter.createFor(partitions.size(), partitions);
       replay.applyEntries(catalog, router);
       long index = router.getPosition().index();
-      if (!PartitionReplica.awaitAll(
-          partitions, index, System.nanoTime() + STALL_TIMEOUT.toNanos())) {
+      if (!monitor.awaitIndex(index)) {
         throw new IOException("a copied partition could not be replayed through index " + index);
       }
       for (Replica replica : opened) {
@@ -128,7 +140,8 @@ public final class BackupReplay {
     List<PartitionReplica> sources =
         reads.stream().map(read -> partitions.get(read.partition())).distinct().toList();
     try {
-      if (PartitionReplica.awaitAll(sources, index, System.nanoTime() + STALL_TIMEOUT.toNanos())) {
+      if (PartitionReplica.awaitAll(
+          sources, index, System.nanoTime() + ReplayMonitor.STALL_TIMEOUT.toNanos())) {
         return reads.stream()
             .map(read -> read.execute(partitions.get(read.partition()).getStore()))
             .toList();

@@ -18,18 +18,10 @@ public final class LogDisk {
   private LogDisk() {}
 
   /**
-   * Names the node's directory in {@code logDir}. If the old cluster's log is there at a restored
-   * node's first start, the name also has the new cluster's id.
+   * Names the node's directory in {@code logDir}, where a restored cluster may find the old log.
    */
-  public static String selectDirectoryName(NodeConfig config, boolean isFirstRestoredStart) {
-    String name = config.node().id() + "-" + config.clusterId();
-    return config.logDir() != null
-            && (Files.exists(config.logDir().resolve(name))
-                || (isFirstRestoredStart
-                    && Files.exists(config.logDir().resolve(config.node().id()))
-                    && !Files.exists(config.dataDir().resolve("log"), NOFOLLOW_LINKS)))
-        ? name
-        : config.node().id();
+  public static String selectDirectoryName(NodeConfig config) {
+    return config.restored() ? config.node().id() + "-" + config.clusterId() : config.node().id();
   }
 
   /** Links {@code logPath} to the node's directory in {@code logDir}, unless that is null. */

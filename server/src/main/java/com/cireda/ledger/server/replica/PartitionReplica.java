@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * One partition's queue of slices and the state machine that applies them in order. Its progress is
@@ -46,7 +47,8 @@ public final class PartitionReplica extends Replica {
   private final ApplyContext context;
   private final long initialIndex;
   private volatile SliceRouter router;
-  private volatile Duration maxImportStall = MAX_IMPORT_STALL;
+  private volatile BooleanSupplier hasImportTimedOut =
+      () -> getLagNanos() > MAX_IMPORT_STALL.toNanos();
 
   private final SliceQueue queue;
 
@@ -142,12 +144,12 @@ public final class PartitionReplica extends Replica {
 
   /** Whether it waits for a partition that is unavailable, which is no sign of load. */
   public boolean isStalled() {
-    return queue.isImporting() && getLagNanos() > maxImportStall.toNanos();
+    return queue.isImporting() && hasImportTimedOut.getAsBoolean();
   }
 
   /** For a replica whose router feeds no serving replica, and so may wait for longer. */
-  void setMaxImportStall(Duration duration) {
-    maxImportStall = duration;
+  void setImportTimeout(BooleanSupplier hasTimedOut) {
+    hasImportTimedOut = hasTimedOut;
   }
 
   void setRouter(SliceRouter router) {

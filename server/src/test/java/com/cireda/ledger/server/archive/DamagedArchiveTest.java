@@ -92,6 +92,26 @@ class DamagedArchiveTest {
     assertThat(readLatestPlan().systemTime()).isEqualTo(head.getLastSystemTime());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreWarnsOfADamagedHeadAndUsesItsCopy(boolean isMissing) throws Exception {
+    appendEntries(2);
+    Files.delete(root.resolve("head"));
+    if (!isMissing) {
+      Files.writeString(root.resolve("head"), "altered");
+    }
+
+    RestorePlan.Download download = readLatestPlan().verifyFiles(archive);
+
+    assertThat(download.plan().head()).isEqualTo(head);
+    assertThat(download.plan().systemTime()).isEqualTo(head.getLastSystemTime());
+    assertThat(download.warnings()).singleElement().asString().contains("object head is");
+    Path otherKey = Files.writeString(directory.resolve("other"), ArchiveKeys.generateKey());
+    assertThatThrownBy(
+            () -> RestorePlan.read(new Archive(root.toString(), otherKey), OptionalLong.empty()))
+        .hasMessageContaining("object head is");
+  }
+
   @Test
   void theTimesBeforeADamagedSegmentStayRestorable() throws Exception {
     appendEntries(2);
