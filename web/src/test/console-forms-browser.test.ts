@@ -22,6 +22,20 @@ async function declineConfirmation(page: Page, name: string): Promise<string> {
   return message;
 }
 
+function loseNextWriteReply(page: Page): Promise<void> {
+  return page.evaluate(() => {
+    const originalFetch = window.fetch;
+    window.fetch = async (request, options) => {
+      const response = await originalFetch(request, options);
+      if ((request as Request).method === "POST") {
+        window.fetch = originalFetch;
+        throw new TypeError("Failed to fetch");
+      }
+      return response;
+    };
+  });
+}
+
 async function openAsAdmin(context: TestContext, getRoute: (id: string) => string) {
   const caseload = await createCaseload(context, browser);
   return { ...caseload, page: await openConsole(context, browser, "admin", getRoute(caseload.id)) };
@@ -182,15 +196,63 @@ describe("the console's forms", { concurrency: 3 }, () => {
     assert.equal(await page.locator(":focus").innerText(), "Resolved");
   });
 
+  test("a revoked session returns to the form with a reason", async (context) => {
+    const { page, callApi } = await openAsAdmin(context, () => "users");
+    const id = (await page.getByTitle("Signed in").innerText()).split(/\s/)[0];
+    await callApi("/v1/credentials/revocations", { kind: "user", id });
+    await page.reload();
+    await waitForText(page, "Cireda Ledger console");
+    assert.match(await page.locator("main").innerText(), /revoked|ended/);
+  });
+
+  test("after a lost reply, the next visit does not replace the saved one", async (context) => {
+    const { page, callApi, id } = await openAsAdmin(context, (id) => `visits/${id}`);
+    await page.getByLabel("Member id").fill(id);
+    await page.getByLabel("Start").fill("2100-01-01T09:00");
+    await loseNextWriteReply(page);
+    await clickButton(page, "Schedule");
+    await waitForText(page, "Outcome unknown");
+    await page.getByLabel("Start").fill("2101-01-01T09:00");
+    await clickButton(page, "Schedule");
+    await waitForText(page.getByRole("table"), "2101");
+    const { visits } = await callApi<Schemas["VisitPage"]>(
+      `/v1/visits?clinicianId=${id}&since=2099-01-01T00:00:00Z`,
+    );
+    assert.equal(visits.length, 2);
+  });
+
+  test("after a lost reply, a later equal write applies again", async (context) => {
+    const { page, callApi, registerDevice, id } = await openAsAdmin(
+      context,
+      (id) => `device/${id}`,
+    );
+    page.on("dialog", (dialog) => dialog.accept());
+    await loseNextWriteReply(page);
+    await clickButton(page, "Revoke");
+    await waitForText(page, "Outcome unknown");
+    await page.getByRole("link", { name: "Users" }).click();
+    await page.getByRole("heading", { name: "Users", exact: true }).waitFor();
+    await registerDevice(id);
+    await page.goBack();
+    await waitForText(page, "Members that it may hold");
+    await Promise.all([page.waitForResponse("**/revocations"), clickButton(page, "Revoke")]);
+    assert((await callApi<Schemas["Device"]>(`/v1/devices/${id}`)).revoked);
+  });
+
   test(
-    "a revoked session returns to the form with a reason",
-    expectKnownIssue("CON12", "the reason", async (context) => {
-      const { page, callApi } = await openAsAdmin(context, () => "users");
-      const id = (await page.getByTitle("Signed in").innerText()).split(/\s/)[0];
-      await callApi("/v1/credentials/revocations", { kind: "user", id });
-      await page.reload();
-      await waitForText(page, "Cireda Ledger console");
-      assert.match(await page.locator("main").innerText(), /revoked|ended/, "the reason");
+    "the audit record of a batch has only the member's own patient id",
+    expectKnownIssue("CON12", "the record's detail", async (context) => {
+      const { callApi, id } = await createCaseload(context, browser);
+      const members = ["a", "b"].map((suffix) => ({
+        memberId: `${id}-${suffix}`,
+        name: suffix,
+        birthDate: "1950-01-01",
+        sex: "female",
+        identifiers: [{ sourceId: `lab-${id}`, patientId: `number-${suffix}` }],
+      }));
+      await callApi("/v1/members", { members });
+      const { records } = await callApi<Schemas["AuditPage"]>(`/v1/audit?memberId=${id}-a`);
+      assert.doesNotMatch(JSON.stringify(records), /number-b/, "the record's detail");
     }),
   );
 });

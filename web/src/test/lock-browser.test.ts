@@ -284,6 +284,18 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     });
   }
 
+  test("a locked upload that the reply does not acknowledge stays unsent", async (context) => {
+    const { tablet, link } = await openCaseload(context, browser);
+    link.setConnected(false);
+    await recordDecision(tablet, NOTE);
+    const json = { systemTime: new Date().toISOString(), acknowledgedThrough: 0, recalls: [] };
+    await tablet.context().route("**/sealed-actions", (route) => route.fulfill({ json }));
+    const upload = tablet.waitForRequest((request) => !!request.postData()?.includes('sealed"'));
+    await Promise.all([upload, lockTablet(tablet)]);
+    await tablet.evaluate(() => navigator.locks.request("cireda-tablet", () => {}));
+    assert.match(await tablet.locator("main").innerText(), /1 unsent decision/);
+  });
+
   test("an action that was uploaded while locked never counts as unsent again", async (context) => {
     const { tablet, link, callApi, id } = await openCaseload(context, browser);
     link.setConnected(false);

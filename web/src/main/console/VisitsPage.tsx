@@ -1,4 +1,4 @@
-import { useReducer, useState } from "preact/hooks";
+import { useReducer, useRef, useState } from "preact/hooks";
 import { Field, Form, type FormValues, Panel, Time } from "../shared/components";
 import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
@@ -43,24 +43,29 @@ async function listWarnings(
 
 export function VisitsPage({ clinicianId }: { clinicianId: string }) {
   const [since] = useState(() => new Date(Date.now() - LOOK_BACK_MS).toISOString());
-  // It changes only after a saved write, so that a repeat cannot schedule a visit twice.
-  const [nextVisitId, recordChange] = useReducer<string, void>(
-    () => crypto.randomUUID(),
-    crypto.randomUUID(),
-  );
+  const [changeCount, recordChange] = useReducer<number, void>((count) => count + 1, 0);
+  // Only a repeat of it has its id, so that a repeat neither doubles a visit nor replaces another.
+  const unsavedVisit = useRef<Schemas["Visit"] | undefined>(undefined);
   const maySchedule = hasPermission("scheduleVisits");
 
   async function saveVisit(visit: Schemas["Visit"]): Promise<void> {
     await sendWrite("/v1/visits", { visits: [visit] });
+    unsavedVisit.current = undefined;
     recordChange();
   }
 
   async function scheduleVisit({ getText }: FormValues): Promise<void> {
     const start = new Date(getText("start")).toISOString();
-    const visit = { visitId: nextVisitId, clinicianId, memberId: getText("memberId"), start };
+    const memberId = getText("memberId");
+    const last = unsavedVisit.current;
+    const visit =
+      last?.memberId === memberId && last.start === start
+        ? last
+        : { visitId: crypto.randomUUID(), clinicianId, memberId, start };
+    unsavedVisit.current = visit;
     if (
       (await listVisitsAt(visit)).some(
-        (other) => other.memberId === visit.memberId && other.visitId !== nextVisitId,
+        (other) => other.memberId === visit.memberId && other.visitId !== visit.visitId,
       )
     ) {
       throw new Error("This visit is already scheduled.");
@@ -95,7 +100,7 @@ export function VisitsPage({ clinicianId }: { clinicianId: string }) {
         </Form>
         {clinicianId && (
           <PagedQuery<Schemas["VisitPage"]>
-            key={nextVisitId}
+            key={changeCount}
             path={appendQuery("/v1/visits", { clinicianId, since, limit: "50" })}
           >
             {(pages) => (

@@ -23,9 +23,10 @@ import { PatientsPage } from "./PatientsPage";
 import { QuarantinePage } from "./QuarantinePage";
 import { ReviewsPage } from "./ReviewsPage";
 import { RulesPage } from "./RulesPage";
-import { formatRoute, parseRoute, type Route } from "./routes";
+import { formatRoute, parseRoute, RELOAD_EVENT, type Route } from "./routes";
 import { SplitPage } from "./SplitPage";
 import {
+  clearPendingWrites,
   endAllSessions,
   getSession,
   hasPermission,
@@ -219,6 +220,13 @@ async function watchSession(): Promise<void> {
 setInstantFormat(formatZonedTime);
 addEventListener("hashchange", openLocation);
 addEventListener("online", sendPendingRevocations);
-addEventListener(SESSION_ENDED_EVENT, renderApp);
+addEventListener("hashchange", clearPendingWrites);
+addEventListener(RELOAD_EVENT, clearPendingWrites);
+addEventListener(SESSION_ENDED_EVENT, (event) => {
+  if ((event as CustomEvent<boolean>).detail) {
+    linkFailure = "Your session has ended: it expired, or your access was changed or revoked.";
+  }
+  renderApp();
+});
 void sendPendingRevocations();
 void openLocation().then(watchSession);

@@ -17,7 +17,7 @@ type StoredSession = Schemas["Session"] & {
   provider?: { refreshToken?: string; refreshAtMs: number };
 };
 
-/** The event that asks for the sign-in form. */
+/** The event that asks for the sign-in form. Its `detail` is true unless the user signed out. */
 export const SESSION_ENDED_EVENT = "sessionended";
 
 const ROLES_BY_PERMISSION = {
@@ -90,7 +90,7 @@ export async function refreshSession(): Promise<void> {
 /** Ends the sessions of all tabs, by deleting their key. */
 export function endAllSessions(): void {
   setKeyCookie("; Max-Age=0");
-  endSession();
+  endSession(false);
 }
 
 /** Rejects unless the token is a user's. Ends the link of the session that it replaces. */
@@ -104,9 +104,9 @@ export async function startSession(issued: IssuedToken): Promise<void> {
   saveSession(session, issued);
 }
 
-export function endSession(): void {
+function endSession(isRefused = true): void {
   sessionStorage.removeItem(SESSION_KEY);
-  dispatchEvent(new Event(SESSION_ENDED_EVENT));
+  dispatchEvent(new CustomEvent(SESSION_ENDED_EVENT, { detail: isRefused }));
 }
 
 export function hasPermission(permission: keyof typeof ROLES_BY_PERMISSION): boolean {
@@ -138,6 +138,11 @@ export class UnknownOutcomeError extends Error {
 /** Each write that has had no final reply, by its path and body. */
 const pendingWrites = new Map<string, { idempotencyKey: string; mayBeApplied: boolean }>();
 
+/** Call once the user has moved on. An equal write is then a new one, which no node may take for a repeat. */
+export function clearPendingWrites(): void {
+  pendingWrites.clear();
+}
+
 /** Posts an idempotent write. Any failure but `UnknownOutcomeError` applied nothing. */
 export async function sendWrite<Reply = void>(path: string, body: object | string): Promise<Reply> {
   const content = JSON.stringify([path, body]);
@@ -148,7 +153,7 @@ export async function sendWrite<Reply = void>(path: string, body: object | strin
   pendingWrites.set(content, write);
   try {
     const reply = await sendAsUser<Reply>(path, body, write.idempotencyKey);
-    pendingWrites.delete(content);
+    clearPendingWrites();
     return reply;
   } catch (error) {
     if (isFinalRefusal(error)) {

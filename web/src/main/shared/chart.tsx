@@ -167,6 +167,11 @@ function ItemLine({ item, groupName }: { item: Schemas["ChartItem"]; groupName: 
   );
 }
 
+/** Lists a diastolic pressure directly after the systolic one. */
+function getSortKey(groupName: string): string {
+  return groupName.replace(/diastolic(.*)/i, "systolic$1 2");
+}
+
 export function ChartPanel(props: {
   name: SectionName;
   section: Schemas["ChartSection"];
@@ -178,7 +183,7 @@ export function ChartPanel(props: {
   // By name, so that a sync does not move a row while the clinician works down the list.
   const groups = listGroups(props.section)
     .map((group) => ({ group, name: formatGroupName(group), products: listProducts(group) }))
-    .sort((a, b) => a.name.localeCompare(b.name));
+    .sort((a, b) => getSortKey(a.name).localeCompare(getSortKey(b.name)));
   return (
     <Panel title={formatLabel(props.name)}>
       {gaps && (

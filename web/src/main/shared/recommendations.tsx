@@ -37,7 +37,7 @@ export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
             to <Time value={fact.validTo} />
           </>
         )}{" "}
-        · {fact.sourceId}
+        · {fact.author ? `Visit by ${fact.author}` : fact.sourceId}
         {fact.revision > 1 && !isClinicianReading() && ` · revision ${fact.revision}`}
       </small>
     </>

@@ -64,6 +64,11 @@ export function PackageView({
   const aging = explainAging(payload, payload, clock);
   const sorted = { ...payload, recommendations: sortBySeverity(payload.recommendations) };
 
+  const unsentTimes = ownEntries.flatMap(
+    ({ action, result }) => (!result && action.occurredAt) || [],
+  );
+  const getTimeMs = () => estimateSystemTime(lastDownload, Date.now(), clock, unsentTimes);
+
   async function queueDecision(
     recommendation: Schemas["Recommendation"],
     decision: Decision,
@@ -78,7 +83,7 @@ export function PackageView({
         packageId,
         recommendationId: recommendation.recommendationId,
         recommendationVersion: recommendation.version,
-        occurredAt: new Date(estimateSystemTime(lastDownload, Date.now())).toISOString(),
+        occurredAt: new Date(getTimeMs()).toISOString(),
       };
       appendEntry(getOutbox(state, deviceId), {
         deviceId,
@@ -110,7 +115,7 @@ export function PackageView({
         session={session}
         ownEntries={ownEntries}
         clock={clock}
-        lastDownload={lastDownload}
+        getTimeMs={getTimeMs}
         onQueued={onQueued}
       >
         <FreshnessNotice advice={payload} nowMs={clock.systemTimeMs} />
@@ -139,7 +144,7 @@ export function PackageView({
                   member={{ memberId, packageId, memberName }}
                   recommendation={recommendation}
                   draft={drafts.find((draft) => draft.recommendationId === recommendationId)}
-                  nowMs={estimateSystemTime(lastDownload, Date.now())}
+                  nowMs={getTimeMs()}
                   onChange={(draft) => onDraftChange(recommendationId, draft)}
                   onDecide={(...values) => queueDecision(recommendation, ...values)}
                 />

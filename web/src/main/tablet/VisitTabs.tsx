@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import { ChartPanel, explainGaps, type SectionName } from "../shared/chart";
 import { Notice } from "../shared/components";
 import type { Schemas } from "../shared/schemas";
-import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
+import { type ClockReading, explainAging } from "./clock";
 import { AllergyForm, DrugAnswer, DrugForm, OwnFindings, VitalsForm } from "./FindingForms";
 import { findDrugAnswer, listAllergens, type OwnFinding } from "./findings";
 import type { OutboxEntry } from "./outbox";
@@ -18,7 +18,7 @@ interface Props {
   session: ActiveSession;
   ownEntries: OutboxEntry[];
   clock: ClockReading;
-  lastDownload: ClockReference;
+  getTimeMs(): number;
   onQueued(): void;
   /** The advice. */
   children: ComponentChildren;
@@ -57,18 +57,12 @@ export function VisitTabs({
   session,
   ownEntries,
   clock,
-  lastDownload,
+  getTimeMs,
   onQueued,
   children,
 }: Props) {
   const [tab, setTab] = useState<(typeof TAB_NAMES)[number]>("Advice");
-  const recorder = useRecorder(
-    payload,
-    session,
-    ownEntries,
-    () => estimateSystemTime(lastDownload, Date.now()),
-    onQueued,
-  );
+  const recorder = useRecorder(payload, session, ownEntries, getTimeMs, onQueued);
   const { chart } = payload;
   if (!chart) {
     return <>{children}</>;
@@ -113,7 +107,7 @@ export function VisitTabs({
                     group,
                     recorder.findings,
                     session.clinicianId,
-                    clock.systemTimeMs,
+                    getTimeMs(),
                   )}
                   recorder={recorder}
                 />

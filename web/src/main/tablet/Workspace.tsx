@@ -95,10 +95,10 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
   const unreadCount =
     countUnreadNotices(state) + orphanedDrafts.length + orphanedFindingDrafts.length;
   const [newAlerts, markAlertsSeen] = useNewAlerts(
+    session,
     packages,
     ownEntries,
     clock?.systemTimeMs ?? 0,
-    !!download && !download.missingCount,
   );
   const [newAlert] = newAlerts;
 

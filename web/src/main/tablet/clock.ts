@@ -24,9 +24,22 @@ export interface ClockReading {
   wasSetBack: boolean;
 }
 
-/** Estimates the cluster's time from the time elapsed, so that a constant clock error cancels. */
-export function estimateSystemTime(reference: ClockReference, deviceTimeMs: number): number {
-  return reference.systemTimeMs + Math.max(0, deviceTimeMs - reference.deviceTimeMs);
+/**
+ * Estimates the cluster's time from the time elapsed, so that a constant clock error cancels. A
+ * clock that was reset yields its last reading, and the result follows each of `unsentTimes`, so
+ * that no action is dated before an earlier one.
+ */
+export function estimateSystemTime(
+  reference: ClockReference,
+  deviceTimeMs: number,
+  reading: Pick<ClockReading, "systemTimeMs">,
+  unsentTimes: string[],
+): number {
+  const elapsedMs = deviceTimeMs - reference.deviceTimeMs;
+  return unsentTimes.reduce(
+    (timeMs, unsentTime) => Math.max(timeMs, Date.parse(unsentTime) + 1),
+    elapsedMs < 0 ? reading.systemTimeMs : reference.systemTimeMs + elapsedMs,
+  );
 }
 
 export function readClock(

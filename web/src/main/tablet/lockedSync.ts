@@ -14,6 +14,7 @@ import {
   rewindLostVerdicts,
   rewindOutbox,
 } from "./outbox";
+import { RESULTS_NOT_READY } from "./protocol";
 import { recordRecalls } from "./recalls";
 import { getOutbox, type TabletState } from "./state";
 import { loadState, updateState } from "./storage";
@@ -199,6 +200,9 @@ async function recordReply(
   { systemTime, acknowledgedThrough, accessEnded, recalls }: Schemas["SealedUploadReply"],
 ): Promise<void> {
   const last = entries.at(-1);
+  if (last && acknowledgedThrough < last.action.sequence) {
+    throw new Error(RESULTS_NOT_READY);
+  }
   const firstUnsent = listUnsent(outbox)[0]?.action.sequence ?? outbox.lastSequence + 1;
   const isBehind = !last && acknowledgedThrough < firstUnsent - 1;
   if (last || isBehind || accessEnded || recalls.length > 0) {

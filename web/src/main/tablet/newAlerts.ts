@@ -1,31 +1,42 @@
-import { useRef, useState } from "preact/hooks";
+import { useEffect } from "preact/hooks";
 import { listCurrentItems } from "./dispositions";
+import { saveInBackground } from "./drafts";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
+import type { ActiveSession } from "./state";
 
 /**
- * Returns the packages with open critical advice that has arrived since the first complete download
- * on this screen, and a function that marks one member's as seen.
+ * Returns the packages with open critical advice that has arrived since the session's first
+ * complete download, and a function that marks one member's as seen.
  */
 export function useNewAlerts(
+  session: ActiveSession,
   packages: MemberPackage[],
   ownEntries: OutboxEntry[],
   nowMs: number,
-  isDownloadComplete: boolean,
 ) {
   const listKeys = (payload: MemberPackage) =>
     listCurrentItems(payload, ownEntries, nowMs)
       .map(({ recommendation }) => recommendation)
       .filter(({ severity, disposition }) => severity === "critical" && disposition === "open")
       .map(({ recommendationId, version }) => `${version} ${recommendationId}`);
-  const initialKeys = useRef<string[] | undefined>(undefined);
-  initialKeys.current ??= isDownloadComplete ? packages.flatMap(listKeys) : undefined;
-  const [seenKeys, setSeenKeys] = useState<string[]>([]);
-  const knownKeys = new Set([...(initialKeys.current ?? packages.flatMap(listKeys)), ...seenKeys]);
+  const currentKeys = packages.flatMap(listKeys);
+  const { download, data } = session;
+  const knownKeys = new Set(data.knownAlertKeys ?? currentKeys);
+  const needsInitialKeys = !data.knownAlertKeys && !!download && !download.missingCount;
+  useEffect(() => {
+    if (needsInitialKeys) {
+      saveInBackground(session, ({ knownAlertKeys = currentKeys }) => ({ knownAlertKeys }));
+    }
+  }, [needsInitialKeys]);
 
   function markSeen(memberId: string): void {
-    const own = packages.filter((payload) => payload.memberId === memberId);
-    setSeenKeys([...seenKeys, ...own.flatMap(listKeys)]);
+    const ownKeys = packages.filter((payload) => payload.memberId === memberId).flatMap(listKeys);
+    saveInBackground(session, ({ knownAlertKeys = [] }) => ({
+      knownAlertKeys: currentKeys.filter(
+        (key) => knownAlertKeys.includes(key) || ownKeys.includes(key),
+      ),
+    }));
   }
 
   const unseen = packages.filter((payload) => listKeys(payload).some((key) => !knownKeys.has(key)));

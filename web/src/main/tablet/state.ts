@@ -83,6 +83,8 @@ export interface ClinicianData {
   findingDrafts?: FindingDraft[];
   /** The units of the last saved vital signs, by the name of their field. */
   units?: Record<string, string>;
+  /** The critical versions of the first complete download, and those opened since. */
+  knownAlertKeys?: string[];
   /** The screen that was last opened, and on which local day. Without a member, it is the history. */
   selection?: { day: string; memberId?: string; visitId?: string };
 }
