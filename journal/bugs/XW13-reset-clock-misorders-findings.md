@@ -8,4 +8,4 @@
 
 **Fix.** A clock that reads before the download yields its highest reading, and each action is dated after the unsent ones. The true time is unknown until the next sync, so such a finding can still be dated too early, but not out of order.
 
-**Test.** `forms-browser.test.ts` ("a reset clock").
+**Test.** `clock.test.ts`.

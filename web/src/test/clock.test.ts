@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { isPastRetention, readClock } from "../main/tablet/clock";
+import { estimateSystemTime, isPastRetention, readClock } from "../main/tablet/clock";
 
 const DAY_MS = 86_400_000;
 
@@ -16,4 +16,16 @@ test("the correction of a slow clock erases no package, but elapsed time does", 
     return isPastRetention(payload, clock);
   };
   assert.deepEqual([isErased(12, 12), isErased(0, 12), isErased(400, 12)], [false, true, true]);
+});
+
+test("a clock that is set back dates no action before an unsent one", () => {
+  const systemTimeMs = Date.parse("2027-01-06T00:00:00Z");
+  const estimateOffsetMs = (elapsedDays: number) =>
+    estimateSystemTime(
+      { systemTimeMs, deviceTimeMs: systemTimeMs },
+      systemTimeMs + elapsedDays * DAY_MS,
+      { systemTimeMs: systemTimeMs + 2 * DAY_MS },
+      [new Date(systemTimeMs + DAY_MS).toISOString()],
+    ) - systemTimeMs;
+  assert.deepEqual([-365, 0.5, 3].map(estimateOffsetMs), [2 * DAY_MS, DAY_MS + 1, 3 * DAY_MS]);
 });
