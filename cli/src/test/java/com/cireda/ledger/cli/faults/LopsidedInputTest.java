@@ -64,7 +64,7 @@ class LopsidedInputTest {
   }
 
   /** These nodes compute for minutes, so they get the optimizing compiler, as in production. */
-  private static ProcessBuilder createProcess(List<String> jvmOptions, List<String> arguments)
+  static ProcessBuilder createProcess(List<String> jvmOptions, List<String> arguments)
       throws IOException {
     ProcessBuilder builder = JavaProcesses.createBuilder(jvmOptions, arguments);
     builder.environment().remove("JAVA_TOOL_OPTIONS");
