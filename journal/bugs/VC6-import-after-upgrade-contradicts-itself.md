@@ -15,7 +15,7 @@ A comparison of 39 inputs, imported by 0.4.0 and then again, with their first im
 | Every HL7 order with ORC-9 and fuller directions was disputed, because its event now has a transaction time | `EarlierTexts.mayHaveSameEvent` ignores what 0.4.0 did not store. |
 | Two AL1 that 0.4.0 read alike were disputed | `SentRows.replacePartialReading` gives each its own index in the message. |
 | The fuller reading of a result that a steward had withdrawn became effective | `RecordHistory` extends the withdrawal to it. |
-| Versions that 0.4.0 read alike counted as a resend, so the latest stayed incomplete | Open. |
+| Versions that 0.4.0 read alike counted as a resend, so the latest stayed incomplete | `ResentRows` matches a row only with a revision at least as high. |
 
 **Cost and stored data.** Stored facts do not reveal what 0.4.0 dropped, so nothing flags them. Two of the inputs still differ. A result that was reissued after a deletion, without OBR-22, keeps its earlier texts. An undated FHIR resource whose dispute a steward had resolved gets a new item.
 

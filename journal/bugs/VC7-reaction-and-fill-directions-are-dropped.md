@@ -8,7 +8,7 @@
 
 **Fix.** A fact has the new text `details`, which no rule reads and the apps show. The readers put there an allergy's reactions and certainty, a result's flag, range, preliminary status and organism, and the comments on allergies, results and drugs. That also shows a susceptibility that has only OBX-8. A fill has the directions of its RXE or RXO. Delimited files may have `directions`, `prescriber` and `details`.
 
-Statements with different details hide nothing. A repeated HL7 list corrects a reaction, and one without any keeps it. A revision that is sent again with a further comment replaces its first copy; the first attempt made the two contradict each other.
+Statements with different details hide nothing. A repeated HL7 list corrects a reaction, and one without any keeps it. A revision that is sent again with a further comment replaces its first copy; the first attempt made the two contradict each other. Reading comments and routes also flagged each file that ends in one without a line break, so `UnterminatedRecord` ignores both; the import still warns.
 
 **Cost and stored data.** One more optional field in facts and packages; tablets of 0.4.0 ignore it. The first list that adds a reaction to a cited allergy gives its alert a new version. For stored data, see VC6.
 

@@ -1,6 +1,8 @@
 package com.cireda.ledger.feeds;
 
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Observation;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,12 +16,14 @@ import java.util.stream.Stream;
  * @param stated the translation of the record as it is
  * @param longerValue its translation with a longer last value
  * @param furtherFields its translations with each field that could follow
+ * @param endsInRoute whether a truncation could shorten the directions only by their route
  */
 public record UnterminatedRecord(
     FeedRecord record,
     Translation stated,
     Translation longerValue,
-    Supplier<Stream<Translation>> furtherFields) {
+    Supplier<Stream<Translation>> furtherFields,
+    boolean endsInRoute) {
   public static final String REMEDY =
       "import the complete file; if this one is complete, add a line break or set the source's unterminatedFiles (--unterminated-files), and import it again";
 
@@ -39,6 +43,14 @@ public record UnterminatedRecord(
     return record
         .markTruncated("the last record has no line break, so it")
         .withRefusal(REMEDY + "; then resolve this item");
+  }
+
+  public UnterminatedRecord(
+      FeedRecord record,
+      Translation stated,
+      Translation longerValue,
+      Supplier<Stream<Translation>> furtherFields) {
+    this(record, stated, longerValue, furtherFields, /* endsInRoute= */ false);
   }
 
   /** Returns the record to load: unchanged if no truncation could have changed its effects. */
@@ -79,9 +91,17 @@ public record UnterminatedRecord(
         || !listEffects(stated).equals(listEffects(other));
   }
 
-  /** Returns comparable values. An unterminated file never sets its watermark. */
-  private static List<Object> listEffects(Translation translation) {
-    var effects = new ArrayList<Object>(translation.getObservations());
+  /**
+   * Returns comparable values. An unterminated file never sets its watermark. Many complete files
+   * end in a comment or a route, which must not keep a result or an order from the rules.
+   */
+  private List<Object> listEffects(Translation translation) {
+    var effects = new ArrayList<Object>();
+    for (Observation fact : translation.getObservations()) {
+      ObjectNode fields = Json.MAPPER.valueToTree(fact);
+      effects.add(
+          fields.without(endsInRoute ? List.of("details", "directions") : List.of("details")));
+    }
     for (Instruction instruction : translation.getInstructions()) {
       if (instruction instanceof Instruction.Patient
           || instruction instanceof Instruction.IdentityEvent) {

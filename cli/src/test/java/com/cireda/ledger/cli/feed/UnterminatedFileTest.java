@@ -177,6 +177,14 @@ class UnterminatedFileTest {
     feed.importText("a.hl7", text.substring(0, text.length() - 3)).requireSuccess();
     feed.importText("a.hl7", text).requireSuccess();
     assertThat(feed.readFactField("@", "value")).containsExactly("24");
+    assertThat(feed.readFactField("@", "details")).containsExactly("Called");
+  }
+
+  @Test
+  void anOrderThatEndsInItsRouteFlagsNobody() throws IOException {
+    String text = createMessage("RDE^O11", 1, "PID|1||@\rORC|NW|@\rRXE||860975^^RXNORM\rRXR|PO");
+    feed.importText("a.hl7", text.stripTrailing()).requireSuccess();
+    assertThat(feed.readFactField("@", "directions")).containsExactly("PO");
   }
 
   @Test

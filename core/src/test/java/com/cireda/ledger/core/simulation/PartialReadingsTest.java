@@ -70,6 +70,19 @@ class PartialReadingsTest {
   }
 
   @Test
+  void completesTheLatestOfVersionsThatWereReadAlike() {
+    Fact.Builder first = createRow("o order rx:855332 9");
+    first.getFilingBuilder().getDeliveryBuilder().setId("file").setWrittenAt(scenario.getTime());
+    Fact.Builder second = first.clone().setRevision(9);
+    sendRows(first, second);
+    upgradeEngine();
+
+    sendRows(first.setDirections("QAM"), second.setDirections("QHS"));
+
+    assertThat(listFacts()).map(Fact::getDirections).containsExactly("QHS");
+  }
+
+  @Test
   void doesNotReviveAReadingThatAStewardWithdrew() {
     sendRows(createRow(POTASSIUM));
     sendRows(UnorderedRows.createRetraction(listFacts().getFirst(), "item", "steward").toBuilder());

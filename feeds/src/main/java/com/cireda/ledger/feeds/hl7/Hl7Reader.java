@@ -201,7 +201,8 @@ public final class Hl7Reader implements FeedReader {
             record,
             stated,
             translateText(start + "1\r"),
-            () -> streamPaddings(message).map(padding -> translateText(start + padding + "1\r")));
+            () -> streamPaddings(message).map(padding -> translateText(start + padding + "1\r")),
+            message.startsWith("RXR", head.length()));
     if (end != TextEnd.DECLARED && endsBeforeRequiredSegment(message)) {
       return last.flagRecord(end);
     }

@@ -43,6 +43,10 @@ final class UnterminatedFiles {
   /** It differs between a file and its longer copy. */
   private static final Pattern DELIVERY_FIELD = Pattern.compile(",\"delivery\":\\{[^}]*}");
 
+  /** Longer details replace their shorter copy, so they make no mismatch. */
+  private static final Pattern DETAILS_FIELD =
+      Pattern.compile(",\"details\":\"(?:[^\"\\\\]++|\\\\.)*+\"");
+
   /**
    * The last record of a file of {@code sizeBytes}, with the digests of what it changed.
    *
@@ -247,6 +251,7 @@ final class UnterminatedFiles {
             item.translation().getObservations().stream(),
             item.listInstructions(Instruction.IdentityEvent.class).stream())
         .map(effect -> new String(Json.encode(effect), UTF_8))
+        .map(json -> DETAILS_FIELD.matcher(json).replaceFirst(""))
         .map(json -> LoadItem.computeDigest(DELIVERY_FIELD.matcher(json).replaceFirst("")))
         .toList();
   }
