@@ -148,6 +148,7 @@ function ItemLine({ item, groupName }: { item: Schemas["ChartItem"]; groupName: 
           <strong>{item.directions}</strong>
         </p>
       )}
+      {item.details && <p>{item.details}</p>}
       <small>
         {[
           isDrug

@@ -28,6 +28,7 @@ export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
     <>
       {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>{" "}
       {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
+      {fact.details && <small>{fact.details}</small>}
       <small>
         {fact.type && `${formatLabel(fact.type)} · `}
         <StartTime fact={fact} />
