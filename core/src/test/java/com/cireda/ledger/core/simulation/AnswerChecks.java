@@ -186,7 +186,9 @@ record AnswerChecks(Coverage coverage) {
                 .map(fact -> new FactView(fact, model.facts.isContradicted(fact)))
                 .toList());
     for (Fact fact : facts) {
-      if (fact.getRecordId().contains("^")) {
+      if (fact.hasDerivation()) {
+        coverage.recordSituation("restored record");
+      } else if (fact.getRecordId().contains("^")) {
         coverage.recordSituation("second namespace");
       } else if (fact.getRecordId().startsWith("tied") && fact.getRevision() == 4) {
         coverage.recordSituation("broken tie");

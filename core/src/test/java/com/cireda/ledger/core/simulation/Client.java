@@ -144,9 +144,7 @@ final class Client {
     // The sort is stable, so a check follows the write of its own system time.
     steps.sort(Comparator.comparingLong(Step::time));
     var replayed = new ReferenceModel(packageIds);
-    steps.stream()
-        .filter(step -> step.time < model.modelledUntil)
-        .forEach(step -> step.action.accept(replayed));
+    steps.forEach(step -> step.action.accept(replayed));
     repeatedReads.forEach(Runnable::run);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The reference model's quarantine items for records that are effective for two patients. */
@@ -21,6 +22,7 @@ final class DisputeModel {
 
   private final Map<Item, Boolean> isOpenByItem = new LinkedHashMap<>();
   private final List<Item> batchItems = new ArrayList<>();
+  private final Map<Item, Long> restorationTimesByItem = new HashMap<>();
   private final List<Item> stewardItems = new ArrayList<>();
   private final Map<List<String>, List<Fact>> rowsByRecord = new HashMap<>();
 
@@ -76,7 +78,16 @@ final class DisputeModel {
                     .distinct()
                     .count()
                 == 2;
-    isOpenByItem.replaceAll((item, isOpen) -> isOpen && isUndecided.test(item));
+    Predicate<Item> hasUnchangedFact =
+        item ->
+            listEffective.apply(item.patients).stream()
+                .anyMatch(fact ->
+                    fact.getRecordId().equals(item.recordId)
+                        && fact.getSystemTime() <= restorationTimesByItem.get(item));
+    isOpenByItem.replaceAll((item, isOpen) ->
+        isOpen
+            && (restorationTimesByItem.containsKey(item) ? hasUnchangedFact : isUndecided)
+                .test(item));
     batchItems.stream().filter(isUndecided).forEach(item -> isOpenByItem.put(item, true));
     batchItems.clear();
   }
@@ -92,6 +103,19 @@ final class DisputeModel {
         }
       }
     }
+  }
+
+  /** Flags the patients that have the record, until each has a later row of it. */
+  void disputeRestoration(Fact restored, List<Fact> otherFacts, long time) {
+    Set<Identifier> patients =
+        Stream.concat(Stream.of(restored), otherFacts.stream())
+            .filter(fact -> fact.getRecordId().equals(restored.getRecordId()))
+            .map(FactModel::getIdentifier)
+            .collect(Collectors.toSet());
+    // The negative time keeps the item distinct from those of revisions.
+    var item = new Item(restored.getSourceId(), restored.getRecordId(), -time, patients);
+    restorationTimesByItem.put(item, time);
+    isOpenByItem.put(item, true);
   }
 
   /** Opens an item, which no row closes, for visits that a split could not assign. */

@@ -8,7 +8,10 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.function.BiPredicate;
+import com.cireda.ledger.core.model.Derivation;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,13 +90,74 @@ final class FactModel {
         listEffective(linked.stream().filter(id -> !moved.contains(id)).toList()));
   }
 
+  /**
+   * Restores each record of {@code linked} whose higher revisions are all of patients that {@code
+   * undoesCorrection} accepts for its owner. It takes the highest of those revisions.
+   */
+  void restoreRecords(
+      Set<Identifier> linked, BiPredicate<Identifier, Identifier> undoesCorrection, long time) {
+    var causesByFact = new LinkedHashMap<Fact, Fact>();
+    for (Fact fact : listRevisions(linked)) {
+      List<Fact> causes =
+          Stream.concat(listReplacingRows(fact).stream(), streamCoveringRows(fact)).toList();
+      if (fact.getStatus() == Fact.Status.ACTIVE
+          && !isRecoded(fact)
+          && !isRestated(fact)
+          && !causes.isEmpty()
+          && causes.stream()
+              .allMatch(cause -> undoesCorrection.test(getIdentifier(fact), getIdentifier(cause)))) {
+        causesByFact.put(fact, Collections.max(causes, Comparator.comparingLong(Fact::getRevision)));
+      }
+    }
+    causesByFact.forEach((fact, cause) -> {
+      Fact.Builder restored = fact.toBuilder().clearSystemTime().setRevision(cause.getRevision());
+      restored
+          .getDerivationBuilder()
+          .setKind(Derivation.Kind.SPLIT)
+          .setPatientId(cause.getPatientId())
+          .setRecordId(cause.getRecordId())
+          .setRevision(cause.getRevision());
+      addFact(restored.build(), time);
+      disputes.disputeRestoration(fact, listEffective(List.of(getIdentifier(cause))), time);
+    });
+  }
+
+  /** The patient whose row a split has undone does not replace the restored record again. */
+  private List<Fact> listReplacingRows(Fact fact) {
+    return stampedFactsByContent.values().stream()
+        .filter(other ->
+            hasSameRevisions(fact, other)
+                && other.getRevision() > fact.getRevision()
+                && !other.getPatientId().equals(fact.getDerivation().getPatientId()))
+        .toList();
+  }
+
+  private Stream<Fact> streamCoveringRows(Fact fact) {
+    return stampedFactsByContent.values().stream()
+        .filter(other -> other.getPrefix() && other.getRevision() > fact.getRevision())
+        .filter(other ->
+            fact.getRecordId().startsWith(other.getRecordId())
+                && prefixRetractions.stream()
+                    .anyMatch(own ->
+                        getIdentifier(own).equals(getIdentifier(fact))
+                            && hasSameRevisions(own, other)));
+  }
+
+  /** Whether the source has sent its own row for the revision that a restoration took. */
+  private boolean isRestated(Fact fact) {
+    return fact.hasDerivation()
+        && streamVariants(fact)
+            .anyMatch(
+                other -> !other.hasDerivation() && other.getSystemTime() > fact.getSystemTime());
+  }
+
   boolean hasOpenQuarantine(String sourceId) {
     return isOpenByQuarantineKey.entrySet().stream()
         .anyMatch(item -> item.getValue() && item.getKey().getFirst().equals(sourceId));
   }
 
   boolean isContradicted(Fact fact) {
-    return streamVariants(fact).filter(variant -> !isRecoded(variant)).count() > 1;
+    return streamVariants(fact).filter(variant -> !isRecoded(variant) && !isRestated(variant)).count() > 1;
   }
 
   /**
@@ -167,7 +231,9 @@ final class FactModel {
   }
 
   boolean isReplaced(Fact fact) {
-    return fact.getRevision() < highestRevisions.get(getRevisionKey(fact))
+    return (fact.hasDerivation()
+            ? isRestated(fact) || !listReplacingRows(fact).isEmpty()
+            : fact.getRevision() < highestRevisions.get(getRevisionKey(fact)))
         || isCovered(fact)
         || isRecoded(fact);
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** The sources' patient statements, merges and links, each with its effect on the model. */
 final class PatientWriters {
@@ -69,15 +70,21 @@ final class PatientWriters {
       return;
     }
     Collections.shuffle(linked, random);
-    Set<Identifier> pair = Set.copyOf(linked.subList(0, 2));
+    sendEvent(linked.get(0), linked.get(1), random::nextBoolean);
+  }
+
+  /** {@code isMerge} is called only for a pair without an earlier event. */
+  void sendEvent(Identifier first, Identifier second, BooleanSupplier isMerge) {
+    String sourceId = first.getSourceId();
+    Set<Identifier> pair = Set.copyOf(List.of(first, second));
     IdentityEvent event =
         eventsByPair.computeIfAbsent(
             pair,
             _ ->
                 new IdentityEvent(
-                    random.nextBoolean() ? IdentityEvent.Kind.MERGE : IdentityEvent.Kind.LINK,
-                    linked.get(0).getPatientId(),
-                    linked.get(1).getPatientId(),
+                    isMerge.getAsBoolean() ? IdentityEvent.Kind.MERGE : IdentityEvent.Kind.LINK,
+                    first.getPatientId(),
+                    second.getPatientId(),
                     cluster.getLastPosition().systemTime(),
                     ""));
     client.executeWrite(

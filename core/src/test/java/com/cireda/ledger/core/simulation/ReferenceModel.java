@@ -59,12 +59,6 @@ final class ReferenceModel {
   RuleBundle bundle;
   long rulesActivatedAt;
 
-  /**
-   * The time of the first split that restores a record, which only {@link RestoredRecordTest}
-   * covers.
-   */
-  long modelledUntil = Long.MAX_VALUE;
-
   private final Map<List<Object>, String> packageIds;
 
   /** What each merged-away member brought to its merge, in the order of the merges. */
@@ -161,9 +155,6 @@ final class ReferenceModel {
     MemberModel from = members.get(request.getFromMemberId());
     if (!isMerge) {
       facts.separateRecords(request.getIdentifiersList(), from.identifiers);
-      if (undoesPatientCorrection(request.getIdentifiersList(), from.identifiers)) {
-        modelledUntil = Math.min(modelledUntil, time);
-      }
     }
     MemberModel into =
         members.computeIfAbsent(
@@ -181,6 +172,15 @@ final class ReferenceModel {
         new LinkChange(
             request, time, facts.listRevisions(moved), new TreeMap<>(), new ArrayList<>());
     changes.put(request.getChangeId(), change);
+    if (!isMerge) {
+      facts.restoreRecords(
+          from.identifiers,
+          (owner, other) ->
+              patients.listMerged(owner, from.identifiers).contains(other)
+                  && request.getIdentifiersList().contains(owner)
+                      != request.getIdentifiersList().contains(other),
+          time);
+    }
     Runnable disputeFindings = isMerge ? () -> {} : findings.prepareSplit(from, into, moved, time);
     var parentIds = new HashMap<MemberModel, String>();
     for (MemberModel member : members.values()) {
@@ -250,25 +250,6 @@ final class ReferenceModel {
     disputeFindings.run();
     from.evaluateMember(bundle, time);
     into.evaluateMember(bundle, time);
-  }
-
-  /** Whether a record passed between two separated ids that their source had merged. */
-  private boolean undoesPatientCorrection(List<Identifier> moved, Set<Identifier> linked) {
-    List<Fact> revisions = facts.listRevisions(linked);
-    for (Fact replaced : revisions) {
-      Identifier owner = FactModel.getIdentifier(replaced);
-      Set<Identifier> mergedIds = patients.listMerged(owner, linked);
-      if (replaced.getStatus() == Fact.Status.ACTIVE
-          && revisions.stream()
-              .anyMatch(other ->
-                  facts.hasSameRevisions(replaced, other)
-                      && other.getRevision() > replaced.getRevision()
-                      && mergedIds.contains(FactModel.getIdentifier(other))
-                      && moved.contains(owner) != moved.contains(FactModel.getIdentifier(other)))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean hasUnassignableVisit(MemberModel merged, List<Identifier> moved, long time) {

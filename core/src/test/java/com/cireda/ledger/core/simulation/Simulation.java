@@ -19,28 +19,24 @@ import java.util.concurrent.TimeUnit;
  * no member is pending.
  */
 final class Simulation {
-  /** The situation of a run that left what the reference model covers. */
-  static final String PARTLY_CHECKED = "partly checked run";
-
   private static final long START_TIME =
       TimeUnit.SECONDS.toMicros(Instant.parse("2027-01-07T12:00:00Z").getEpochSecond());
   private static final int ROUND_COUNT = 4;
   private static final int REQUESTS_PER_ROUND = 70;
   private static final int DEVICE_COUNT = 4;
 
-  private final Coverage coverage;
   private final Random random;
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final Client client;
   private final Writers writers;
+  private final PatientWriters patients;
   private final Readers readers;
   private final SimulatedConsumer consumer;
   private final List<Runnable> weightedRequests = new ArrayList<>();
   private final long setUpTime;
 
   Simulation(long seed, Coverage coverage) {
-    this.coverage = coverage;
     // Consecutive seeds of java.util.Random start with similar values.
     random = new Random(new Random(seed).nextLong());
     scheduler = new Scheduler(random);
@@ -60,7 +56,7 @@ final class Simulation {
     }
     addRequest(25, writers::ingestBatch);
     addRequest(6, writers::ingestFiledRow);
-    var patients = new PatientWriters(random, client, cluster, coverage);
+    patients = new PatientWriters(random, client, cluster, coverage);
     addRequest(random.nextInt(4), patients::sendStatement);
     addRequest(random.nextInt(2), patients::sendEvent);
     addRequest(6, writers::sendHeartbeats);
@@ -81,6 +77,13 @@ final class Simulation {
     addRequest(2, () -> readers.readFacts("m0", drawAsOf()));
   }
 
+  /** Starts with a split that restores records, which random requests rarely reach. */
+  Simulation addRestoringSplit() {
+    writers.splitCorrectedRecords(patients);
+    client.getModel().members.keySet().forEach(id -> readers.readFacts(id, OptionalLong.empty()));
+    return this;
+  }
+
   /** Returns the stored rows, on which all nodes agree. */
   List<String> run() {
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -88,11 +91,7 @@ final class Simulation {
       checkRecomputedState();
     }
     client.verifyAnswers();
-    if (client.getModel().modelledUntil == Long.MAX_VALUE) {
-      consumer.checkEvents();
-    } else {
-      coverage.recordSituation(PARTLY_CHECKED);
-    }
+    consumer.checkEvents();
     List<String> rows = cluster.getNodes().getFirst().dumpRows();
     cluster
         .getNodes()

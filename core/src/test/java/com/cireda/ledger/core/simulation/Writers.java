@@ -167,7 +167,36 @@ final class Writers {
           .filter(_ -> random.nextBoolean())
           .forEach(builder::addIdentifiers);
     }
-    IdentityChange change = builder.build();
+    commitChange(builder.build());
+  }
+
+  /** Splits two ids that their source has merged, after some records passed between them. */
+  void splitCorrectedRecords(PatientWriters patients) {
+    Identifier owner = createIdentifier("lab", "p0");
+    Identifier other = createIdentifier("lab", "p1");
+    ReferenceModel model = client.getModel();
+    enrollMember("m0", List.of(owner));
+    do {
+      enrollMember("m1", List.of(other));
+    } while (!model.findHolder(owner).demographics.equals(model.findHolder(other).demographics));
+    patients.sendEvent(owner, other, () -> true);
+    for (int index = 0; index < 6; index++) {
+      Fact row = facts.generateFact("lab", getNow());
+      Fact corrected = row.toBuilder().setPatientId("p1").setRevision(row.getRevision() + 1).build();
+      ingestRows("lab", List.of(row.toBuilder().setPatientId("p0").build()), OptionalLong.empty());
+      ingestRows("lab", List.of(corrected), OptionalLong.empty());
+    }
+    commitChange(
+        IdentityChange.newBuilder()
+            .setChangeId("change" + changeCount++)
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId(model.findHolder(owner).memberId)
+            .setIntoMemberId("m5")
+            .addIdentifiers(random.nextBoolean() ? owner : other)
+            .build());
+  }
+
+  private void commitChange(IdentityChange change) {
     client
         .executeWrite(
             ledger -> ledger.getIdentity().commitChange(ROOT, change),
