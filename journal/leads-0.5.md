@@ -20,6 +20,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 
 - The verifier of recorded histories models 0.4.0. It must carry a merged member's death to the survivor, follow the new `delivered`, and require the flags of findings in review. One `WRITE_AUDIT` report and some on advice and claims disputes are untraced.
 - `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
-- Of the loosened checks, the matching workload, the simultaneous handshakes and RD19's rule are restored. The simulation's partly checked runs, the checker's partial dates and late confirmations, and `online`'s alert delay are not.
+- Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's partial dates and late confirmations are not restored.
+- Seed 323 of `SimulationTest`, which CI does not run, has a needless review: a cited record's other variant gained a coding in the evaluation that withdrew the recommendation. That is RD45's cause, in `ReviewCollector.addAfterRetractions`.
 - Wrong withdrawals that 0.4.0 stored are not repaired at the upgrade.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Source;
@@ -10,8 +11,6 @@ import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.BiPredicate;
-import com.cireda.ledger.core.model.Derivation;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -105,8 +105,10 @@ final class FactModel {
           && !isRestated(fact)
           && !causes.isEmpty()
           && causes.stream()
-              .allMatch(cause -> undoesCorrection.test(getIdentifier(fact), getIdentifier(cause)))) {
-        causesByFact.put(fact, Collections.max(causes, Comparator.comparingLong(Fact::getRevision)));
+              .allMatch(
+                  cause -> undoesCorrection.test(getIdentifier(fact), getIdentifier(cause)))) {
+        causesByFact.put(
+            fact, Collections.max(causes, Comparator.comparingLong(Fact::getRevision)));
       }
     }
     causesByFact.forEach((fact, cause) -> {
@@ -157,7 +159,10 @@ final class FactModel {
   }
 
   boolean isContradicted(Fact fact) {
-    return streamVariants(fact).filter(variant -> !isRecoded(variant) && !isRestated(variant)).count() > 1;
+    return streamVariants(fact)
+            .filter(variant -> !isRecoded(variant) && !isRestated(variant))
+            .count()
+        > 1;
   }
 
   /**

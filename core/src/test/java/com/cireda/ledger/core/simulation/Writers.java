@@ -182,7 +182,8 @@ final class Writers {
     patients.sendEvent(owner, other, () -> true);
     for (int index = 0; index < 6; index++) {
       Fact row = facts.generateFact("lab", getNow());
-      Fact corrected = row.toBuilder().setPatientId("p1").setRevision(row.getRevision() + 1).build();
+      Fact corrected =
+          row.toBuilder().setPatientId("p1").setRevision(row.getRevision() + 1).build();
       ingestRows("lab", List.of(row.toBuilder().setPatientId("p0").build()), OptionalLong.empty());
       ingestRows("lab", List.of(corrected), OptionalLong.empty());
     }

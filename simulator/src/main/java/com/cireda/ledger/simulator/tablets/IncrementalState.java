@@ -52,16 +52,16 @@ final class IncrementalState {
 
   /**
    * An alert's delay is from its newest fact to the sync's commit, plus the whole exchange. That
-   * does not hold for a member that is new to the device, merged or split: its facts can be of any
-   * age.
+   * does not hold for the first package after a merge or split: its facts can be of any age.
    */
   private void measureAlerts(
       Attempt attempt, long replyTime, Wire.PackageBundle.Entry entry, Meter meter) {
     Wire.Package payload = CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload());
     boolean isSameMember =
-        Objects.equals(
-            identityVersionsByMember.put(payload.getMemberId(), payload.getIdentityVersion()),
-            payload.getIdentityVersion());
+        Objects.requireNonNullElse(
+                identityVersionsByMember.put(payload.getMemberId(), payload.getIdentityVersion()),
+                1)
+            == payload.getIdentityVersion();
     for (Wire.Content content :
         entry.getVersionsList().subList(0, payload.getRecommendationsCount())) {
       Wire.Version version = CompactCodec.parseMessage(Wire.Version.parser(), content.getPlain());
