@@ -8,7 +8,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Findings | A retraction for a suspended member marks nothing. After a clock was set forward and corrected, the Java tablet can misdate findings. A restore that loses a reassignment and its reversal misattributes unsealed actions. |
 | Java client | Relaying saved actions whose text has half a surrogate pair renumbers them (seen once). A gateway that always answers 202 or 500 keeps its tablets. `getUnreadConflicts` omits rejections. |
 | CDS Hooks | Feedback is ordered by arrival, not by `outcomeTimestamp` (seen once). |
-| Identity | A merge drops a death before the birth without an item. |
+| Identity | A roster that lists a merged member with its identifiers gets 409 for the whole batch (seen); both history checkers count on that refusal. |
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
 | Charts | A susceptibility with only OBX-8 shows no result. An Encounter's `type` is not read. |
