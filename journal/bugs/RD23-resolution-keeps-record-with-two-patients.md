@@ -6,7 +6,7 @@
 
 **Cause:** No choice meant keeping every reading, whoever had it.
 
-**Fix:** It is refused if the readings belong to several patients. `--choice keep` still keeps them all.
+**Fix:** It is refused if the readings belong to several patients. `--choice keep` still keeps them all, as does a box in the console's form.
 
 **Test:** `DisputeResolutionTest`, whose case expected the old default.
 

@@ -39,6 +39,8 @@ interface DisputeProps {
 function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
   const [draft, saveDraft] = useDraft<string[]>(`${itemPath}/readings`);
   const selectedIds = draft ?? [];
+  const hasSeveralPatients =
+    new Set(readings.map(({ patientId, member }) => member?.memberId ?? `/${patientId}`)).size > 1;
   const toggleReading = (readingId: string) =>
     saveDraft(
       selectedIds.includes(readingId)
@@ -58,7 +60,9 @@ function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
         }
         await onResolve({
           reason,
-          ...(readingIds.length > 0 && { choice: "withdraw", readingIds }),
+          ...(readingIds.length > 0
+            ? { choice: "withdraw", readingIds }
+            : getAll("keepsAll").length > 0 && { choice: "keep" }),
         });
         saveDraft(null);
       }}
@@ -85,6 +89,12 @@ function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
             </div>
           </label>
         ))}
+        {hasSeveralPatients && selectedIds.length === 0 && (
+          <label class="choice">
+            <input type="checkbox" name="keepsAll" required />
+            <div>Keep every reading, although they belong to different patients</div>
+          </label>
+        )}
       </fieldset>
     </ResolutionForm>
   );

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -149,7 +151,9 @@ class TwoUpgradesImportTest {
                             .map(line ->
                                 line.replace(
                                         "HL7_NOW",
-                                        now.replaceAll("\\D", "").substring(0, 14) + "+0000")
+                                        DateTimeFormatter.ofPattern("yyyyMMddHHmmssZ")
+                                            .withZone(ZoneId.of(TIME_ZONE))
+                                            .format(Instant.parse(now)))
                                     .replace("NOW", now))
                             .toList())
                     .selectPhase(release))
