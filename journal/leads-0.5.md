@@ -5,9 +5,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Part | Lead |
 |---|---|
 | Worklist | Its speed at size is unmeasured, and it now reads a chart per item. |
-| Findings | A retraction for a suspended member marks nothing. After a clock was set forward and corrected, the Java tablet can misdate findings. A restore that loses a reassignment and its reversal misattributes unsealed actions. |
-| Java client | Relaying saved actions whose text has half a surrogate pair renumbers them (seen once). A gateway that always answers 202 or 500 keeps its tablets. `getUnreadConflicts` omits rejections. |
-| CDS Hooks | Feedback is ordered by arrival, not by `outcomeTimestamp` (seen once). |
+| Findings | A restore that loses a reassignment and its reversal misattributes unsealed actions. |
 | Identity | A roster that lists a merged member with its identifiers gets 409 for the whole batch (seen); both history checkers count on that refusal. |
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
@@ -21,5 +19,4 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's partial dates and late confirmations are not restored.
 - Seed 323 of `SimulationTest`, which CI does not run, has a needless review: a cited record's other variant gained a coding in the evaluation that withdrew the recommendation. That is RD45's cause, in `ReviewCollector.addAfterRetractions`.
-- Wrong withdrawals that 0.4.0 stored are not repaired at the upgrade.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.
