@@ -15,7 +15,10 @@ copy of the entry and one result. A run in which that result is wrong equals, fo
 suffice. The fault is outside assumption A1.
 
 **Tried.** A reopened replica whose peers are all unreachable stayed unconfirmed. The expected failure then passed, because that replica never serves: a partition
-would need two replicas after any restart, against the promise that one suffices. Logging each replica's digests would cover only entries that a peer had applied, and was not built.
+would need two replicas after any restart, against the promise that one suffices.
+
+A prototype also let a replay compare itself with a peer's digest in the log. In the simulation it refused the wrong answer only if that digest was logged after the entry.
+The expected failure, in which no peer has applied the entry, still failed. One peer's wrong digest stopped a correct replica, so two would have to agree first. It was not kept.
 
 **Test.** `SupervisionSimulationTest.replayThatContradictsWhatTheNodeServedDoesNotAnswerAlone`.
 Expected to fail: `wrongReplayDoesNotAnswerWhileNoOtherReplicaIsReachable`.

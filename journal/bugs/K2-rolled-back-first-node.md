@@ -18,6 +18,11 @@ So it serves in run 2 too. Only a dependence on something outside its machine, o
 ends the promise that a one-node cluster restarts by itself.
 
 **Tried, for old disks of several voters.** Restarted voters waited for every configured node, dead or not. An ordinary restart beside a dead node then never ended, which is [LOG1](LOG1-added-node-never-counts-as-dead.md) for every node;
-the set-up of the expected failure hung in the same way. Consulting the archive's head at a start was not tried.
+the set-up of the expected failure hung in the same way.
 
-**Test.** `GrowthTest.soleVoterRepairsItsStoresAndEndsItsHistoryBeforeTheRestart`. Expected to fail: `isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe`.
+**With an archive.** The head lies outside the nodes' volumes and has the latest topology. A starting node reads its version, and is not ready while its catalog has an earlier one.
+That is never so in one history, once the catalog has caught up. Comparing the last entry instead would also stop every cluster whose vouch lost a few entries.
+The cost: a hung store delays a start by up to 10 s, and a vouch for disks from before a change of the topology also needs a new `archiveUrl`.
+A store that does not answer stops nothing until it does, and a change of voters alone is not in the topology.
+
+**Test.** `GrowthTest.soleVoterRepairsItsStoresAndEndsItsHistoryBeforeTheRestart` and `copyFromBeforeTheGrowthDoesNotServeBesideTheArchive`. Expected to fail: `isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe`.

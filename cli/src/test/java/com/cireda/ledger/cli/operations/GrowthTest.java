@@ -7,17 +7,21 @@ import static org.assertj.core.api.Assertions.contentOf;
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -95,8 +99,32 @@ class GrowthTest {
   @KnownIssue(value = "K2", failure = "the old copy is fenced")
   void isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe(
       @TempDir Path directory, @TempDir Path copy) throws Exception {
+    JsonNode status = startCopyFromBeforeGrowth(directory, copy, /* hasArchive= */ false);
+
+    assertThat(isFenced(status)).as("the old copy is fenced").isTrue();
+  }
+
+  @Test
+  void copyFromBeforeTheGrowthDoesNotServeBesideTheArchive(
+      @TempDir Path directory, @TempDir Path copy) throws Exception {
+    JsonNode status = startCopyFromBeforeGrowth(directory, copy, /* hasArchive= */ true);
+
+    assertThat(status.required("ready").asBoolean()).isFalse();
+    assertThat(status.required("waitingFor").toString()).contains("the archive has a later change");
+  }
+
+  /** Returns the status of the first node's copy once it is ready or waits for an operator. */
+  private static JsonNode startCopyFromBeforeGrowth(Path directory, Path copy, boolean hasArchive)
+      throws Exception {
     try (var cluster = new EmbeddedCluster(directory)) {
-      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      var arguments =
+          new ArrayList<Object>(List.of("configure", "--partitions=1", "--memory-budget-mib=64"));
+      if (hasArchive) {
+        runCommand("cluster", "archive", "create-key", copy.resolve("key")).requireSuccess();
+        arguments.add("--set=archiveKeyFile=" + copy.resolve("key"));
+        arguments.add("--set=archiveUrl=" + Files.createDirectory(copy.resolve("archive")));
+      }
+      cluster.configureCluster(1, arguments.toArray());
       cluster.startNodes("n1");
       cluster.waitUntilHealthy();
       cluster.stopNode("n1");
@@ -107,15 +135,30 @@ class GrowthTest {
       CompletableFuture<CommandResult> adding = startGrowth(directory, "n2", "n3");
       cluster.restartNodes("n1", "n2", "n3");
       adding.thenApply(CommandResult::requireSuccess).join();
+      if (hasArchive) {
+        waitUntilArchived(cluster);
+      }
       List.of("n1", "n2", "n3").forEach(cluster::stopNode);
 
       try (var _ = Node.start(NodeConfig.read(copy.resolve("n1/node.json")))) {
-        JsonNode reply =
-            cluster.waitForStatus(
-                "n1", status -> isFenced(status) || status.path("ready").asBoolean());
-        assertThat(isFenced(reply)).as("the old copy is fenced").isTrue();
+        return cluster.waitForStatus(
+            "n1",
+            status ->
+                isFenced(status)
+                    || status.path("waitingFor").toString().contains("an operator")
+                    || status.path("ready").asBoolean());
       }
     }
+  }
+
+  private static void waitUntilArchived(EmbeddedCluster cluster) throws IOException {
+    long index = cluster.waitForStatus("n1", _ -> true).required("appliedIndex").asLong();
+    var reports = (Reports) cluster.readServiceField("n1", "reports");
+    EmbeddedCluster.POLLING.waitUntil(
+        "the archive has the growth",
+        () ->
+            Stream.of("n1", "n2", "n3")
+                .anyMatch(id -> reports.getLast(id).getArchivedIndex() >= index));
   }
 
   @Test

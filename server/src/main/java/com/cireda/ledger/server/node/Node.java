@@ -60,7 +60,8 @@ public final class Node implements AutoCloseable {
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));
-    NodeServices services = new NodeServices(config, data, log, resources);
+    NodeServices services =
+        new NodeServices(config, data, log, resources, /* servesClients= */ true);
     nativeLibraries.join();
     JvmThreads.lengthenTimeSlices();
     resources.add(Gateway.start(config, services));

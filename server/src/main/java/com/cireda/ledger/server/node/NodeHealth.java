@@ -6,6 +6,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.archive.ArchivedTopology;
 import com.cireda.ledger.server.cluster.ClusterConditions;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.Reports;
@@ -58,6 +59,7 @@ final class NodeHealth {
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final Reports reports;
+  private final ArchivedTopology archivedTopology;
   private final long secretFingerprint;
   private final boolean wasBootstrapped;
 
@@ -75,8 +77,10 @@ final class NodeHealth {
       ReplicatedLog log,
       LocalReplicas replicas,
       Reports reports,
+      ArchivedTopology archivedTopology,
       long secretFingerprint)
       throws IOException {
+    this.archivedTopology = archivedTopology;
     wasBootstrapped = new BootstrapMarker(config).isPresent();
     this.secretFingerprint = secretFingerprint;
     nodeId = config.node().id();
@@ -176,7 +180,11 @@ final class NodeHealth {
   }
 
   private List<String> listClusterWaitReasons() {
-    return ClusterConditions.listWaitReasons(replicas.getTopology(), reports, secretFingerprint);
+    Topology topology = replicas.getTopology();
+    var reasons =
+        new ArrayList<>(ClusterConditions.listWaitReasons(topology, reports, secretFingerprint));
+    reasons.addAll(archivedTopology.listWaitReasons(topology));
+    return reasons;
   }
 
   /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */

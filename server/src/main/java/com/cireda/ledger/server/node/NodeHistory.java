@@ -127,7 +127,7 @@ final class NodeHistory {
   private static void runUntilReady(NodeConfig config, DataDirectory data, ReplicatedLog log)
       throws IOException, InterruptedException {
     try (var resources = new Resources()) {
-      var services = new NodeServices(config, data, log, resources);
+      var services = new NodeServices(config, data, log, resources, /* servesClients= */ false);
       List<String> loggedReasons = List.of();
       while (!services.isReady()) {
         Thread.sleep(POLL_INTERVAL);

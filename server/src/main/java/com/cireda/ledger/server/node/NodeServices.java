@@ -19,6 +19,7 @@ import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.AccessJournals;
+import com.cireda.ledger.server.archive.ArchivedTopology;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
@@ -118,8 +119,17 @@ final class NodeServices implements NodeRuntime {
   private volatile boolean isRestoreRecorded;
   private volatile Supplier<Duration> syncWaitSource = () -> Duration.ZERO;
 
-  /** Starts the services and adds what must be closed to {@code resources}. */
-  NodeServices(NodeConfig config, DataDirectory data, ReplicatedLog log, Resources resources)
+  /**
+   * Starts the services and adds what must be closed to {@code resources}.
+   *
+   * @param servesClients false while a sole voter only ends its history, which may be an old one
+   */
+  NodeServices(
+      NodeConfig config,
+      DataDirectory data,
+      ReplicatedLog log,
+      Resources resources,
+      boolean servesClients)
       throws IOException {
     this.config = config;
     this.log = log;
@@ -182,7 +192,12 @@ final class NodeServices implements NodeRuntime {
         resources.add(
             new Backups(config, log, writer, engine, fetcher, context, accessJournals::startFile));
     logBudgetBytes = (long) config.logRetentionMiB() << 20;
-    health = new NodeHealth(config, log, replicas, reports, secretFingerprint);
+    var archivedTopology = new ArchivedTopology(config, servesClients);
+    resources
+        .add(new BackgroundTasks(ArchivedTopology.READ_TIMEOUT))
+        .schedulePeriodicTask(
+            "archived-topology", Duration.ofSeconds(5), archivedTopology::readVersionIfUnknown);
+    health = new NodeHealth(config, log, replicas, reports, archivedTopology, secretFingerprint);
     peerAuthenticator = new PeerAuthenticator(log.getMonitor(), transport, secretFingerprint);
     growth = new GrowthPreparation(log, replicas, compactionThread);
     AccessService access = new Ledger(cluster).getAccess();
@@ -237,7 +252,15 @@ final class NodeServices implements NodeRuntime {
             recomputation.drainMembers(() -> watchdog.expectProgressWithin(RECOMPUTE_STEP_TIMEOUT));
           }
         });
-    tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
+    tasks.schedulePeriodicTask(
+        "controller",
+        Duration.ofMillis(200),
+        () -> {
+          // New versions of an outdated log's topology could reach the archived one.
+          if (!archivedTopology.isLaterThan(replicas.getTopology())) {
+            controller.reconcileTopology();
+          }
+        });
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
     var indexer = new ReviewIndexer(cluster);
     tasks.schedulePeriodicTask(

@@ -321,6 +321,13 @@ class SuspensionTest {
           return status.get("warnings").toString().contains("member " + memberId + " is suspended")
               && status.get("waitingFor").isEmpty();
         });
+    POLLING.waitUntil(
+        "the metrics count the member",
+        () ->
+            node.get("/metrics", null)
+                .http()
+                .body()
+                .matches("(?s).*cireda_suspended_members [1-9].*"));
   }
 
   private static void activateRules(TestNode node, String comment) {
