@@ -6,6 +6,7 @@ import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.cli.simulate.CommandLauncher;
 import com.cireda.ledger.simulator.cluster.PortRange;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
+import com.cireda.ledger.testing.Executables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

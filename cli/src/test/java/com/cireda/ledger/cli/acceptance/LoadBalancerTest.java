@@ -2,13 +2,13 @@ package com.cireda.ledger.cli.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.testing.Executables;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import java.io.File;

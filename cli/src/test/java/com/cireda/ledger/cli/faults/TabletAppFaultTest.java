@@ -1,8 +1,8 @@
 package com.cireda.ledger.cli.faults;
 
-import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.cli.web.BrowserRunner;
+import com.cireda.ledger.testing.Executables;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Order;

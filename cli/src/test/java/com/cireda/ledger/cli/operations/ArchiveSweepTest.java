@@ -17,6 +17,7 @@ import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.RestorePlan;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.Polling;
+import com.cireda.ledger.testing.S3Server;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;

@@ -29,6 +29,7 @@ import com.cireda.ledger.server.archive.RestorePlan;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.Polling;
+import com.cireda.ledger.testing.S3Server;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;

@@ -2,7 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.Executables;
+import com.cireda.ledger.testing.Executables;
 import java.nio.file.Path;
 import java.util.Map;
 

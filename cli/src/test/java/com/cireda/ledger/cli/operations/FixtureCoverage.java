@@ -125,10 +125,12 @@ final class FixtureCoverage {
   private static final Set<String> OVERSIZED_NAMES =
       Set.of("cireda.ReviewItem.Cause.INCOMPLETE_SCAN");
 
-  /** A fixture's cluster is never restored from a backup. */
+  /** A fixture's cluster is never restored from a backup, and has no damaged archive. */
   private static final Set<String> RESTORE_ONLY_NAMES =
       Set.of(
           "LOST_INTERVALS",
+          "cireda.ArchiveProgress.damage_index",
+          "cireda.ArchiveProgress.damage_time",
           "cireda.Subscription.lost_after",
           "cireda.Credential.Kind.RESTORE",
           "cireda.Credential.hold",

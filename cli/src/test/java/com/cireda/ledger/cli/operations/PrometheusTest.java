@@ -2,13 +2,13 @@ package com.cireda.ledger.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.testing.Executables;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -2,13 +2,13 @@ package com.cireda.ledger.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.operations.RestorableCluster;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.simulator.cluster.PortRange;
+import com.cireda.ledger.testing.Executables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -109,7 +109,10 @@ public final class Catalog {
     splitLeases.applyChange(change, systemTime);
     if (change.hasArchiveProgress()) {
       writer.put(
-          Table.ARCHIVE_PROGRESS, ARCHIVE_PROGRESS_KEY, change.getArchiveProgress().toByteArray());
+          Table.ARCHIVE_PROGRESS,
+          ARCHIVE_PROGRESS_KEY,
+          ArchiveProgresses.selectCurrent(readArchiveProgress(), change.getArchiveProgress())
+              .toByteArray());
     }
     UnclassifiedCodeHistory.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();

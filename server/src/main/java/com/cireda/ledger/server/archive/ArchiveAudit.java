@@ -13,22 +13,22 @@ final class ArchiveAudit {
   private ArchiveAudit() {}
 
   /** Throws a {@link DamagedObjectException} for the first damaged one. */
-  static void auditObjects(Archive archive, ArchiveHead head)
+  static void auditObjects(Archive archive, ArchiveHead head, ArchiveClock clock)
       throws IOException, InterruptedException {
     ArchiveHead.Checkpoint latest = head.getCheckpointsList().getLast();
     for (String name = head.getSegmentName(); !name.isEmpty(); ) {
       ArchiveSegment segment = archive.readSegment(name);
-      pauseAfter(segment.getSerializedSize());
+      pauseAfter(segment.getSerializedSize(), clock);
       name =
           segment.getEntries(0).getIndex() <= latest.getMinIndex() ? "" : segment.getPreviousName();
     }
     for (String partName :
         RestorePlan.listPartNames(archive.readSegment(latest.getSegmentName()).getCheckpoint())) {
-      pauseAfter(archive.readObject(partName).length);
+      pauseAfter(archive.readObject(partName).length, clock);
     }
   }
 
-  private static void pauseAfter(long byteCount) throws InterruptedException {
-    Thread.sleep(OBJECT_DELAY.plus(Duration.ofSeconds(byteCount).dividedBy(BYTES_PER_SECOND)));
+  private static void pauseAfter(long byteCount, ArchiveClock clock) throws InterruptedException {
+    clock.sleep(OBJECT_DELAY.plus(Duration.ofSeconds(byteCount).dividedBy(BYTES_PER_SECOND)));
   }
 }

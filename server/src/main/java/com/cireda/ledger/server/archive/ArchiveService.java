@@ -2,10 +2,11 @@ package com.cireda.ledger.server.archive;
 
 import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.log.LogTruncatedException;
+import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
-import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import com.cireda.ledger.server.cluster.CheckpointReader;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.transport.wire.NodeReport;
@@ -60,6 +61,7 @@ public final class ArchiveService implements AutoCloseable {
   private final ReplicatedLog log;
   private final CheckpointUploader uploader;
   private final ArchiveCluster cluster;
+  private final ArchiveClock clock;
   private final StoreProbe probe;
   private final SegmentWriter writer;
   private final PredecessorEntries predecessorEntries;
@@ -67,8 +69,7 @@ public final class ArchiveService implements AutoCloseable {
   private volatile @Nullable LogArchiver archiver;
   private volatile ArchiveHead head = ArchiveHead.getDefaultInstance();
   private volatile ArchiveState state = ArchiveState.UNCHECKED;
-  private volatile long probedAtNanos = System.nanoTime();
-  private volatile long restorableTime;
+  private volatile long probedAtNanos;
   private volatile boolean hasPredecessorEntries;
   private volatile boolean hasFailedWrite;
   private long prunedCheckpointTime;
@@ -77,9 +78,22 @@ public final class ArchiveService implements AutoCloseable {
       Archive archive,
       NodeConfig config,
       ReplicatedLog log,
-      RemoteCheckpoints checkpoints,
+      CheckpointReader checkpoints,
       StoreDirectory stores,
       ArchiveCluster cluster) {
+    this(archive, config, log, checkpoints, stores, cluster, ArchiveClock.SYSTEM);
+  }
+
+  ArchiveService(
+      Archive archive,
+      NodeConfig config,
+      ReplicatedLog log,
+      CheckpointReader checkpoints,
+      StoreDirectory stores,
+      ArchiveCluster cluster,
+      ArchiveClock clock) {
+    this.clock = clock;
+    probedAtNanos = clock.getNanos();
     this.archive = archive;
     this.config = config;
     this.log = log;
@@ -117,8 +131,8 @@ public final class ArchiveService implements AutoCloseable {
     } else {
       state = ArchiveState.UNCHECKED;
     }
-    probedAtNanos = System.nanoTime();
-    Thread.sleep(state == ArchiveState.CURRENT ? PROBE_INTERVAL : IDLE_DELAY);
+    probedAtNanos = clock.getNanos();
+    clock.sleep(state == ArchiveState.CURRENT ? PROBE_INTERVAL : IDLE_DELAY);
   }
 
   public void archiveEntries() throws InterruptedException {
@@ -133,7 +147,7 @@ public final class ArchiveService implements AutoCloseable {
       if (writerId.isPresent()) {
         failuresByTask.keySet().retainAll(Set.of(PROBE_KEY));
       }
-      Thread.sleep(IDLE_DELAY);
+      clock.sleep(IDLE_DELAY);
       return;
     }
     try {
@@ -142,12 +156,19 @@ public final class ArchiveService implements AutoCloseable {
         StoreProbe.Result found = requireArchive(progress);
         current =
             new LogArchiver(
-                writer, found.head(), log, config.partitionCount(), cluster::awaitsPredecessor);
-        restorableTime = found.state() == ArchiveState.CURRENT ? progress.getRestorableTime() : 0;
-        adoptHead(found.head());
+                writer,
+                found.head(),
+                log,
+                config.partitionCount(),
+                cluster::awaitsPredecessor,
+                clock);
+        head = found.head();
         archiver = current;
       }
-      adoptHead(current.appendSegment());
+      head = current.appendSegment(progress.getDamageIndex());
+      if (hasUsableCheckpoint(head)) {
+        failuresByTask.remove(DAMAGE_KEY);
+      }
       failuresByTask.remove(LOG_TASK);
       saveProgressIfDue(progress);
     } catch (IOException | CompletionException e) {
@@ -170,7 +191,7 @@ public final class ArchiveService implements AutoCloseable {
   private void archivePredecessorEntries() throws InterruptedException {
     ArchiveProgress progress = cluster.findProgress().orElse(null);
     if (progress == null) {
-      Thread.sleep(IDLE_DELAY);
+      clock.sleep(IDLE_DELAY);
       return;
     }
     try {
@@ -183,20 +204,24 @@ public final class ArchiveService implements AutoCloseable {
     }
   }
 
-  private void adoptHead(ArchiveHead next) {
-    if (next.getCheckpointSystemTime() > head.getCheckpointSystemTime()) {
-      failuresByTask.remove(DAMAGE_KEY);
-    }
-    if (failuresByTask.containsKey(DAMAGE_KEY)) {
-      restorableTime = 0;
-    } else if (next.getCheckpointSystemTime() != 0) {
-      restorableTime = next.getLastSystemTime();
-    }
-    head = next;
+  private long getDamageIndex() {
+    return cluster.findProgress().map(ArchiveProgress::getDamageIndex).orElse(0L);
+  }
+
+  /** Whether a checkpoint follows the latest gap and the latest damage. */
+  private boolean hasUsableCheckpoint(ArchiveHead current) {
+    return current.getCheckpointSystemTime() != 0 && getRestorableTime(current) != 0;
+  }
+
+  private long getRestorableTime(ArchiveHead current) {
+    return current.getCheckpointsCount() > 0
+            && current.getCheckpointsList().getLast().getMinIndex() >= getDamageIndex()
+        ? LogArchiver.getRestorableTime(current)
+        : 0;
   }
 
   private void saveProgressIfDue(ArchiveProgress saved) {
-    ArchiveProgress next = probe.advanceProgress(saved, head, restorableTime);
+    ArchiveProgress next = probe.advanceProgress(saved, head, getRestorableTime(head));
     if (!head.getSegmentName().isEmpty()
         && (next.getLastSystemTime() - saved.getLastSystemTime() > PROGRESS_INTERVAL_MICROS
             || next.getUrlDigestsCount() != saved.getUrlDigestsCount()
@@ -205,30 +230,46 @@ public final class ArchiveService implements AutoCloseable {
     }
   }
 
-  /** A damaged object makes the archive take a new checkpoint, which does not need it. */
+  /** Logs a damaged object, so that any writer takes a new checkpoint, which does not need it. */
   public void auditObjects() throws InterruptedException {
     ArchiveHead audited = head;
-    if (archiver == null || audited.getCheckpointSystemTime() == 0) {
+    if (archiver == null || !hasUsableCheckpoint(audited)) {
       return;
     }
-    long startNanos = System.nanoTime();
+    long startNanos = clock.getNanos();
     try {
-      ArchiveAudit.auditObjects(archive, audited);
-      failuresByTask.keySet().removeAll(Set.of(AUDIT_TASK, DAMAGE_KEY));
+      ArchiveAudit.auditObjects(archive, audited, clock);
+      failuresByTask.remove(AUDIT_TASK);
       Duration rest =
-          Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(AUDIT_REST_FACTOR);
-      Thread.sleep(Comparators.min(Comparators.max(rest, MIN_AUDIT_REST), MAX_AUDIT_REST));
+          Duration.ofNanos(clock.getNanos() - startNanos).multipliedBy(AUDIT_REST_FACTOR);
+      clock.sleep(Comparators.min(Comparators.max(rest, MIN_AUDIT_REST), MAX_AUDIT_REST));
     } catch (DamagedObjectException e) {
-      LogArchiver current = archiver;
-      if (current != null
-          && head.getCheckpointSystemTime() != 0
-          && getGeneration(head) == getGeneration(audited)) {
-        setWarning(DAMAGE_KEY, e.getMessage() + ", so the archive needs a new checkpoint");
-        restorableTime = 0;
-        current.discardCheckpoint();
-      }
-      Thread.sleep(MIN_AUDIT_REST);
+      recordDamage(audited, e);
     } catch (IOException e) {
+      recordFailure(AUDIT_TASK, e);
+    }
+  }
+
+  private void recordDamage(ArchiveHead audited, DamagedObjectException damage)
+      throws InterruptedException {
+    try {
+      // The object may instead have expired, or its volume may be unmounted.
+      ArchiveHead stored = archive.findHead().orElse(null);
+      ArchiveProgress progress = cluster.findProgress().orElse(null);
+      if (stored != null
+          && progress != null
+          && stored.getCheckpointsCount() > 0
+          && getGeneration(stored) == getGeneration(audited)) {
+        Receipt barrier = log.submitBarrier().join();
+        cluster.saveProgress(
+            probe.advanceProgress(progress, head, 0).toBuilder()
+                .setDamageIndex(barrier.index())
+                .setDamageTime(barrier.systemTimeMicros())
+                .build());
+        setWarning(DAMAGE_KEY, damage.getMessage() + ", so the archive needs a new checkpoint");
+      }
+      clock.sleep(MIN_AUDIT_REST);
+    } catch (IOException | CompletionException e) {
       recordFailure(AUDIT_TASK, e);
     }
   }
@@ -243,14 +284,13 @@ public final class ArchiveService implements AutoCloseable {
       return;
     }
     try {
-      long startNanos = System.nanoTime();
+      long startNanos = clock.getNanos();
       ArchiveCheckpoint uploaded =
           uploader.uploadCheckpoint(
-              Generations.computeNumber(head.getLastSystemTime()),
-              head.getCheckpointSystemTime() == 0);
+              Generations.computeNumber(head.getLastSystemTime()), !hasUsableCheckpoint(head));
       LOG.info(
           "Uploaded a checkpoint to the archive in {} s",
-          TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+          TimeUnit.NANOSECONDS.toSeconds(clock.getNanos() - startNanos));
       // The archive may have been replaced during the upload. A later replacement closes the
       // writer.
       LogArchiver latest = archiver;
@@ -271,7 +311,12 @@ public final class ArchiveService implements AutoCloseable {
                 && Generations.isRetained(current, uploaded)
             ? uploaded.getSystemTime()
             : 0;
-    return current.getLastSystemTime() - Math.max(uploadedTime, current.getCheckpointSystemTime())
+    long linkedTime =
+        current.getCheckpointSystemTime() != 0
+                && current.getCheckpointsList().getLast().getIsVerified()
+            ? current.getCheckpointSystemTime()
+            : 0;
+    return current.getLastSystemTime() - Math.max(uploadedTime, linkedTime)
         > CHECKPOINT_INTERVAL_MICROS;
   }
 
@@ -290,13 +335,14 @@ public final class ArchiveService implements AutoCloseable {
   }
 
   public NodeReport.Builder addProgress(NodeReport.Builder report) {
+    ArchiveHead current = head;
     return report
         .setArchiveState(
-            System.nanoTime() - probedAtNanos > PROBE_TIMEOUT.toNanos()
+            clock.getNanos() - probedAtNanos > PROBE_TIMEOUT.toNanos()
                 ? ArchiveState.FAILED
                 : state)
-        .setArchivedIndex(head.getLastIndex())
-        .setRestorableTime(restorableTime)
+        .setArchivedIndex(current.getLastIndex())
+        .setRestorableTime(getRestorableTime(current))
         .setHasPredecessorEntries(hasPredecessorEntries);
   }
 
@@ -312,7 +358,7 @@ public final class ArchiveService implements AutoCloseable {
 
   private void recordFailure(String task, Exception failure) throws InterruptedException {
     setWarning(task, formatFailure(task, failure));
-    Thread.sleep(RETRY_DELAY);
+    clock.sleep(RETRY_DELAY);
   }
 
   private static String formatFailure(String task, Exception failure) {

@@ -4,7 +4,7 @@ import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
-import com.cireda.ledger.server.cluster.RemoteCheckpoints;
+import com.cireda.ledger.server.cluster.CheckpointReader;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.Replica;
@@ -58,14 +58,14 @@ final class CheckpointUploader {
   private final Archive archive;
   private final NodeConfig config;
   private final ReplicatedLog log;
-  private final RemoteCheckpoints checkpoints;
+  private final CheckpointReader checkpoints;
   private final StoreDirectory stores;
 
   CheckpointUploader(
       Archive archive,
       NodeConfig config,
       ReplicatedLog log,
-      RemoteCheckpoints checkpoints,
+      CheckpointReader checkpoints,
       StoreDirectory stores) {
     this.stores = stores;
     this.archive = archive;
@@ -120,7 +120,7 @@ final class CheckpointUploader {
     var failure = new IOException("no node serves " + Replica.formatName(storeId));
     for (NodeAddress source : checkpoints.listSources(storeId)) {
       Path directory = Files.createDirectory(stores.newTemporaryPath());
-      try (RemoteCheckpoints.Checkpoint store =
+      try (CheckpointReader.Checkpoint store =
           checkpoints.openCheckpoint(source, storeId, isUrgent)) {
         return new StoreUpload(store, directory, generation, isUrgent).uploadFiles(storeId);
       } catch (ReplicaException e) {
@@ -138,13 +138,13 @@ final class CheckpointUploader {
 
   /** The upload of one replica. {@code directory} holds at most one of its table files. */
   private final class StoreUpload {
-    private final RemoteCheckpoints.Checkpoint store;
+    private final CheckpointReader.Checkpoint store;
     private final Path directory;
     private final int generation;
     private final boolean readsReusedParts;
 
     StoreUpload(
-        RemoteCheckpoints.Checkpoint store,
+        CheckpointReader.Checkpoint store,
         Path directory,
         int generation,
         boolean readsReusedParts) {

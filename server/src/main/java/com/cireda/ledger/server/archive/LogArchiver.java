@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,10 +27,10 @@ final class LogArchiver implements AutoCloseable {
 
   private final SegmentWriter writer;
   private final ReplicatedLog log;
+  private final ArchiveClock clock;
   private final BooleanSupplier awaitsPredecessor;
   private final Set<Integer> partitions;
   private final List<ArchiveEntry> entries = new ArrayList<>();
-  private final AtomicBoolean isDamaged = new AtomicBoolean();
   private ArchiveHead head;
   private LogTail tail;
   private volatile ArchiveCheckpoint checkpoint = ArchiveCheckpoint.getDefaultInstance();
@@ -46,9 +45,11 @@ final class LogArchiver implements AutoCloseable {
       ArchiveHead head,
       ReplicatedLog log,
       int partitionCount,
-      BooleanSupplier awaitsPredecessor)
+      BooleanSupplier awaitsPredecessor,
+      ArchiveClock clock)
       throws IOException {
     this.head = head;
+    this.clock = clock;
     this.awaitsPredecessor = awaitsPredecessor;
     this.writer = writer;
     this.log = log;
@@ -57,11 +58,6 @@ final class LogArchiver implements AutoCloseable {
       throw createForkException();
     }
     tail = head.getLastIndex() == 0 ? skipToEnd() : log.openTail(head.getLastIndex(), partitions);
-  }
-
-  /** Makes the next head need a new checkpoint, as after a gap. Thread-safe. */
-  void discardCheckpoint() {
-    isDamaged.set(true);
   }
 
   /** Offers {@code uploaded} to the next segments. Thread-safe. */
@@ -74,8 +70,12 @@ final class LogArchiver implements AutoCloseable {
     return checkpoint;
   }
 
-  /** Collects and writes one segment, and returns the new head. */
-  ArchiveHead appendSegment() throws IOException, InterruptedException {
+  /**
+   * Collects and writes one segment, and returns the new head.
+   *
+   * @param damageIndex as after a gap, the head needs a checkpoint from this index on
+   */
+  ArchiveHead appendSegment(long damageIndex) throws IOException, InterruptedException {
     try {
       collectEntries();
     } catch (LogTruncatedException _) {
@@ -88,10 +88,8 @@ final class LogArchiver implements AutoCloseable {
         && entries.getFirst().getSystemTime() != head.getLastSystemTime()) {
       throw createForkException();
     }
-    if (isDamaged.getAndSet(false)) {
-      head =
-          head.toBuilder().setFirstIndex(head.getLastIndex()).clearCheckpointSystemTime().build();
-      checkpoint = ArchiveCheckpoint.getDefaultInstance();
+    if (head.getFirstIndex() < damageIndex) {
+      head = head.toBuilder().setFirstIndex(damageIndex).clearCheckpointSystemTime().build();
     }
     head = writer.writeSegment(head, entries, checkpoint);
     entries.subList(0, entries.size() - 1).clear();
@@ -104,16 +102,21 @@ final class LogArchiver implements AutoCloseable {
   }
 
   private void collectEntries() throws InterruptedException, LogTruncatedException {
-    long deadlineNanos = System.nanoTime() + SEGMENT_DURATION.toNanos();
+    long deadlineNanos = clock.getNanos() + SEGMENT_DURATION.toNanos();
     long byteCount = 0;
     for (long remainingNanos = SEGMENT_DURATION.toNanos();
         remainingNanos > 0 && byteCount < SEGMENT_BYTES;
-        remainingNanos = deadlineNanos - System.nanoTime()) {
+        remainingNanos = deadlineNanos - clock.getNanos()) {
       for (CommittedEntry entry : tail.poll(Duration.ofNanos(remainingNanos))) {
         entries.add(ArchiveEntries.encodeEntry(entry));
         byteCount += entries.getLast().getSerializedSize();
       }
     }
+  }
+
+  /** Returns the latest time that {@code head} restores unless it is damaged, or zero. */
+  static long getRestorableTime(ArchiveHead head) {
+    return head.getCheckpointSystemTime() != 0 ? head.getLastSystemTime() : head.getTimeBeforeGap();
   }
 
   /** Whether {@code log} has this entry, or starts right after it. */
@@ -140,7 +143,7 @@ final class LogArchiver implements AutoCloseable {
       entries.add(writer.archive().readSegment(head.getSegmentName()).getEntriesList().getLast());
     } else if (isAwaited && head.getLastIndex() != 0) {
       replaceTail(head.getLastIndex());
-      Thread.sleep(PREDECESSOR_POLL_INTERVAL);
+      clock.sleep(PREDECESSOR_POLL_INTERVAL);
     } else {
       LOG.warn(
           "The log was truncated after the archive's index {}, so the archive has a gap until its next checkpoint",
@@ -160,6 +163,7 @@ final class LogArchiver implements AutoCloseable {
     entries.clear();
     head =
         head.toBuilder()
+            .setTimeBeforeGap(getRestorableTime(head))
             .setFirstIndex(log.submitBarrier().join().index())
             .clearCheckpointSystemTime()
             .build();

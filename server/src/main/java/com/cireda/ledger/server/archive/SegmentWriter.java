@@ -66,7 +66,8 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
           .setSegmentName(name)
           .setSystemTime(checkpoint.getSystemTime())
           .setGeneration(checkpoint.getGeneration())
-          .setMinIndex(checkpoint.getMinIndex());
+          .setMinIndex(checkpoint.getMinIndex())
+          .setIsVerified(true);
       Generations.removeExpired(next, retentionWeeks);
     }
     archive.writeSegment(name, segment.setHead(next).build());

@@ -14,6 +14,7 @@ import com.cireda.ledger.server.replica.CheckpointSource;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,7 +194,13 @@ public final class Backups implements AutoCloseable {
   private BackupManifest writeBackup(Path directory)
       throws IOException, InterruptedException, LogTruncatedException {
     var stores = new StoreDirectory(directory, engine);
-    for (int storeId = Replica.CATALOG_ID; storeId < config.partitionCount(); storeId++) {
+    checkpoints.copyCheckpoint(Replica.CATALOG_ID, stores);
+    long catalogIndex;
+    try (Store catalog = stores.openStore(Replica.CATALOG_ID)) {
+      catalogIndex = catalog.getState().position().index();
+    }
+    for (int storeId = 0; storeId < config.partitionCount(); storeId++) {
+      requireEntriesAfter(catalogIndex);
       checkpoints.copyCheckpoint(storeId, stores);
     }
     long index = writer.commitBarrier().index();
@@ -212,6 +219,15 @@ public final class Backups implements AutoCloseable {
     manifest.write(directory);
     // Read back like the other files, so that an unreadable backup is never moved into place.
     return BackupManifest.read(directory);
+  }
+
+  /** Fails a backup as soon as the log lacks the entries that its replay will need. */
+  private void requireEntriesAfter(long index) throws LogTruncatedException {
+    try {
+      var _ = log.readSystemTime(index);
+    } catch (IOException _) {
+      // The voters may be reachable again before the replay.
+    }
   }
 
   private static Status describeComplete(Path directory, BackupManifest manifest) {

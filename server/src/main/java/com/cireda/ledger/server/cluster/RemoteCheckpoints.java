@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Reads parts of the checkpoints of any node's stores, within the background budget. */
-public final class RemoteCheckpoints {
+public final class RemoteCheckpoints implements CheckpointReader {
   /** Load slows any other copy ten times. */
   private static final int MAX_URGENT_SLOWDOWN = 3;
 
@@ -42,7 +42,7 @@ public final class RemoteCheckpoints {
     pacer = new CopyPacer((long) config.copyMiBPerSecond() << 20, System.nanoTime());
   }
 
-  /** Lists the nodes that serve a store, always in the same order, because each has other files. */
+  @Override
   public List<NodeAddress> listSources(int storeId) {
     return replicas.getTopology().members().reversed().stream()
         .filter(member -> reports.isServing(member.id(), storeId))
@@ -50,9 +50,10 @@ public final class RemoteCheckpoints {
         .toList();
   }
 
+  @Override
   public Checkpoint openCheckpoint(NodeAddress source, int storeId, boolean isUrgent)
       throws IOException, InterruptedException {
-    return new Checkpoint(
+    return new RemoteCheckpoint(
         source,
         transport.callBulk(
             source,
@@ -61,14 +62,13 @@ public final class RemoteCheckpoints {
         isUrgent);
   }
 
-  /** A checkpoint that its node keeps until it is closed, however long its reader pauses. */
-  public final class Checkpoint implements AutoCloseable {
+  private final class RemoteCheckpoint implements Checkpoint {
     private final NodeAddress source;
     private final CheckpointListing listing;
     private final boolean isUrgent;
     private final Thread keepAlive;
 
-    private Checkpoint(NodeAddress source, CheckpointListing listing, boolean isUrgent) {
+    private RemoteCheckpoint(NodeAddress source, CheckpointListing listing, boolean isUrgent) {
       this.isUrgent = isUrgent;
       this.source = source;
       this.listing = listing;
@@ -95,10 +95,12 @@ public final class RemoteCheckpoints {
       }
     }
 
+    @Override
     public CheckpointListing getListing() {
       return listing;
     }
 
+    @Override
     public byte[] readRange(String fileName, long start, long end)
         throws IOException, InterruptedException {
       var range = ByteBuffer.allocate(Math.toIntExact(end - start));

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveCluster;
+import com.cireda.ledger.server.archive.ArchiveReports;
 import com.cireda.ledger.server.archive.ArchiveService;
 import com.cireda.ledger.server.archive.LogRetention;
 import com.cireda.ledger.server.archive.WriterSelection;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -100,7 +100,7 @@ final class NodeArchive implements ArchiveCluster {
         ? index
         : retention.limitTruncationIndex(
             index,
-            findLatestReport().getArchivedIndex(),
+            collectReports().getArchivedIndex(),
             log.getStatus().firstRetainedIndex(),
             usedBytes > budgetBytes);
   }
@@ -172,18 +172,13 @@ final class NodeArchive implements ArchiveCluster {
         .anyMatch(report -> report.getHasPredecessorEntries() || report.getNodeId().isEmpty());
   }
 
-  /** Until a node has read the head, as after a restart in the store's outage, the log knows it. */
   private long findRestorableTime() {
-    NodeReport latest = findLatestReport();
-    return latest.getArchivedIndex() != 0
-        ? latest.getRestorableTime()
-        : findProgress().map(ArchiveProgress::getRestorableTime).orElse(0L);
+    return collectReports()
+        .getRestorableTime(findProgress().orElse(ArchiveProgress.getDefaultInstance()));
   }
 
-  private NodeReport findLatestReport() {
-    return streamReports()
-        .max(Comparator.comparingLong(NodeReport::getArchivedIndex))
-        .orElse(NodeReport.getDefaultInstance());
+  private ArchiveReports collectReports() {
+    return new ArchiveReports(streamReports().toList());
   }
 
   private Stream<NodeReport> streamReports() {

@@ -125,7 +125,7 @@ class DamagedArchiveTest {
     assertThatThrownBy(this::readLatestPlan)
         .hasMessageContaining(damagedName + " is missing")
         .hasMessageContaining(Transactions.formatTime(intactTime));
-    assertThatThrownBy(() -> ArchiveAudit.auditObjects(archive, head))
+    assertThatThrownBy(() -> ArchiveAudit.auditObjects(archive, head, ArchiveClock.SYSTEM))
         .hasMessageContaining(damagedName);
   }
 

@@ -1,4 +1,4 @@
-package com.cireda.ledger.cli;
+package com.cireda.ledger.testing;
 
 import static org.junit.jupiter.api.Assumptions.abort;
 

@@ -1,8 +1,5 @@
-package com.cireda.ledger.cli.operations;
+package com.cireda.ledger.testing;
 
-import com.cireda.ledger.cli.Executables;
-import com.cireda.ledger.testing.Polling;
-import com.cireda.ledger.testing.ReservedPort;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,12 +21,12 @@ import software.amazon.awssdk.services.s3.S3Client;
  * SeaweedFS on the loopback interface, with one bucket. This JVM has its credentials until it is
  * closed.
  */
-final class S3Server implements AutoCloseable {
+public final class S3Server implements AutoCloseable {
   private final List<ReservedPort> ports = new ArrayList<>();
   private final Process process;
   private final URI endpoint;
 
-  S3Server(Path directory) throws IOException {
+  public S3Server(Path directory) throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -66,7 +63,7 @@ final class S3Server implements AutoCloseable {
   }
 
   /** Returns an archive URL in the new bucket. */
-  String createBucket() {
+  public String createBucket() {
     try (S3Client client = createClient()) {
       new Polling(Duration.ofMillis(500), Duration.ofMinutes(1))
           .waitUntil(
@@ -84,7 +81,7 @@ final class S3Server implements AutoCloseable {
   }
 
   /** Whether the archive at the URL of {@link #createBucket} has the object {@code name}. */
-  boolean hasObject(String name) {
+  public boolean hasObject(String name) {
     try (S3Client client = createClient()) {
       return client
           .listObjectsV2(request -> request.bucket("backups").prefix("ledger/" + name))
@@ -92,7 +89,7 @@ final class S3Server implements AutoCloseable {
     }
   }
 
-  byte[] readObject(String name) {
+  public byte[] readObject(String name) {
     try (S3Client client = createClient()) {
       return client
           .getObjectAsBytes(request -> request.bucket("backups").key("ledger/" + name))
@@ -101,7 +98,7 @@ final class S3Server implements AutoCloseable {
   }
 
   /** Deletes the object if {@code content} is null. */
-  void replaceObject(String name, byte @Nullable [] content) {
+  public void replaceObject(String name, byte @Nullable [] content) {
     try (S3Client client = createClient()) {
       if (content == null) {
         client.deleteObject(request -> request.bucket("backups").key("ledger/" + name));
