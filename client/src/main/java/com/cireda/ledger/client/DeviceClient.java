@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -182,7 +183,7 @@ public final class DeviceClient {
    */
   public boolean awaitNews(Instant after, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
-    long maxDelayNanos = FIRST_RECONNECT_DELAY.toNanos();
+    int retryIndex = 0;
     for (int failureCount = 0; deadlineNanos - System.nanoTime() > 0; ) {
       long remainingNanos = deadlineNanos - System.nanoTime();
       long waitSeconds =
@@ -219,15 +220,23 @@ public final class DeviceClient {
             Math.min(
                 deadlineNanos - System.nanoTime(),
                 (reply == null ? 0 : reply.retryAfter().toNanos())
-                    + ThreadLocalRandom.current().nextLong(maxDelayNanos)));
-        maxDelayNanos = Math.min(2 * maxDelayNanos, MAX_RECONNECT_DELAY.toNanos());
+                    + ThreadLocalRandom.current()
+                        .nextLong(computeMaxDelay(retryIndex++).toNanos())));
       } else if (reply.parseBody(JsonNode.class).path("news").asBoolean()) {
         return true;
       } else {
-        maxDelayNanos = FIRST_RECONNECT_DELAY.toNanos();
+        retryIndex = 0;
       }
     }
     return false;
+  }
+
+  /** {@code retryIndex} counts the earlier polls that failed in a row. */
+  static Duration computeMaxDelay(int retryIndex) {
+    return Collections.min(
+        List.of(
+            FIRST_RECONNECT_DELAY.multipliedBy(1L << Math.min(retryIndex, 16)),
+            MAX_RECONNECT_DELAY));
   }
 
   public KeySet fetchKeys() {

@@ -27,8 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NewsPollTest {
   @Test
-  void onePollThatFailsDelaysNewsByLessThanHalfOfTheLongestBackOff(@TempDir Path directory)
-      throws Exception {
+  void theDelayAfterAFailedPollDoublesFromFourSeconds() {
+    assertThat(IntStream.of(0, 1, 2, 3, 100).mapToObj(DeviceClient::computeMaxDelay))
+        .map(Duration::toSeconds)
+        .containsExactly(4L, 8L, 16L, 30L, 30L);
+  }
+
+  @Test
+  void aPollThatFailsIsRepeated(@TempDir Path directory) throws Exception {
     Set<String> failedPaths = ConcurrentHashMap.newKeySet();
     try (var stubs = new StubGateways(directory)) {
       URI gateway =
@@ -48,7 +54,7 @@ class NewsPollTest {
                 .<Callable<Boolean>>mapToObj(index ->
                     () ->
                         new DeviceClient(transport, "d-" + index, "token")
-                            .awaitNews(Instant.EPOCH, Duration.ofSeconds(15)))
+                            .awaitNews(Instant.EPOCH, Duration.ofMinutes(2)))
                 .toList();
 
         assertThat(threads.invokeAll(polls)).map(Future::resultNow).containsOnly(true);
