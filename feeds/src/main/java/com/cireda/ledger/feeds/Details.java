@@ -29,20 +29,22 @@ public final class Details {
 
   private Details() {}
 
+  /** Each of {@code comments} has the lines of one text, which a resend may extend. */
   public static @Nullable String formatResult(
       boolean isPreliminary,
       Stream<String> interpretations,
       String referenceRange,
       Stream<String> remarks,
-      List<String> comments) {
+      List<List<String>> comments) {
     return joinParts(
         Stream.of(
                 Stream.of(isPreliminary ? "Preliminary" : ""),
                 interpretations.map(text -> INTERPRETATIONS.getOrDefault(text, text)),
                 Stream.of(addLabel("Reference", referenceRange)),
-                remarks)
+                remarks,
+                comments.stream().map(Details::joinLines))
             .flatMap(parts -> parts),
-        comments);
+        List.of());
   }
 
   public static String formatReaction(Stream<String> manifestations, String severity) {
@@ -52,8 +54,10 @@ public final class Details {
 
   /** Returns null if all are blank. {@code comments} may be the lines of one text. */
   public static @Nullable String joinParts(Stream<String> parts, List<String> comments) {
-    return Directions.joinSteps(
-        Stream.concat(parts, Stream.of(String.join(" ", comments).replaceAll("\\s+", " ")))
-            .distinct());
+    return Directions.joinSteps(Stream.concat(parts, Stream.of(joinLines(comments))).distinct());
+  }
+
+  private static String joinLines(List<String> lines) {
+    return String.join(" ", lines).replaceAll("\\s+", " ");
   }
 }

@@ -456,10 +456,12 @@ class Hl7ReaderTest {
           ADT^A08 # AL1|1|DA|7984^^RXNORM|U #
           ADT^A60 # IAM|1|DA|7984^^RXNORM|H^High|Nausea|A|||IN||||||||S>NTE|1||As a child>IAR|^Rash|MI # Nausea (High); Rash (mild); Intolerance; Suspect; As a child
           ORU^R01 # OBR|1||o||||20260304>OBX|1|NM|2823-3^^LN||6.8||3.5-5.1|HH|||P # Preliminary; Critical high; Reference 3.5-5.1
-          ORU^R01 # OBR|1||o||||20260304>NTE|1||Drawn above>NTE|2||an IV>OBX|1|NM|2823-3^^LN||6.8||||||F>PRT|1>NTE|1||Repeated. # Repeated. Drawn above an IV
+          ORU^R01 # OBR|1||o||||20260304>NTE|1||Drawn above>NTE|2||an IV>OBX|1|NM|2823-3^^LN||6.8||||||F>PRT|1>NTE|1||Repeated. # Repeated.; Drawn above an IV
           ORU^R01 # OBR|1||o||||20260304>OBX|1|TX|1^^L||See note||||||F>NTE|1||Over 10^5 colonies # Over 10^5 colonies
           ORU^R01 # OBR|1||o||||20260304|||||||||||||||||||630-4^1^E. coli>OBX|1|ST|18864-9^^LN|||||R|||F # Resistant; For E. coli
-          ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|630-4^Bacteria^LN|1|^E. coli||||||F>OBX|2|CE|630-4^Bacteria^LN|2|^Proteus||||||F>OBX|3|ST|18864-9^^LN|1||||S|||F # Susceptible; For E. coli
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|630-4^Bacteria identified^LN|1|^E. coli||||||F>OBX|2|CE|630-4^Bacteria identified^LN|2|^Proteus||||||F>OBX|3|ST|18864-9^^LN|1||||S|||F # Susceptible; For E. coli
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|ST|1^Culture^L|1|Growth||||||F>OBX|2|CE|2^Organism^L|1|^E. coli||||||F>OBX|3|ST|18864-9^^LN|1||||R|||F # Resistant; For Growth / E. coli
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|ST|5769-5^Bacteria^LN|1|None seen||||||F>OBX|2|NM|5821-4^^LN|1|40||||||F #
           ORU^R01 # OBR|1||o||||20260304>OBX|1|ST|5778-6^Color^LN|1|Yellow||||||F>OBX|2|NM|5803-2^^LN|1|6||||||F #
           RDE^O11 # ORC|NW|p1>RXE||855332^^RXNORM>NTE|1||Hold if INR is over 3>OBX|1|NM|8302-2^^LN||1||||||N>NTE|1||Stated # Hold if INR is over 3
           RDS^O13 # ORC|RE|p1>RXD|1|855332^^RXNORM|20260304|30|||rx1||Partial fill # Partial fill
@@ -471,12 +473,17 @@ class Hl7ReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"855332, Half a tablet", "855288, Ordered as 855288; Half a tablet"})
-  void namesTheDrugOfAFillsDirectionsIfAnotherWasOrdered(String code, String expectedDirections)
+  @CsvSource({
+    "RXO|855332^^RXNORM|, Half a tablet",
+    "RXO|855288^^RXNORM|, Ordered as 855288; Half a tablet",
+    "RXE||855332^^RXNORM, Half a tablet",
+    "RXE||855288^^RXNORM, Ordered as 855288; Half a tablet",
+    "RXE||, Half a tablet"
+  })
+  void namesTheDrugOfAFillsDirectionsIfAnotherWasOrdered(String drug, String expectedDirections)
       throws IOException {
     String fill =
-        "ORC|RE|p1\rRXO|%s^^RXNORM||||||^Half a tablet\rRXD|1|855332^^RXNORM|20260304|30|||rx1"
-            .formatted(code);
+        "ORC|RE|p1\r%s|||||^Half a tablet\rRXD|1|855332^^RXNORM|20260304|30|||rx1".formatted(drug);
     assertThat(
             translateMessages(createMessage("RDS^O13", 1, fill)).getSingleEffective().directions())
         .isEqualTo(expectedDirections);

@@ -12,6 +12,8 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.records.UnorderedRows;
+import com.cireda.ledger.core.view.FactView;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -112,6 +114,20 @@ class PartialReadingsTest {
         .containsExactlyInAnyOrder(expectedDetails.split("/", -1));
   }
 
+  @Test
+  @KnownIssue(value = "YC1", failure = "a changed comment contradicts no result")
+  void aRevisionWithAnotherCommentDoesNotContradictItself() {
+    upgradeEngine();
+
+    sendRows(createRow(POTASSIUM).setDetails("Call pending"));
+    sendRows(createRow(POTASSIUM).setDetails("Called"));
+
+    assertThat(listFactViews()).isNotEmpty();
+    assertThat(listFactViews())
+        .as("a changed comment contradicts no result")
+        .noneMatch(FactView::contradicted);
+  }
+
   private static Fact.Builder createRow(String notation) {
     Fact.Builder row =
         FactNotation.parseFact(notation + " source=clinic revision=1").toBuilder()
@@ -148,6 +164,12 @@ class PartialReadingsTest {
   }
 
   private List<Fact> listFacts() {
+    return listFactViews().stream()
+        .map(view -> view.fact().toBuilder().clearCodeName().build())
+        .toList();
+  }
+
+  private List<FactView> listFactViews() {
     return scenario
         .ledger
         .getReads()
@@ -156,9 +178,6 @@ class PartialReadingsTest {
             "patient",
             new ReadService.FactFilter(false, OptionalLong.empty()),
             ScenarioLedger.FIRST_PAGE)
-        .items()
-        .stream()
-        .map(view -> view.fact().toBuilder().clearCodeName().build())
-        .toList();
+        .items();
   }
 }

@@ -45,7 +45,7 @@ final class DetailTexts {
             addLabel("No value:", formatValue(part.getDataAbsentReason())),
             addLabel("Site", formatValue(result.getBodySite())),
             addLabel("Specimen", formatValue(result.getSpecimen().getDisplayElement()))),
-        listNotes(result.getNote()));
+        List.of(listNotes(result.getNote())));
   }
 
   private static String formatRange(ObservationReferenceRangeComponent range) {

@@ -315,20 +315,19 @@ final class PharmacySegments {
     context.addFact(fact.clock(context.createClock(order, 9)), revision, isTimeRepeated);
   }
 
-  /** The prescriber's RXO may be for another strength than the dispensed {@code drug}. */
+  /** The RXE or RXO may be for another strength than the dispensed {@code drug}. */
   private static @Nullable String formatFillDirections(
       Coding drug, Hl7Segment order, List<Hl7Segment> ordered) {
     Hl7Segment encoded = findLast(ordered, "RXE");
     Hl7Segment requested = findLast(ordered, "RXO");
-    if (encoded.segment() != null || requested.segment() == null) {
-      return OrderDirections.formatDirections(order, encoded, ordered);
-    }
-    String directions = OrderDirections.formatDirections(order, requested, ordered);
-    return directions == null || requested.getText(1).equals(drug.code())
+    boolean isEncoded = encoded.segment() != null || requested.segment() == null;
+    Hl7Segment orderedDrug = isEncoded ? encoded : requested;
+    int codeField = isEncoded ? 2 : 1;
+    String name = orderedDrug.getCodedText(codeField, 0);
+    String directions = OrderDirections.formatDirections(order, orderedDrug, ordered);
+    return directions == null || orderedDrug.getText(codeField).equals(drug.code())
         ? directions
-        : Directions.joinSteps(
-            Stream.of(
-                Directions.joinWords("Ordered as", requested.getCodedText(1, 0)), directions));
+        : Directions.joinSteps(Stream.of(Directions.addLabel("Ordered as", name), directions));
   }
 
   private static void addRoute(

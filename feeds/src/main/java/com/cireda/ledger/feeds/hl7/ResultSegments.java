@@ -11,7 +11,9 @@ import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
 import com.cireda.ledger.feeds.Times;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -43,7 +45,10 @@ final class ResultSegments {
 
   /** Matches the name of a test whose value is an organism. */
   private static final Pattern ISOLATE_TEST =
-      Pattern.compile("(?i)organism|bacteri|isolate|fung|culture");
+      Pattern.compile("(?i)organism|isolate|culture|(?:bacteri|fung)\\w* identif");
+
+  /** Bounds the work per result in an order whose results all share one OBX-4. */
+  private static final int MAX_ISOLATE_COUNT = 8;
 
   private record OrderNumber(
       String value, Observation.@Nullable Namespace namespace, boolean isPlacerNumber) {}
@@ -68,8 +73,8 @@ final class ResultSegments {
   /** The comments on the current order. */
   private List<String> orderComments = List.of();
 
-  /** The organisms of the current order, by their OBX-4. */
-  private final Map<String, String> isolates = new HashMap<>();
+  /** The values that may name an organism of the current order, by their OBX-4. */
+  private final SetMultimap<String, String> isolates = LinkedHashMultimap.create();
 
   ResultSegments(MessageContext context, String factType) {
     this.context = context;
@@ -456,23 +461,27 @@ final class ResultSegments {
                 streamSpecimens(following)
                     .flatMap(specimen -> specimen.streamCodedTexts(24))
                     .map(condition -> addLabel("Specimen", condition))),
-            Stream.concat(comments.stream(), sharedComments.stream()).toList()));
+            List.of(comments, sharedComments)));
   }
 
   /**
-   * Returns the organism that {@code result} is about, or empty text. OBR-26 names it, or else an
-   * earlier result with the same OBX-4.
+   * Returns the organism that {@code result} is about, or empty text. OBR-26 names it, or else one
+   * of the earlier results with the same OBX-4.
    */
   private String findIsolate(Hl7Segment result) {
     String subId = result.getText(4);
+    String earlierValues =
+        isolates.get(subId).stream().limit(MAX_ISOLATE_COUNT).collect(Collectors.joining(" / "));
     if (!subId.isEmpty()
         && Set.of("CE", "CWE", "CNE", "ST").contains(result.getCode(2))
-        && ISOLATE_TEST.matcher(result.getFreeText(3, 0)).find()
-        && isolates.putIfAbsent(subId, result.getCodedText(5, 0)) == null) {
-      return "";
+        && ISOLATE_TEST.matcher(result.getFreeText(3, 0)).find()) {
+      isolates.put(subId, result.getCodedText(5, 0));
+      if (earlierValues.isEmpty()) {
+        return "";
+      }
     }
     return MessageContext.getFirstNonEmpty(
-        context.getSegment("OBR").getFreeText(26, 0, 3), isolates.getOrDefault(subId, ""));
+        context.getSegment("OBR").getFreeText(26, 0, 3), earlierValues);
   }
 
   private Stream<Hl7Segment> streamSpecimens(List<Hl7Segment> following) {
