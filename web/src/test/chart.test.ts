@@ -1,6 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type ChartGroup, findSubject, formatGroupName, listProducts } from "../main/shared/chart";
+import {
+  type ChartGroup,
+  findSubject,
+  formatGroupName,
+  formatProductName,
+  listProducts,
+} from "../main/shared/chart";
 import type { Schemas } from "../main/shared/schemas";
 
 function createOrder(strength: number, fields: Partial<Schemas["ChartItem"]> = {}) {
@@ -32,6 +38,29 @@ test("each current product has its own answer", () => {
     listProducts(group).map((product) => findSubject(product).code),
     ["2", "5"],
   );
+});
+
+test("orders without a display are told apart by their codes, and fills are not", () => {
+  const createGroup = (type: Schemas["ChartItem"]["type"]) =>
+    [1, 5].map((strength) =>
+      createOrder(strength, { type, display: undefined, codeName: "Warfarin" }),
+    ) as ChartGroup;
+  const orders = createGroup("medicationOrder");
+  assert.equal(formatGroupName(orders), "Warfarin");
+  assert.deepEqual(listProducts(orders).map(formatProductName), [
+    "Warfarin (code 1)",
+    "Warfarin (code 5)",
+  ]);
+  assert.equal(listProducts(createGroup("medicationDispense")).length, 1);
+});
+
+test("another coding's display tells fills apart", () => {
+  const group = [1, 5].map((strength) => {
+    const { code = "", display } = createOrder(strength);
+    const otherCodings = [{ system: "local", code, display }];
+    return createOrder(strength, { type: "medicationDispense", display: undefined, otherCodings });
+  }) as ChartGroup;
+  assert.deepEqual(listProducts(group).map(formatProductName), ["Warfarin 1 mg", "Warfarin 5 mg"]);
 });
 
 test("another coding names the allergen of a generic code", () => {

@@ -2,6 +2,7 @@ import type { ComponentChildren } from "preact";
 import { Badge, Notice, Panel, Time } from "./components";
 import {
   explainStaleReason,
+  findDisplay,
   formatCount,
   formatFactName,
   formatFactValue,
@@ -65,9 +66,13 @@ function listSubjects(group: ChartGroup): ChartGroup {
   return first.type?.startsWith("medication") && !isDenial(first) ? [first, ...others] : [first];
 }
 
+/** The fills of one product have many package codes, so only a display tells fills apart. */
 function isSameProduct(first: Schemas["ChartItem"], second: Schemas["ChartItem"]): boolean {
+  const display = findDisplay(first)?.toLowerCase();
+  const areOrders = [first, second].every(({ type }) => type === "medicationOrder");
   return (
-    first.code === second.code || first.display?.toLowerCase() === second.display?.toLowerCase()
+    first.code === second.code ||
+    (display === findDisplay(second)?.toLowerCase() && (!!display || !areOrders))
   );
 }
 
@@ -101,9 +106,15 @@ function listNames(item: Schemas["ChartItem"]): string[] {
 }
 
 export function formatGroupName(group: ChartGroup): string {
-  return listSubjects(group)
-    .map((subject) => listNames(subject).join(": "))
-    .join(" and ");
+  const names = listSubjects(group).map((subject) => listNames(subject).join(": "));
+  return [...new Set(names)].join(" and ");
+}
+
+/** Without a display, only the code tells a product from the others of its group. */
+export function formatProductName(product: ChartGroup): string {
+  const subject = findSubject(product);
+  const name = formatGroupName(product);
+  return findDisplay(subject) ? name : `${name} (code ${subject.code})`;
 }
 
 /** A clinician's later answer replaces their own earlier one. */
@@ -129,7 +140,8 @@ export function explainGaps(section: Schemas["ChartSection"], aging?: string | n
     .join(" ");
 }
 
-function ItemLine({ item, groupName }: { item: Schemas["ChartItem"]; groupName: string }) {
+function ItemLine(props: { item: Schemas["ChartItem"]; groupName: string; namesProduct: boolean }) {
+  const { item, groupName } = props;
   const isDrug = item.type?.startsWith("medication");
   return (
     <li>
@@ -152,7 +164,9 @@ function ItemLine({ item, groupName }: { item: Schemas["ChartItem"]; groupName: 
       <small>
         {[
           isDrug
-            ? item.display
+            ? props.namesProduct
+              ? formatProductName([item])
+              : item.display
             : (item.display || item.otherCodings) &&
               listNames(item)
                 .filter((name) => !groupName.includes(name))
@@ -207,7 +221,12 @@ export function ChartPanel(props: {
             </h3>
             <ul class="facts">
               {group.map((item) => (
-                <ItemLine key={item} item={item} groupName={name} />
+                <ItemLine
+                  key={item}
+                  item={item}
+                  groupName={name}
+                  namesProduct={products.length > 1}
+                />
               ))}
             </ul>
           </div>
@@ -217,7 +236,7 @@ export function ChartPanel(props: {
                 <div>
                   {products.map((product) => (
                     <fieldset key={product[0].code}>
-                      <legend>{formatGroupName(product)}</legend>
+                      <legend>{formatProductName(product)}</legend>
                       {props.renderControls?.(product)}
                     </fieldset>
                   ))}

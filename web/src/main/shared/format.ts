@@ -107,10 +107,13 @@ const NEGATIONS: Record<string, string> = {
   medicationStatement: "Not taking",
 };
 
+export function findDisplay(fact: Partial<Schemas["Fact"]>): string | undefined {
+  return fact.display ?? fact.otherCodings?.find(({ display }) => display)?.display;
+}
+
 export function formatFactName(fact: Partial<Schemas["Fact"]>): string {
   const name =
-    fact.display ??
-    fact.otherCodings?.find(({ display }) => display)?.display ??
+    findDisplay(fact) ??
     fact.codeName ??
     `${formatLabel(fact.type ?? "record")} without a name (${fact.code ?? fact.recordId})`;
   return fact.negated ? `${NEGATIONS[fact.type ?? ""] ?? "Not done:"} ${name}` : name;
