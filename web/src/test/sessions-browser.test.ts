@@ -6,7 +6,7 @@ import type { Schemas } from "../main/shared/schemas";
 import type { LegacyState } from "../main/tablet/legacy";
 import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
-import { launchBrowser, saveScreenshot } from "./demo";
+import { launchBrowser, saveScreenshot, startTabletLink } from "./demo";
 import { expectKnownIssue } from "./knownIssue";
 import { clearSiteData, clickButton, dumpStorage, signOut, waitForText } from "./pages";
 import { readState } from "./passphrase";
@@ -137,6 +137,13 @@ describe("the tablet's session", { concurrency: 4 }, () => {
       assert.equal(actions.length, 1, "the saved actions");
     }),
   );
+
+  test("the app on another port of the host reports no cleared data", async (context) => {
+    const { tablet } = await openDecided(context, browser, true);
+    await tablet.goto((await startTabletLink(context)).url.href);
+    await tablet.getByLabel("Device token").waitFor();
+    assert.doesNotMatch(await tablet.locator("body").innerText(), /was cleared/);
+  });
 
   test("a link that replaces a session ends the token of the earlier link", async (context) => {
     const { tablet, callApi, registerDevice, signIn, id } = await openCaseload(context, browser);

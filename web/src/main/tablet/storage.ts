@@ -17,6 +17,8 @@ const KEY = "tablet";
 /** Keeps an earlier release, which may still run in another tab, from writing its own format. */
 const DATABASE_VERSION = 2;
 const MARKER_KEY = "cireda-tablet-marker";
+/** The ports of a host share its cookies, but each has its own database. */
+const MARKER_COOKIE_NAME = `${MARKER_KEY}-${location.port}`;
 const MARKER_COOKIE_ATTRIBUTES = `Path=/tablet; Max-Age=${365 * 86_400}; Secure; SameSite=Strict`;
 const LOCK_MESSAGE = "lock";
 const LOSS_CHECK_INTERVAL_MS = 2000;
@@ -41,7 +43,9 @@ let connection: Promise<IDBPDatabase<Schema>> | undefined;
  */
 let marker: { deviceId?: string; unsentCount: number } | null = JSON.parse(
   localStorage.getItem(MARKER_KEY) ??
-    decodeURIComponent(new RegExp(`${MARKER_KEY}=([^;]+)`).exec(document.cookie)?.[1] ?? "null"),
+    decodeURIComponent(
+      new RegExp(`${MARKER_COOKIE_NAME}=([^;]+)`).exec(document.cookie)?.[1] ?? "null",
+    ),
 );
 
 function openDatabase(): Promise<IDBPDatabase<Schema>> {
@@ -101,7 +105,7 @@ async function publishState(state: TabletState): Promise<void> {
   }
   localStorage.setItem(MARKER_KEY, JSON.stringify(marker));
   // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous.
-  document.cookie = `${MARKER_KEY}=${encodeURIComponent(JSON.stringify(marker))}; ${MARKER_COOKIE_ATTRIBUTES}`;
+  document.cookie = `${MARKER_COOKIE_NAME}=${encodeURIComponent(JSON.stringify(marker))}; ${MARKER_COOKIE_ATTRIBUTES}`;
   await listener?.onChange(state);
 }
 
