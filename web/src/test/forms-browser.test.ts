@@ -247,6 +247,29 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
     await waitForText(tablet, "1 decision and 1 finding to send");
   });
 
+  test("a reset clock dates no finding before an earlier one", async (context) => {
+    const { tablet, link, syncTablet, callApi, id } = await openVisit(context);
+    link.setConnected(false);
+    for (const [pounds, clockErrorMs] of [
+      ["176", 0],
+      ["183", -9000 * HOUR_MS],
+    ] as const) {
+      await tablet.clock.setSystemTime(Date.now() + clockErrorMs);
+      await tablet.reload();
+      await openTab(tablet, "Vitals");
+      await getField(tablet, "Weight").fill(pounds);
+      await clickButton(tablet, "Save vitals");
+      await waitForText(tablet, `Weight ${pounds} lb`);
+    }
+    link.setConnected(true);
+    await syncTablet();
+    const { facts } = await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`);
+    const [firstMs = 0, secondMs = 0] = [176, 183].map((pounds) =>
+      Date.parse(facts.find(({ value }) => value === pounds)?.validFrom ?? ""),
+    );
+    assert(firstMs < secondMs, `the weights start at ${firstMs} and ${secondMs}`);
+  });
+
   test("a systolic pressure is listed before the diastolic one", async (context) => {
     const { tablet, saveForm } = await openVisit(context);
     await openTab(tablet, "Vitals");

@@ -321,5 +321,6 @@ test("a locked tablet sends its lost action behind one that no tablet retains", 
     await setTimeout(200);
   }
   await waitForSync(tablet, () => unlockTablet(tablet));
+  await waitForText(tablet, "2 notices to read");
   assert.deepEqual(await ownCluster.listNotes("ann"), ["retained"]);
 });
