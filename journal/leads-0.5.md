@@ -6,6 +6,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 |---|---|
 | Worklist | Its speed at size is unmeasured, and it now reads a chart per item. |
 | Findings | A restore that loses a reassignment and its reversal misattributes unsealed actions. |
+| Chart | Seen once: an order's comment is copied to each of its results, so three panels of 30 with a comment of 500 characters omit 37 results that 0.4.0 showed; the section says so. The comment `Critical^called` loses its first word. A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
 | Identity | A roster that lists a merged member with its identifiers gets 409 for the whole batch (seen); both history checkers count on that refusal. |
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
@@ -17,5 +18,6 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - The verifier of recorded histories models 0.4.0. It must carry a merged member's death to the survivor, follow the new `delivered`, and require the flags of findings in review. One `WRITE_AUDIT` report and some on advice and claims disputes are untraced.
 - `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's partial dates and late confirmations are not restored.
+- The simulation does not exercise RD19's rule on a further gap: seeds 30 to 129 pass with the fix reverted, and seeds 0 to 29 with `isEstablished` always true. `StandingRecommendationTest` guards the fix.
 - Seed 323 of `SimulationTest`, which CI does not run, has a needless review: a cited record's other variant gained a coding in the evaluation that withdrew the recommendation. That is RD45's cause, in `ReviewCollector.addAfterRetractions`.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.
