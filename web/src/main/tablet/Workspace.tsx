@@ -114,6 +114,7 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
       void updateSession(session, (current) => {
         if (current.session.download?.clock.systemTimeMs === download?.clock.systemTimeMs) {
           current.session.download = undefined;
+          current.session.data.knownAlertKeys = undefined;
         }
       });
     }
