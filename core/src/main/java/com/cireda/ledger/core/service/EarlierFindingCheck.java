@@ -118,20 +118,15 @@ final class EarlierFindingCheck {
         expectedIds.addAll(withdrawnIds); // A reviewer's resolution.
       }
       for (FindingRetraction retraction : retractions) {
-        List<String> fittingIds =
-            retraction
-                .listCarriers(
-                    findingsById.values().stream()
-                        .filter(finding ->
-                            finding.getSystemTime() <= time
-                                && !expectedIds.contains(finding.getRecordId()))
-                        .toList())
-                .stream()
-                .map(Fact::getRecordId)
-                .toList();
         // Of several that fit, the one that was withdrawn may be right.
-        fittingIds.stream()
-            .max(Comparator.comparing(withdrawnIds::contains))
+        findingsById.values().stream()
+            .filter(finding ->
+                finding.getSystemTime() <= time
+                    && !expectedIds.contains(finding.getRecordId())
+                    && retraction.fitsFinding(finding))
+            .map(Fact::getRecordId)
+            .reduce((older, newer) ->
+                withdrawnIds.contains(older) && !withdrawnIds.contains(newer) ? older : newer)
             .ifPresent(expectedIds::add);
       }
     }

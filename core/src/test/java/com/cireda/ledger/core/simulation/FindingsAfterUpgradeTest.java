@@ -73,6 +73,21 @@ class FindingsAfterUpgradeTest {
     assertThat(visits.listFindingReviews()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aRightRetractionIsNotConfusedWithAnEqualFindingOfAMergedMember(String retractedId) {
+    Action finding = tablet.recordFinding("a", "allergy rx:7980 @2001");
+    tablet.recordFinding("b", "allergy rx:7980 @2001");
+    tablet.retractFinding(retractedId, finding.getObservation());
+    assertThat(tablet.syncActions(1)).containsOnly("APPLIED");
+    visits.mergeMembers("a", "b");
+    List<Fact> before = visits.listFindings("b");
+
+    upgradeCluster();
+    assertThat(visits.listFindings("b")).hasSize(1).isEqualTo(before);
+    assertThat(visits.listFindingReviews()).isEmpty();
+  }
+
   @Test
   void aFindingUnderAResetClockStartsWithItsPackage() {
     Fact weight = VisitScenario.parseFinding("vital loinc:29463-7 0 value=70 unit=kg");
