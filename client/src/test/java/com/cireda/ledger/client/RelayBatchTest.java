@@ -107,6 +107,45 @@ class RelayBatchTest {
     assertThat(sealedCopies.loadState().outbox()).isEmpty();
   }
 
+  @Test
+  void sealedCopiesCloseTheGapThatARestoreLeft(@TempDir Path directory) throws Exception {
+    Path storageDirectory = directory.resolve("tablet");
+    var storage = new FileTabletStorage(storageDirectory, new SecretKeySpec(new byte[32], "AES"));
+    var _ = storage.loadState();
+    TabletState state = createStorage().loadState();
+    storage.saveState(createStorage(state.outbox().subList(30, 40)).loadState());
+    savedCount.set(20);
+
+    try (var stubs = new StubGateways(directory)) {
+      URI gateway =
+          stubs.startGateway((request, body) -> {
+            if (!request.path().endsWith("/relay")) {
+              sendJson(request, 200, KEYS);
+              return;
+            }
+            JsonNode actions = Json.decode(body, JsonNode.class).path("actions");
+            if (actions.findValue("sequence").asLong() == savedCount.get() + 1) {
+              sendJson(request, 200, saveActions(actions));
+            } else {
+              sendJson(
+                  request,
+                  409,
+                  Map.of("code", "sequenceGap", "acknowledgedThrough", savedCount.get()));
+            }
+          });
+      try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
+        var carrier =
+            new Tablet(
+                new DeviceClient(transport, "d-1", "token"),
+                new MemoryTabletStorage(),
+                InstantSource.system());
+        var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
+        assertThat(carrier.relayActions(sealedCopies).failure()).isNull();
+      }
+    }
+    assertThat(savedCount).hasValue(30);
+  }
+
   private Map<String, Object> saveActions(JsonNode actions) {
     List<Map<String, Object>> results =
         actions.findValues("sequence").stream()
@@ -124,17 +163,20 @@ class RelayBatchTest {
   }
 
   private static TabletStorage createStorage() {
-    List<OutboxEntry> entries =
+    return createStorage(
         LongStream.rangeClosed(1, 40)
             .mapToObj(sequence ->
                 new Action(
                     sequence, "m", "p", "m:r", 1, "accept", StubLedger.START, null, null, null))
             .map(action -> new OutboxEntry(action, null))
-            .toList();
+            .toList());
+  }
+
+  private static TabletStorage createStorage(List<OutboxEntry> entries) {
     var storage = new MemoryTabletStorage();
     storage.saveState(
         new TabletState(
-            entries.size(),
+            entries.getLast().action().sequence(),
             entries,
             List.of(),
             new KeySet(List.of()),

@@ -91,7 +91,14 @@ final class ActionRelay {
       switch (e.getCode()) {
         case "lostSystemTime" ->
             outbox.rewindTo(Math.min(cursor, lastVerdict.orElseThrow().sequence() - 1));
-        case "sequenceGap" -> outbox.rewindTo(cursor);
+        case "sequenceGap" -> {
+          // Sealed copies have neither the lost actions nor a key that could seal placeholders.
+          if (actions.stream().anyMatch(SealedActions::isSealed)) {
+            outbox.resolveReuse(cursor);
+          } else {
+            outbox.rewindTo(cursor);
+          }
+        }
         case "sequenceReused" -> {
           if (actions.size() == 1) {
             outbox.resolveReuse(cursor);
