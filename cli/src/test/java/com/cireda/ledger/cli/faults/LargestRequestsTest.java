@@ -103,28 +103,6 @@ class LargestRequestsTest {
     }
   }
 
-  // TMP<
-  @Test
-  void embedded(@org.junit.jupiter.api.io.TempDir java.nio.file.Path directory) throws Exception {
-    try (var cluster =
-        new com.cireda.ledger.cli.operations.RestorableCluster(directory, "--clock=simulated")) {
-      ClusterFile file = ClusterFile.read(cluster.getDirectory());
-      try (var opened = new Transport(file.toTransportOptions().withTimeouts(TIMEOUT, TIMEOUT))) {
-        transport = opened;
-        client = new RecordingClient(transport, file, new Random(1));
-        try {
-          runCases(() -> {});
-        } finally {
-          assertions.assertionErrorsCollected().stream()
-              .map(e -> "SOFT " + e.getMessage().replace('\n', ' '))
-              .distinct()
-              .forEach(System.out::println);
-        }
-      }
-    }
-  }
-
-  // TMP>
   private void runCases(ThrowingCallable nodeCheck) throws Exception {
     var cases = new RouteCases();
     cases.createCallers(client, CALLER_COUNT);
