@@ -15,6 +15,13 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Log | Threads of low priority may cause the pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md). A partition that replays an unflushed merge needs its source again, so a restart may spread a halt. |
 | Backups | A hung node slows another's backup by 20 s a store. A checkpoint's four local copies of tables ignore the disk reserve. `news` with an `after` in a lost interval may miss what a second restore brought back. `benchmarks/time-archive` compares no restored answers. |
 
+## The hold after a restore
+
+- A renamed cluster directory makes its `access-changes` file count as a copy, and the message says that it is not beside the backup. Restoring a backup of a held cluster prints nothing about its hold; only the status warns. `cluster start` and a waiting importer do not mention a hold.
+- RC13's script still fails: a sync gets `packageLost` for a held package only with `clinicianNotices`, which `openapi.yaml` does not say. With that field it passes.
+- Not tried: a token that is newer than the backup gets 401 during a hold, so its tablet erases its packages; a hung `backupDir` may block a node's stop in `AccessJournals.close`.
+- `LargestRequestsTest` has not run with `-Droutes.callerCount`, so `.ci/run` omits it.
+
 ## Work that the checks still need
 
 - The verifier of recorded histories models 0.4.0. It must carry a merged member's death to the survivor, follow the new `delivered`, and require the flags of findings in review. One `WRITE_AUDIT` report and some on advice and claims disputes are untraced.
