@@ -10,6 +10,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Findings | A restore that loses a reassignment and its reversal misattributes unsealed actions. |
 | Chart | Seen once: an order's comment is copied to each of its results, so three panels of 30 with a comment of 500 characters omit 37 results that 0.4.0 showed; the section says so. The comment `Critical^called` loses its first word. A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
 | Identity | A roster that lists a merged member with its identifiers gets 409 for the whole batch (seen); both history checkers count on that refusal. |
+| | 0.4.0 copied a merged member's death, stated by a steward, to the target of a split of only some of its identifiers. This release leaves that target living, but the upgrade does not dispute the copy (seen). The upgrade's checks of deaths and links run only while the matcher has no task, so a steady feed may postpone them. |
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
 | Log | Threads of low priority may cause the pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md). A partition that replays an unflushed merge needs its source again, so a restart may spread a halt. |
