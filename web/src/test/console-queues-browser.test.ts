@@ -57,6 +57,23 @@ describe("a steward's queues", { concurrency: 3 }, () => {
     await waitForText(page, "Reason: Two people");
   });
 
+  test("a record stays with two patients only after a confirmation", async (context) => {
+    const { id, sendLabBatch } = await createStewardCase(context, browser);
+    const result = { recordId: "r", revision: 1, type: "lab", system: "L", code: "K" };
+    await sendLabBatch({
+      observations: [id, "other"].map((patientId) => ({ ...result, patientId, validFrom: "2026" })),
+    });
+    const page = await openConsole(context, browser, "steward", `quarantine/lab-${id}`);
+    const confirmation = page.getByRole("checkbox", { name: "Keep every reading" });
+    await page.getByLabel("Reason for this choice").fill("Twins");
+    assert.equal(await confirmation.getAttribute("required"), "");
+
+    await confirmation.check();
+    await page.getByLabel("Reason for this choice").press("Enter");
+
+    await waitForText(page, /^Resolved$/);
+  });
+
   test("a conflict with a merge is explained under the survivor", async (context) => {
     const { id, callApi, prepareDismissal } = await createStewardCase(context, browser);
     const sendDismissal = await prepareDismissal(id);
