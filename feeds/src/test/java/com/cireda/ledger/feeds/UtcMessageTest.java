@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -51,6 +52,15 @@ class UtcMessageTest {
                 .getSingleEffective()
                 .validFrom())
         .isEqualTo("2026-03-05T" + expectedTime + ":00Z");
+  }
+
+  @Test
+  @KnownIssue(value = "YF1", failure = "time of the earlier draw")
+  void theResultsOfOneSenderKeepTheirOrder() throws IOException {
+    String earlier = translateText(MESSAGE.formatted("1000")).getSingleEffective().validFrom();
+    String later = translateText(MESSAGE.formatted("1400")).getSingleEffective().validFrom();
+
+    assertThat(earlier).as("time of the earlier draw").isLessThan(later);
   }
 
   private static Translated translateText(String text) throws IOException {

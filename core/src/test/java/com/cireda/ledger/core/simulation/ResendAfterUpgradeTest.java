@@ -9,10 +9,12 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +36,25 @@ class ResendAfterUpgradeTest {
   })
   void aFileIsAResendIfItPrecedesItsStoredRows(
       String stored, String sent, int writtenHours, int factCount, int itemCount) {
+    Snapshot snapshot = importAfterUpgrade(stored, sent, writtenHours);
+
+    assertThat(IdentityLedger.listEffective(snapshot, "patient")).hasSize(factCount);
+    assertThat(snapshot.catalog().getQuarantine().listOpen("clinic", "", snapshot.asOf(), 10))
+        .hasSize(itemCount);
+  }
+
+  /** The bill's file gives the same rows but for the delivery's id, which 0.4.0 did not store. */
+  @Test
+  @KnownIssue(value = "YF2", failure = "facts after the rebill")
+  void aRebillThatWasWrittenBeforeTheImportOfItsReversalIsEffective() {
+    Snapshot snapshot = importAfterUpgrade("BR", "B", -1);
+
+    assertThat(IdentityLedger.listEffective(snapshot, "patient"))
+        .as("facts after the rebill")
+        .hasSize(1);
+  }
+
+  private Snapshot importAfterUpgrade(String stored, String sent, int writtenHours) {
     scenario.enrollMember("patient");
     long writtenAt = scenario.getTime() + TimeUnit.HOURS.toMicros(writtenHours);
     stored.chars().forEach(action -> ingestRows(List.of(createRow(action).clearFiling().build())));
@@ -53,12 +74,8 @@ class ResendAfterUpgradeTest {
     }
     ingestRows(rows);
 
-    Snapshot snapshot =
-        new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
-            .beginRead(Principal.ROOT, OptionalLong.empty());
-    assertThat(IdentityLedger.listEffective(snapshot, "patient")).hasSize(factCount);
-    assertThat(snapshot.catalog().getQuarantine().listOpen("clinic", "", snapshot.asOf(), 10))
-        .hasSize(itemCount);
+    return new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+        .beginRead(Principal.ROOT, OptionalLong.empty());
   }
 
   private static Fact.Builder createRow(int action) {
