@@ -1,4 +1,4 @@
-# YI2: The matcher closed the item of a link that a concurrent edit had broken again (open)
+# YI2: The matcher closed the item of a link that a concurrent edit had broken again
 
 **Who found it:** a model tester, on a pre-release build of 0.5.0. FI3's fix caused it.
 
@@ -6,4 +6,6 @@
 
 **Cause:** The edit opened no item because one was open. Nothing ordered it against the entry that closed that item. Only the matcher's next task opened another.
 
-**Proposed fix:** An entry that relies on an open item claims its resolution, so the later of the two is planned again.
+**Fix:** An entry that relies on an open item claims its resolution, so the later of the two is planned again.
+
+**Test:** `NeedlessDoubtTest.anEditThatRacesWithTheClosingOfAnItemFlagsItsLink`, in both orders.

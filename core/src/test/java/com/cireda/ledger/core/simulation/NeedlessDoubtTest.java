@@ -13,7 +13,13 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.ingestion.EarlierDeathDisputes;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.matching.Matcher;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +172,44 @@ class NeedlessDoubtTest {
     assertThat(match.listItemPatientIds("lab")).isEmpty();
     var _ = match.scenario.createAcceptances("tablet");
     assertThat(match.scenario.readAdvice(isMerged ? "m" : "rival").cannotAssess()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditThatRacesWithTheClosingOfAnItemFlagsItsLink(boolean isEditFirst) {
+    linkPatient(MARGARET);
+    List<Member> renamed = List.of(MatchLedger.parseMember("m", "Odile Tarrow" + FIELDS));
+    match.ledger.getSetup().enrollMembers(ROOT, renamed);
+    match.runMatcher();
+    match.putMember("m", MARGARET);
+    var itemCounts = new ArrayList<Integer>();
+    Runnable editAndCount =
+        () -> {
+          match.ledger.getSetup().enrollMembers(ROOT, renamed);
+          itemCounts.add(match.listItemPatientIds("lab").size());
+        };
+    var concurrentWrites = new ArrayDeque<Runnable>();
+    Cluster gateway =
+        match.scenario.cluster.connectGateway(
+            _ -> {},
+            () -> {
+              if (!itemCounts.isEmpty()) {
+                itemCounts.add(match.listItemPatientIds("lab").size());
+              }
+              Optional.ofNullable(concurrentWrites.poll()).ifPresent(Runnable::run);
+            });
+    var _ = new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+    concurrentWrites.add(isEditFirst ? editAndCount : match::runMatcher);
+
+    if (isEditFirst) {
+      assertThat(new Matcher(gateway).completeTasks(3)).isTrue();
+    } else {
+      new Ledger(gateway).getSetup().enrollMembers(ROOT, renamed);
+    }
+
+    itemCounts.add(match.listItemPatientIds("lab").size());
+    assertThat(concurrentWrites).isEmpty();
+    assertThat(itemCounts).containsOnly(1);
   }
 
   @Test

@@ -188,6 +188,7 @@ public final class DoubtedLinks {
                     loss, target, LinkItems.formatRivalPrefix(loss.patient().getIdentifier())));
       }
     }
+    items.claimReusedItems(proposal);
     return this;
   }
 

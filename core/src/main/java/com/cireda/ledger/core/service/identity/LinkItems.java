@@ -7,7 +7,10 @@ import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
 import java.util.List;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -23,6 +26,7 @@ public final class LinkItems {
   private final Snapshot snapshot;
   private final ListMultimap<String, QuarantineItem> openedBySource = ArrayListMultimap.create();
   private final ListMultimap<String, String> closedIdsBySource = ArrayListMultimap.create();
+  private final List<Long> reusedItemKeys = new ArrayList<>();
 
   LinkItems(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -63,8 +67,11 @@ public final class LinkItems {
       Predicate<QuarantineItem> isEquivalent) {
     List<QuarantineItem> stored = listSeries(sourceId, series);
     for (QuarantineItem earlier : stored) {
-      if (earlier.getResolution().isEmpty()
-          || (!earlier.getResolution().equals(RESOLUTION) && isEquivalent.test(earlier))) {
+      if (earlier.getResolution().isEmpty()) {
+        reusedItemKeys.add(ClaimKeys.hashResolution(sourceId + '/' + earlier.getQuarantineId()));
+        return earlier.getQuarantineId();
+      }
+      if (!earlier.getResolution().equals(RESOLUTION) && isEquivalent.test(earlier)) {
         return earlier.getQuarantineId();
       }
     }
@@ -74,6 +81,11 @@ public final class LinkItems {
       openedBySource.put(sourceId, item.setQuarantineId(itemId).build());
     }
     return itemId;
+  }
+
+  /** Orders {@code proposal} against the resolution of each open item that replaces a new one. */
+  void claimReusedItems(Proposal proposal) {
+    reusedItemKeys.forEach(proposal::claimShared);
   }
 
   /** Closes the items about the stored link of {@code patient}, and those of its rivals. */
