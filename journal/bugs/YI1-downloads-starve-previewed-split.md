@@ -9,3 +9,5 @@ That takes a sync during every attempt.
 
 **Options:** Undoing the declaration would miss a further tablet's download during the split. Skipping the members whose package a tablet holds would miss one with a package of an earlier identity version.
 The lease could name the listed tablets, whose downloads would then claim nothing. That is untried.
+
+**Test:** `StewardWarningTest.downloadsByAListedTabletDoNotStarveASplit`, a known issue.

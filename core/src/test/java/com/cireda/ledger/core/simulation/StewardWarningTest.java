@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.IdentityChange;
@@ -9,6 +10,7 @@ import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.matching.CandidateFilter;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -124,6 +126,19 @@ class StewardWarningTest {
     assertThat(scenario.syncDevice("listed", List.of(), 0).packages()).hasSize(1);
 
     assertThat(commitSplit(scenario.ledger, previewAsOf)).isGreaterThan(previewAsOf);
+  }
+
+  @Test
+  @KnownIssue(value = "YI1", failure = "concurrent writes voided the request")
+  void downloadsByAListedTabletDoNotStarveASplit() {
+    scenario.syncDevice("listed", List.of(), 0);
+    long previewAsOf = scenario.getTime();
+    var ledger =
+        new Ledger(
+            scenario.cluster.connectGateway(
+                _ -> {}, () -> scenario.syncDevice("listed", List.of(), 0)));
+
+    assertThatCode(() -> commitSplit(ledger, previewAsOf)).doesNotThrowAnyException();
   }
 
   private static long commitSplit(Ledger ledger, long previewAsOf) {
