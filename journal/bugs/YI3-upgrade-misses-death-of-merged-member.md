@@ -1,4 +1,4 @@
-# YI3: The upgrade missed a steward's edit of a merged member's death (open)
+# YI3: The upgrade missed a steward's edit of a merged member's death
 
 **Who found it:** a model tester, who ran 400 seeded histories on 0.4.0 and on a pre-release build of 0.5.0, and upgraded the first cluster.
 
@@ -6,6 +6,8 @@
 
 **Cause:** `EarlierIdentities` checked only a survivor that had a death or a patient's report of one.
 
-**Proposed fix:** An item asks a steward if the merged member got its death after the merge, and the survivor has been living ever since.
+**Fix:** An item asks a steward if the merged member got its death after the merge, and the survivor has been living ever since.
 
 **Open:** `alive` for a merged member that had no death of its own changed no member, so the check of the members' versions cannot see it. That survivor stays deceased, without an item.
+
+**Test:** `EarlierIdentitiesTest.aDeathThatReachedOnlyTheMergedMemberOpensAnItemUnlessItWasRemoved`.

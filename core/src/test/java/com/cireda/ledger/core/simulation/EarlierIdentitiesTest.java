@@ -116,6 +116,26 @@ class EarlierIdentitiesTest {
     assertThat(upgradeCluster()).hasSize(itemCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeathThatReachedOnlyTheMergedMemberOpensAnItemUnlessItWasRemoved(boolean isRemoved) {
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a"));
+    storeDeath("b", FIRST_DATE);
+    if (isRemoved) {
+      storeDeath("a", FIRST_DATE);
+      storeDeath("a", null);
+    }
+
+    assertThat(upgradeCluster()).hasSize(isRemoved ? 0 : 1);
+    assertThat(readDeath("a")).isNull();
+
+    Member.Builder repeated = MatchLedger.parseMember("a", RUTH).toBuilder();
+    repeated.getDemographicsBuilder().setDeceasedAt(FIRST_DATE);
+    scenario.ledger.getSetup().enrollMembers(ROOT, List.of(repeated.build()));
+    assertThat(readDeath("a")).isEqualTo(FIRST_DATE);
+  }
+
   @Test
   void aReportThatWasOverruledForTheOtherMemberOpensAnItem() {
     storeReport("b", "clinic", FIRST_DATE);

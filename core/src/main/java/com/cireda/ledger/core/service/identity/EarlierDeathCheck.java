@@ -10,6 +10,7 @@ import com.cireda.ledger.core.patient.Placeholders;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,9 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
   Optional<String> findDoubt() {
     Demographics person = member.getDemographics();
     if (!person.hasDeceasedAt()) {
+      if (hasUnappliedDeath()) {
+        return Optional.of("a steward stated the death of a member that was merged into it");
+      }
       return hasMovedOverruledReport() && inferDeaths().reinstateStatements()
           ? Optional.of(
               "a source reports a death, which a steward removed from another member before a split, and may have meant either person")
@@ -77,6 +81,22 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
         .anyMatch(earlier ->
             earlier.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED
                 && earlier.getCurrent().getDeceasedAt() == removal.getDeceasedAt());
+  }
+
+  /** Returns whether a steward gave a merged member a death that never reached {@link #member}. */
+  private boolean hasUnappliedDeath() {
+    return Streams.stream(
+            snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf()))
+        .filter(merged -> merged.getDemographics().hasDeceasedAt())
+        .anyMatch(merged -> {
+          var earlier = new EarlierDeaths(snapshot, merged.getMemberId());
+          long writeTime = earlier.findWriteTime();
+          return writeTime >= new MemberHistory(snapshot, merged.getMemberId()).findMergeTime()
+              && writeTime
+                  >= new MemberHistory(snapshot, member.getMemberId())
+                      .findStartTime(version -> !version.getDemographics().hasDeceasedAt())
+              && earlier.findStewardDeath().isPresent();
+        });
   }
 
   /** Returns whether a split has brought a report that was overruled before it. */

@@ -176,7 +176,7 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
   }
 
   /** Returns the last system time before the member got its present death. */
-  private long findWriteTime() {
+  long findWriteTime() {
     Demographics current = snapshot.getMember(memberId).getDemographics();
     return new MemberHistory(snapshot, memberId)
             .findStartTime(member -> DeathReports.hasEqualDeaths(member.getDemographics(), current))

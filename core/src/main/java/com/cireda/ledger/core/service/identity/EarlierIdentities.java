@@ -15,6 +15,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +62,9 @@ public final class EarlierIdentities {
             .getSourcePatients()
             .listStored(earlier.getIdentifiersList(), beforeUpgrade.asOf());
     patients.forEach(patient -> checkLink(patient, earlier));
-    if (earlier.getDemographics().hasDeceasedAt()
+    if (Iterables.any(
+            getDirectory().iterateMergeTree(earlier, beforeUpgrade.asOf()),
+            merged -> merged.getDemographics().hasDeceasedAt())
         || patients.stream().anyMatch(DeathReports::hasDeathStatement)) {
       Member member =
           snapshot.getMember(getDirectory().resolveMerges(earlier.getMemberId(), snapshot.asOf()));

@@ -2,6 +2,8 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.ArrayListMultimap;
@@ -9,8 +11,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.List;
-import com.cireda.ledger.core.service.ClaimKeys;
-import com.cireda.ledger.core.service.Proposal;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
