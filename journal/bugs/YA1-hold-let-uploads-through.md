@@ -6,4 +6,6 @@
 
 **Cause:** Only `Principal.requireCredential` checked the hold. A token that a reassignment replaced, a relay and an upload grant do not pass through it.
 
-**Open.** `Snapshot.authenticateUploader`, which all three use, must check it too. Only the replaced token was tried on a real cluster.
+**Fix:** `Snapshot.authenticateUploader`, which all three use, checks it too. They get 503, and the tablet keeps its actions.
+
+**Test:** `RestoredStateTest.aHoldRefusesTheUploadsOfAReplacedTokenAndOfAGrant`.

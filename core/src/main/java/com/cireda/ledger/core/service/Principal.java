@@ -42,10 +42,14 @@ public record Principal(Credential.Kind kind, String id, int generation) {
     if (hasExpired(credential, asOf)) {
       throw new LedgerException(LedgerException.Code.UNAUTHENTICATED, "the token has expired");
     }
+    checkTokensNotHeld(credentials, asOf);
+    return credential;
+  }
+
+  static void checkTokensNotHeld(Credentials credentials, long asOf) {
     if (credentials.getHold(asOf) == Credential.Hold.TOKENS) {
       throw createHoldException();
     }
-    return credential;
   }
 
   /** Its status is 503, so that a tablet keeps its token, packages and actions. */

@@ -139,9 +139,11 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
 
   /** As {@link #authenticatePrincipal}, but also accepts a token that a reassignment replaced. */
   public Credential authenticateUploader(Principal principal) {
-    return findReassignmentTime(principal).isPresent()
-        ? getAssignments(principal.id()).getCurrent()
-        : authenticatePrincipal(principal);
+    if (findReassignmentTime(principal).isEmpty()) {
+      return authenticatePrincipal(principal);
+    }
+    Principal.checkTokensNotHeld(catalog.getCredentials(), asOf);
+    return getAssignments(principal.id()).getCurrent();
   }
 
   /** Returns the system time from which the token of {@code principal} is refused. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.ProviderGrant;
 import com.cireda.ledger.core.model.SessionReport;
@@ -12,6 +13,8 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.TabletService;
+import com.cireda.ledger.core.service.TabletService.AuthoredAction;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.ProviderGrants;
@@ -126,6 +129,26 @@ class RestoredStateTest {
     scenario.ledger.getSetup().recordRestore(backupTime, Credential.Hold.TOKENS);
 
     assertThat(readLatest().authenticatePrincipal(admin).getId()).isEqualTo("admin");
+  }
+
+  @Test
+  void aHoldRefusesTheUploadsOfAReplacedTokenAndOfAGrant() {
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "d order rx:860975 30; e lab loinc:33914-3 5 value=24");
+    List<Action> actions = scenario.createAcceptances("tablet");
+    scenario.ledger.getAccess().putDevice(ROOT, "tablet", "other");
+    scenario.ledger.getSetup().recordRestore(scenario.getTime(), Credential.Hold.TOKENS);
+    var sealed =
+        List.of(new AuthoredAction("nurse", actions.getFirst().toBuilder().setSequence(1).build()));
+    TabletService tablets = scenario.ledger.getTablets();
+
+    assertThatThrownBy(() -> scenario.syncDevice("tablet", actions, 0))
+        .hasMessageContaining("was restored");
+    assertThatThrownBy(() -> tablets.relayActions(ROOT, "tablet", sealed, 0))
+        .hasMessageContaining("was restored");
+
+    scenario.ledger.getAccess().confirmRestore(ROOT);
+    assertThat(tablets.relayActions(ROOT, "tablet", sealed, 0).acknowledgedThrough()).isEqualTo(1);
   }
 
   private List<ProviderGrant> listGrants(ProviderGrants grants) {
