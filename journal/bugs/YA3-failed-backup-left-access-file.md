@@ -6,4 +6,6 @@
 
 **Cause:** The file was written before the backup's rename, and was kept when its own sync failed.
 
-**Open.** The test is right. The file must be written after the rename's sync, and its failure must undo the rename and delete a new file.
+**Fix:** It is written after the rename's sync, and its failure undoes the rename and deletes a new file. A crash between the two leaves a first backup without the file, whose restore is held.
+
+**Test:** That test, unchanged.

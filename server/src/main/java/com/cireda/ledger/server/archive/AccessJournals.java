@@ -72,11 +72,23 @@ public final class AccessJournals implements AutoCloseable {
     file = config.backupDir().resolve(FILE_PREFIX + historyId + '@' + config.node().id());
   }
 
-  /** Writes the file, which {@link #updateFile} keeps current from then on. */
-  public void startFile() {
+  /**
+   * Writes the file, which {@link #updateFile} keeps current from then on. A failure leaves no new
+   * file, because it also discards the backup.
+   */
+  public synchronized void startFile() {
     try {
-      if (replicas.isCatalogServing()) {
+      if (!replicas.isCatalogServing()) {
+        return;
+      }
+      boolean isNew = !DurableFiles.exists(file);
+      try {
         writeFile(replicas.getCatalog());
+      } catch (IOException e) {
+        if (isNew) {
+          Files.deleteIfExists(file);
+        }
+        throw e;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

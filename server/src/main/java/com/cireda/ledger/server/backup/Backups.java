@@ -162,7 +162,6 @@ public final class Backups implements AutoCloseable {
             incomplete,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupManifest manifest = writeBackup(incomplete);
-        journalStarter.run();
         publishBackup(incomplete, directory);
         return describeComplete(directory, manifest);
       } finally {
@@ -180,12 +179,16 @@ public final class Backups implements AutoCloseable {
     }
   }
 
-  /** Undoes the rename if its sync fails, so that a failed backup does not keep its name. */
+  /**
+   * Undoes the rename if its sync or the access journal fails, so that a failed backup does not
+   * keep its name. The journal comes last, so that such a backup leaves none.
+   */
   private void publishBackup(Path incomplete, Path directory) throws IOException {
     Files.move(incomplete, directory);
     try {
       DurableFiles.syncPath(config.backupDir());
-    } catch (IOException e) {
+      journalStarter.run();
+    } catch (IOException | RuntimeException e) {
       Files.move(directory, incomplete);
       throw e;
     }
