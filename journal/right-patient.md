@@ -45,7 +45,7 @@ catalog never reopens; the test over all arrival orders failed in 2 of 42 cases.
 
 A time without any zone is quarantined if the source has none. Loading it with the precision of a date was considered: it guesses nothing, but two
 results of one day then have no order, and a later replay contradicts them. MSH-7's offset wins over the source's zone, except `+0000`, which
-interface engines stamp on local times (until [FEED15](bugs/FEED15-zero-offset-is-ignored.md)).
+interface engines stamp on local times.
 
 ## Found by running the upgrade
 

@@ -6,11 +6,10 @@
 
 **Cause:** The reader ignores that offset on purpose, because interface engines stamp MSH-7 in UTC and leave the other times local.
 
-**Fix:** The offset applies to the whole message, as the standard and the manual say, unless `UtcHeaders` finds evidence of such an engine: the latest past event is within 90 minutes of MSH-7 only in the source's zone, or would follow it in UTC. A `ZWM` then takes the earlier reading.
-A first fix kept the source's zone as the default, and so still misread old results and sources east of UTC.
+**Open.** Two fixes were undone, because each chose the zone per message and so reordered one sender's results ([YF1](YF1-utc-header-is-read-two-ways.md)). The first kept the source's zone unless an event would then follow its message.
+The second took UTC unless the latest event was near MSH-7 only in the source's zone. Always taking UTC keeps the order, but shifts every time of the senders that 0.4.0 read correctly.
+One message cannot tell the two kinds of sender apart. A `ZWM` takes the earlier of its two readings, so where an engine stamps MSH-7 west of UTC it is some hours early.
 
-**Test:** `UtcMessageTest`. One case of `Hl7ReaderTest` expected a result five hours after its message, and now expects UTC. `TwoUpgradesImportTest` stamped the present in UTC on an old local result, and now uses the source's offset.
+**Not tried:** An item for a source whose events follow their messages in its zone.
 
-**Cost:** A message whose MSH-7 an engine stamped, and whose other times are all hours old, is now read in UTC. West of UTC, an event that is as old as the zone's offset looks like such a stamp.
-
-**Stored by 0.4.0:** A fact does not say whether its time had an offset, so shifted times stay.
+**Test:** `UtcMessageTest`, as a known issue.

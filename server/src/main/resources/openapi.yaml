@@ -2357,7 +2357,7 @@ components:
         reason: {type: string}
         choice:
           enum: [keep, withdraw]
-          description: Only for a dispute. Applies to `readingIds`, and its opposite to the other readings. Without it, all stay effective.
+          description: Only for a dispute. Applies to `readingIds`, and its opposite to the other readings. Without it, all stay effective; it is required if they belong to several patients.
         readingIds:
           description: Required to withdraw if there are several readings. An id that is no longer current is refused.
           type: array

@@ -29,6 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
@@ -182,6 +183,12 @@ public final class DeviceClient {
    * because the token has ended between two polls.
    */
   public boolean awaitNews(Instant after, Duration timeout) throws InterruptedException {
+    return awaitNews(after, timeout, maxNanos -> ThreadLocalRandom.current().nextLong(maxNanos));
+  }
+
+  /** {@code drawDelay} gets the bound of a retry's delay, in nanoseconds. */
+  boolean awaitNews(Instant after, Duration timeout, LongUnaryOperator drawDelay)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     int retryIndex = 0;
     for (int failureCount = 0; deadlineNanos - System.nanoTime() > 0; ) {
@@ -220,8 +227,7 @@ public final class DeviceClient {
             Math.min(
                 deadlineNanos - System.nanoTime(),
                 (reply == null ? 0 : reply.retryAfter().toNanos())
-                    + ThreadLocalRandom.current()
-                        .nextLong(computeMaxDelay(retryIndex++).toNanos())));
+                    + drawDelay.applyAsLong(computeMaxDelay(retryIndex++).toNanos())));
       } else if (reply.parseBody(JsonNode.class).path("news").asBoolean()) {
         return true;
       } else {

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ class NewsPollTest {
   @Test
   void aPollThatFailsIsRepeated(@TempDir Path directory) throws Exception {
     Set<String> failedPaths = ConcurrentHashMap.newKeySet();
+    Set<Duration> maxDelays = ConcurrentHashMap.newKeySet();
     try (var stubs = new StubGateways(directory)) {
       URI gateway =
           stubs.startGateway((request, _) -> {
@@ -54,13 +56,20 @@ class NewsPollTest {
                 .<Callable<Boolean>>mapToObj(index ->
                     () ->
                         new DeviceClient(transport, "d-" + index, "token")
-                            .awaitNews(Instant.EPOCH, Duration.ofMinutes(2)))
+                            .awaitNews(
+                                Instant.EPOCH,
+                                Duration.ofMinutes(2),
+                                maxNanos -> {
+                                  maxDelays.add(Duration.ofNanos(maxNanos));
+                                  return 0;
+                                }))
                 .toList();
 
         assertThat(threads.invokeAll(polls)).map(Future::resultNow).containsOnly(true);
       }
     }
     assertThat(failedPaths).hasSize(20);
+    assertThat(Collections.min(maxDelays)).isEqualTo(Duration.ofSeconds(4));
   }
 
   @Test

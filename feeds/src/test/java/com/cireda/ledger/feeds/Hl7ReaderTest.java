@@ -269,7 +269,7 @@ class Hl7ReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",-0500,13", "UTC,-0500,13", "America/Chicago,+0000,8", "America/Chicago,'',14"})
+  @CsvSource({",-0500,13", "UTC,-0500,13", "America/Chicago,+0000,14", "America/Chicago,'',14"})
   void aTimeWithoutAnOffsetTakesThatOfTheMessage(ZoneId zone, String offset, int expectedHour)
       throws IOException {
     String message =

@@ -17,8 +17,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -151,9 +149,7 @@ class TwoUpgradesImportTest {
                             .map(line ->
                                 line.replace(
                                         "HL7_NOW",
-                                        DateTimeFormatter.ofPattern("yyyyMMddHHmmssZ")
-                                            .withZone(ZoneId.of(TIME_ZONE))
-                                            .format(Instant.parse(now)))
+                                        now.replaceAll("\\D", "").substring(0, 14) + "+0000")
                                     .replace("NOW", now))
                             .toList())
                     .selectPhase(release))

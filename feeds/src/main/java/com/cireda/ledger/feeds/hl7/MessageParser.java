@@ -62,11 +62,7 @@ final class MessageParser {
                   ? findZone(new Hl7Segment(name, segment, null))
                   : segments.getFirst().zone()));
     }
-    return sourceZone != null && UtcHeaders.isStampedAlone(segments, sourceZone)
-        ? segments.stream()
-            .map(segment -> new Hl7Segment(segment.name(), segment.segment(), sourceZone))
-            .toList()
-        : segments;
+    return segments;
   }
 
   /** Reads each line as a segment, in upper or lower case, and never fails. */
@@ -112,8 +108,10 @@ final class MessageParser {
     }
     Instant sentAt = Instant.parse(header.findTime(7).orElseThrow());
     ZoneOffset offset = ZoneOffset.of(time.group(1));
-    // A zone also knows daylight saving time.
-    return sourceZone != null && sourceZone.getRules().getOffset(sentAt).equals(offset)
+    // A zone also knows daylight saving time, and an interface engine may stamp MSH-7 in UTC.
+    return sourceZone != null
+            && (offset.equals(ZoneOffset.UTC)
+                || sourceZone.getRules().getOffset(sentAt).equals(offset))
         ? sourceZone
         : offset;
   }
