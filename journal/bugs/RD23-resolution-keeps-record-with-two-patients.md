@@ -11,3 +11,5 @@
 **Test:** `DisputeResolutionTest`, whose case expected the old default.
 
 **Not changed:** A source's settings, such as `unterminatedFiles`, are an admin's statements about input that looks the same either way.
+
+**Cost (YF3):** A model tester noted that this refuses a call which 0.4.0's manual allows. It stays, since that call left a result with the wrong patient. The changelog has the step.
