@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -112,16 +113,16 @@ final class TestNode implements AutoCloseable {
 
   /** Sends a request that must succeed. */
   Response get(String uri, String token) {
-    return requireOk(send("GET", uri, token, null));
+    return requireOk(() -> send("GET", uri, token, null));
   }
 
   /** Sends a request that must succeed. Single quotes in {@code json} stand for double quotes. */
   Response post(String uri, String token, String json) {
-    return requireOk(tryPost(uri, token, json));
+    return requireOk(() -> tryPost(uri, token, json));
   }
 
   Response postWithKey(String uri, String token, String json, String idempotencyKey) {
-    return requireOk(tryPostWithKey(uri, token, json, idempotencyKey));
+    return requireOk(() -> tryPostWithKey(uri, token, json, idempotencyKey));
   }
 
   Response tryPostWithKey(String uri, String token, String json, String idempotencyKey) {
@@ -134,7 +135,7 @@ final class TestNode implements AutoCloseable {
 
   /** As {@link #post}, for a request that deliberately departs from the OpenAPI file. */
   Response postUnchecked(String uri, String token, String json) {
-    return requireOk(sendUnchecked("POST", uri, token, json.replace('\'', '"')));
+    return requireOk(() -> sendUnchecked("POST", uri, token, json.replace('\'', '"')));
   }
 
   /** Starts a request whose body is sent only when {@code delay} has completed. */
@@ -193,7 +194,7 @@ final class TestNode implements AutoCloseable {
 
   String putSource(String sourceId, String kind) {
     String body = "{\"kind\": \"" + kind + "\", \"scope\": \"linked\"}";
-    return requireOk(send("PUT", "/v1/sources/" + sourceId, ADMIN, body)).getText("/token");
+    return requireOk(() -> send("PUT", "/v1/sources/" + sourceId, ADMIN, body)).getText("/token");
   }
 
   String putDevice(String deviceId, String clinicianId) {
@@ -250,7 +251,14 @@ final class TestNode implements AutoCloseable {
     StoreDirectory.deleteRecursively(directory);
   }
 
-  private static Response requireOk(Response response) {
+  /** Repeats a request that the node refused unread, as it does while its CPUs are starved. */
+  private static Response requireOk(Supplier<Response> request) {
+    Response response =
+        new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
+            .waitForValue(
+                "a reply other than notReady",
+                request,
+                reply -> !reply.json().path("code").asText().equals("notReady"));
     assertThat(response.status()).as(response.http().body()).isEqualTo(200);
     return response;
   }
