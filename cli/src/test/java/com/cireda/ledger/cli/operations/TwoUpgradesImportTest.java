@@ -54,7 +54,12 @@ class TwoUpgradesImportTest {
     try (var cluster = new EmbeddedCluster(parent.resolve("cluster"))) {
       FIXTURE.extractData(Fixture.Part.LOG, Fixture.configureNode(cluster, "configure"));
       cluster.startNodes(Fixture.NODE_ID);
-      cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
+      // As in the manual, the import follows the upgrade's scans, which would otherwise race it.
+      cluster.waitForStatus(
+          Fixture.NODE_ID,
+          status ->
+              status.path("ready").asBoolean()
+                  && !status.path("warnings").toString().contains("unfinished"));
 
       var differences = new TreeMap<String, String>();
       for (String sourceId : SOURCE_IDS) {
