@@ -46,12 +46,7 @@ class TwoUpgradesImportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recordsGiveTheirFactsFromFilesAndFrames(boolean usesFrames) throws IOException {
-    Map<String, String> differences = importCases(usesFrames);
-
-    // Known issue UP1 adds this flag in some runs only, so @KnownIssue cannot mark it.
-    differences.remove(
-        "a correction keeps the later result of a standing order", "a: K=20 03-20; K=71 03-01; ?");
-    assertThat(differences).isEmpty();
+    assertThat(importCases(usesFrames)).isEmpty();
   }
 
   /** Returns the facts of the cases that do not have the expected ones. */
@@ -84,6 +79,9 @@ class TwoUpgradesImportTest {
             throw new IOException("the import failed: " + result);
           }
         }
+        // The imports race the upgrade's scan, whose items some cases expect.
+        cluster.waitForStatus(
+            Fixture.NODE_ID, status -> !status.path("warnings").toString().contains("unfinished"));
         differences.putAll(histories.findDifferences());
       }
       return differences;

@@ -3,9 +3,11 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.model.Relation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
@@ -189,6 +191,41 @@ class LossAfterUpgradeTest {
             Stream.of("a", "b").flatMap(id -> IdentityLedger.listEffective(snapshot, id).stream()))
         .map(fact -> fact.getPatientId() + "=" + fact.getValue())
         .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCorrectionOfAReplacedDrawLeavesNoItemBeforeOrAfterTheScan(boolean scansFirst) {
+    Fact.Builder replaced = createResult("OBX/1/K/", computeRevision(-4), 70, 0);
+    ingestFacts(replaced);
+    ingestFacts(createResult("OBX/1/K/", computeRevision(-3), 20, 480));
+    BundleUpgradeTest.upgradeCluster(scenario);
+    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
+    var transactions = new Transactions(gateway, null);
+    Fact.Builder correction = replaced.clone().setRevision(computeRevision(-1) + 1).setValue(71);
+    Filing.Builder filing = correction.getFilingBuilder();
+    filing.getRelationBuilder().setRole(Relation.Role.CHANGE).setPrefix("OBX/").addCodes("K");
+    filing.getOrderBuilder().setSentAt(scenario.getTime());
+    filing
+        .getInstanceBuilder()
+        .setRole(Role.CORRECTION)
+        .setTime(replaced.getValidFrom())
+        .setRecurring(true);
+
+    for (boolean isScan : List.of(scansFirst, !scansFirst)) {
+      var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      if (isScan) {
+        new EarlierLosses(gateway).flagNextMembers();
+      } else {
+        ingestFacts(correction);
+      }
+    }
+
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    assertThat(IdentityLedger.listEffective(snapshot, "a"))
+        .map(Fact::getValue)
+        .containsExactlyInAnyOrder(20.0, 71.0);
+    assertThat(IdentityLedger.listOpenItems(snapshot, "lab")).isEmpty();
   }
 
   @Test

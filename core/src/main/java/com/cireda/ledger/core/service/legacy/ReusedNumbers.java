@@ -34,6 +34,8 @@ public record ReusedNumbers(
   /** No digest starts with this letter. */
   static final String SUFFIX_MARK = "~r";
 
+  private static final Pattern SEPARATED_SUFFIX = Pattern.compile(SUFFIX_MARK + "\\d+$");
+
   // The earlier releases' ids of results, orders and visits, and their revisions: a multiple of
   // TIER
   // for the status, four for each second, and a rank that is 0 for a first report.
@@ -41,6 +43,11 @@ public record ReusedNumbers(
   static final Pattern RESOURCE_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
   static final long TIER = 2_000_000_000_000L;
   static final int RANK_COUNT = 4;
+
+  /** Whether an earlier release stored a version of {@code recordId} under another record's id. */
+  public static boolean isSeparated(String recordId) {
+    return SEPARATED_SUFFIX.matcher(recordId).find();
+  }
 
   /** Whether no row has been saved for the record of {@code instance} since it was separated. */
   public static boolean isOverwritten(RecordInstance instance) {

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.Relation;
 import com.cireda.ledger.core.model.UnmatchedChange;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import com.cireda.ledger.core.service.records.RecordConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.service.records.RecordLimits;
@@ -75,7 +76,9 @@ public final class UnmatchedChanges {
         RecordEntries.findHighestRevision(entries.getStoredEntry(change.getRecordId()));
     Predicate<Fact> isEarlier =
         version -> FactContents.isActive(version) && version.getRevision() != change.getRevision();
-    return batch.stream().anyMatch(isEarlier)
+    // The upgrade's scan may not have copied the earlier version to a separated record yet.
+    return ReusedNumbers.isSeparated(change.getRecordId())
+        || batch.stream().anyMatch(isEarlier)
         || (highest.isPresent() && highest.getAsLong() != change.getRevision())
         || entries.readRecords(List.of(RecordKey.of(change))).stream().anyMatch(isEarlier);
   }
