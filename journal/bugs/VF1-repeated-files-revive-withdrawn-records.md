@@ -26,4 +26,4 @@ A later file, such as the return to `active` that 0.4.0 dropped, is therefore st
 
 **Cost:** One lookup for each import, one stored row and a second read for each file with such rows, and about 35 bytes a row. A resent file reads its patients' charts.
 
-**Not determined:** A same-day rebill that equals its bill, in a file that was written before 0.4.0 imported the reversal, and that is first imported after the upgrade, counts as the bill. The upgrade steps say to import waiting files first.
+**Not determined:** A same-day rebill that equals its bill, in a file that was written before 0.4.0 imported the reversal, and that is first imported after the upgrade, counts as the bill, and [flags its patient](YF2-waiting-rebill-is-dropped.md).

@@ -7,7 +7,9 @@ The import reported one fact and exited with 0, but the fill stayed withdrawn. T
 
 **Cause:** `ResentRows` takes a file for one of 0.4.0's if that release stored equal rows, and the file is older than the record's last revision.
 
-**Status:** Open. Release 0.4.0 stored no file's name, so the bill's file and the rebill's look alike. Disputing both is VF1.
-If 0.4.0 imports the third file, as the upgrade steps say, and this release all three again, the fill is effective and disputed. So it is if the file is written again.
+**Fix:** Release 0.4.0 stored no file's name, so the bill's file and the rebill's look alike, and making both effective is VF1. The fill therefore stays withdrawn, and `PossibleRebills` flags its patient.
+The reversal in a file that was written later closes the item, so importing all earlier files again leaves none. The same holds for a claim of several lines.
 
-**Test:** `ResendAfterUpgradeTest`, as a known issue.
+**Cost:** While earlier files are imported again, such a bill flags its patient until its reversal's file follows, and its import reports the item. A real rebill needs a steward, or a new modification time.
+
+**Test:** `ResendAfterUpgradeTest.aBillThatMayBeARebillIsFlaggedUntilALaterFileReversesIt`, which failed without the fix.

@@ -9,12 +9,11 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,12 +21,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ResendAfterUpgradeTest {
   private static final long TIE_FROM = 4000;
 
-  private final ScenarioLedger scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
+  private ScenarioLedger scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
 
   /** B is a bill, R its reversal and D an undated draft. */
   @ParameterizedTest
   @CsvSource({
-    "BR, B, -1, 0, 0",
+    "BR, BR, -1, 0, 0",
+    "BR, B, -1, 0, 1",
     "BR, B, 1, 1, 1",
     "BR, B, -1000, 1, 1",
     "BR, BRB, -1, 1, 0",
@@ -43,25 +43,79 @@ class ResendAfterUpgradeTest {
         .hasSize(itemCount);
   }
 
-  /** The bill's file gives the same rows but for the delivery's id, which 0.4.0 did not store. */
-  @Test
-  @KnownIssue(value = "YF2", failure = "facts after the rebill")
-  void aRebillThatWasWrittenBeforeTheImportOfItsReversalIsEffective() {
-    Snapshot snapshot = importAfterUpgrade("BR", "B", -1);
+  /**
+   * Each file is its action and the minute in which it was written. A slash starts another batch,
+   * and an apostrophe marks a file that this release has imported before.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "B3, 1",
+        "B1 R2, 0",
+        "B1 / R2, 0",
+        "B1 / B2 / R3, 0",
+        "B1 / R1, 0",
+        "B1 R2 B3, 1",
+        "B1 / R2 / B3, 1",
+        "B3 / B1 / R2 / B3', 1",
+        "B1 / B1 / R1, 1",
+        "B1 R2 / B1', 0",
+        "R2 / B1 / R2', 0"
+      })
+  void aBillThatMayBeARebillIsFlaggedUntilALaterFileReversesIt(String files, int itemCount) {
+    for (boolean hasLines : List.of(false, true)) {
+      scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
+      UnaryOperator<Fact.Builder> layout = row -> hasLines ? convertToLine(row) : row;
+      long startTime = storeAndUpgrade("BR", layout) - TimeUnit.HOURS.toMicros(1);
+      int fileCount = 0;
+      for (String batch : files.split(" / ", -1)) {
+        var rows = new ArrayList<Fact>();
+        for (String file : batch.split(" ", -1)) {
+          Fact.Builder row = layout.apply(createRow(file.charAt(0)));
+          row.getFilingBuilder()
+              .getDeliveryBuilder()
+              .setId("file" + fileCount++)
+              .setResend(file.endsWith("'"))
+              .setWrittenAt(startTime + TimeUnit.MINUTES.toMicros(file.charAt(1) - '0'));
+          rows.add(row.build());
+        }
+        ingestRows(rows);
+      }
 
-    assertThat(IdentityLedger.listEffective(snapshot, "patient"))
-        .as("facts after the rebill")
-        .hasSize(1);
+      assertThat(IdentityLedger.listEffective(readSnapshot(), "patient")).isEmpty();
+      assertThat(IdentityLedger.listOpenItems(readSnapshot(), "clinic"))
+          .as("items with hasLines %s", hasLines)
+          .hasSize(itemCount)
+          .allSatisfy(item -> {
+            assertThat(item.getPatientIdsList()).containsExactly("patient");
+            assertThat(item.getTypesList()).containsExactly(Fact.Type.MEDICATION_DISPENSE);
+          });
+    }
   }
 
-  private Snapshot importAfterUpgrade(String stored, String sent, int writtenHours) {
+  private static Fact.Builder convertToLine(Fact.Builder row) {
+    boolean isReversal = row.getStatus() == Fact.Status.RETRACTED;
+    row.getFilingBuilder().setTiePrefix("1/").setTieRule(Filing.TieRule.NEW_CONTENT);
+    return row.setRecordId(isReversal ? "1/" : "1/1").setPrefix(isReversal);
+  }
+
+  /** Returns the time before the first row. */
+  private long storeAndUpgrade(String stored, UnaryOperator<Fact.Builder> layout) {
     scenario.enrollMember("patient");
-    long writtenAt = scenario.getTime() + TimeUnit.HOURS.toMicros(writtenHours);
-    stored.chars().forEach(action -> ingestRows(List.of(createRow(action).clearFiling().build())));
+    long startTime = scenario.getTime();
+    stored
+        .chars()
+        .forEach(
+            action -> ingestRows(List.of(layout.apply(createRow(action)).clearFiling().build())));
     scenario.advanceClock(1);
     scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
     scenario.advanceClock(1);
+    return startTime;
+  }
 
+  private Snapshot importAfterUpgrade(String stored, String sent, int writtenHours) {
+    long writtenAt = storeAndUpgrade(stored, row -> row) + TimeUnit.HOURS.toMicros(writtenHours);
     var rows = new ArrayList<Fact>();
     for (int action : sent.chars().toArray()) {
       Fact.Builder row = createRow(action);
@@ -74,6 +128,10 @@ class ResendAfterUpgradeTest {
     }
     ingestRows(rows);
 
+    return readSnapshot();
+  }
+
+  private Snapshot readSnapshot() {
     return new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
         .beginRead(Principal.ROOT, OptionalLong.empty());
   }

@@ -57,7 +57,7 @@ public final class ClaimDirectory {
             .addRetractions(rows);
     facts = zoneChanges.compareWithStored(zoneChanges.alignRows(facts), proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
-    facts = new ResentRows(entries, releases).markRows(facts);
+    facts = new ResentRows(snapshot, entries, releases, proposal).markRows(facts);
     facts =
         new LineVersions(snapshot, entries, proposal).compareVersions(facts, ClaimMoves::formatKey);
     facts = ResentRows.removeMarked(facts);

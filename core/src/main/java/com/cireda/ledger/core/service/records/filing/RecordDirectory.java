@@ -154,7 +154,7 @@ public final class RecordDirectory {
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
     facts = zoneChanges.compareWithStored(facts, proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
-    facts = new ResentRows(entries, releases).markRows(facts);
+    facts = new ResentRows(snapshot, entries, releases, proposal).markRows(facts);
     facts = new LineVersions(snapshot, entries, proposal).compareVersions(facts, Fact::getRecordId);
     facts = ResentRows.removeMarked(facts);
     facts = RevisionTies.breakTies(snapshot, facts, entries, releases, proposal);

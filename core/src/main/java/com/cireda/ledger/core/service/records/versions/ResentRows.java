@@ -7,6 +7,8 @@ import com.cireda.ledger.core.model.Delivery;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Relation;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.timeline.RecordHistory;
@@ -14,7 +16,7 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -47,8 +49,11 @@ public final class ResentRows {
 
   private final RecordEntries entries;
   private final EarlierReleases releases;
+  private final PossibleRebills rebills;
 
-  public ResentRows(RecordEntries entries, EarlierReleases releases) {
+  public ResentRows(
+      Snapshot snapshot, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+    rebills = new PossibleRebills(snapshot, entries, proposal);
     this.entries = entries;
     this.releases = releases;
   }
@@ -65,16 +70,19 @@ public final class ResentRows {
                 .filter(fact -> !RecordHistory.isResolution(fact))
                 .iterator(),
             RecordKey::of);
-    var resent = new HashSet<Group>();
+    var resent = new LinkedHashMap<Group, List<Fact>>();
     Multimaps.asMap(Multimaps.index(candidates, Group::of))
         .forEach((group, groupRows) -> {
           if (Multimaps.asMap(Multimaps.index(groupRows, RecordKey::of)).entrySet().stream()
               .allMatch(record -> isResend(record.getValue(), stored.get(record.getKey())))) {
-            resent.add(group);
+            resent.put(group, groupRows);
           }
         });
+    if (releases.hasEarlierReaders()) {
+      rebills.updateItems(resent.values());
+    }
     return rows.stream()
-        .map(row -> mayBeResent(row) ? setResend(row, resent.contains(Group.of(row))) : row)
+        .map(row -> mayBeResent(row) ? setResend(row, resent.containsKey(Group.of(row))) : row)
         .toList();
   }
 

@@ -36,13 +36,14 @@ import java.util.stream.Collectors;
  * {@link TiedTransactions} derives. A record gets a log with its second such transaction.
  */
 public final class TieLogs {
+  static final int ORIGINAL_RANK = 1;
+
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0016";
 
   /** Each batch folds the whole log. Past this, the log starts again from the stored revisions. */
   private static final int MAX_TRANSACTION_COUNT = 200;
 
-  private static final int ORIGINAL_RANK = 1;
   private static final int ADJUSTMENT_RANK = 2;
 
   private final RecordEntries entries;
