@@ -4,6 +4,10 @@
 
 **How it showed:** Under 0.4.0 a retraction stated a `display` that its finding lacked. The upgrade disputed it and opened a review.
 
-**Cause:** Probably that the upgrade's check requires every stated field to match, as a new retraction must.
+**Cause:** The upgrade's check required every stated field to match, as a new retraction must.
 
-**Open.** No fix was tried, and there is no test.
+**Fix:** If no finding fits, the one that 0.4.0 withdrew counts as right unless it contradicts a stated field.
+
+**Cost:** None known.
+
+**Test:** `FindingsAfterUpgradeTest.aFieldThatTheWithdrawnFindingLacksMattersOnlyIfAnotherFindingHasIt`, which failed without the fix.

@@ -76,6 +76,9 @@ function ReviewCause({ review }: { review: Review }) {
       </div>
     );
   }
+  if (review.cause === "retraction" && review.action.observation) {
+    return <p>A retraction may have been meant for this finding, or for another with its code.</p>;
+  }
   return review.cause === "unusualAccess" ? (
     <p>The tablet opened {review.access.accessCount} members without a visit in 24 hours.</p>
   ) : (

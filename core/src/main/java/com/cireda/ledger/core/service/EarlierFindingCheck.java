@@ -16,20 +16,25 @@ import com.cireda.ledger.core.view.ActionView;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans the repair of one chart's findings that engine version 4 dated by a wrong clock, or
  * confused in a retraction. A repeat plans nothing.
  */
 final class EarlierFindingCheck {
+  private static final int MAX_RELATED_ID_COUNT = 16;
+
   private final Snapshot snapshot;
   private final String memberId;
   private final long upgradeTime;
@@ -38,6 +43,9 @@ final class EarlierFindingCheck {
 
   /** The last revision of each finding before the upgrade, oldest first. */
   private final Map<String, Fact> findingsById = new LinkedHashMap<>();
+
+  /** The retractions that did not withdraw the finding that they stated. */
+  private final List<FindingRetraction> unappliedRetractions = new ArrayList<>();
 
   EarlierFindingCheck(Snapshot snapshot, String memberId) {
     this.snapshot = snapshot;
@@ -82,7 +90,7 @@ final class EarlierFindingCheck {
         charts.addFact(memberId, keepAction(redated));
       }
       if (isConfused) {
-        disputeFinding(finding);
+        disputeFinding(finding, listRelatedIds(finding, confusedIds));
       }
     }
     charts.writeFacts();
@@ -118,19 +126,35 @@ final class EarlierFindingCheck {
         expectedIds.addAll(withdrawnIds); // A reviewer's resolution.
       }
       for (FindingRetraction retraction : retractions) {
-        // Of several that fit, the one that was withdrawn may be right.
-        findingsById.values().stream()
-            .filter(finding ->
-                finding.getSystemTime() <= time
-                    && !expectedIds.contains(finding.getRecordId())
-                    && retraction.fitsFinding(finding))
-            .map(Fact::getRecordId)
-            .reduce((older, newer) ->
-                withdrawnIds.contains(older) && !withdrawnIds.contains(newer) ? older : newer)
-            .ifPresent(expectedIds::add);
+        List<Fact> candidates =
+            findingsById.values().stream()
+                .filter(finding ->
+                    finding.getSystemTime() <= time && !expectedIds.contains(finding.getRecordId()))
+                .toList();
+        Optional<String> expectedId = selectRetracted(retraction, candidates, withdrawnIds);
+        expectedId.ifPresent(expectedIds::add);
+        if (expectedId.filter(withdrawnIds::contains).isEmpty()) {
+          unappliedRetractions.add(retraction);
+        }
       }
     }
     return new TreeSet<>(Sets.symmetricDifference(actualIds, expectedIds));
+  }
+
+  private static Optional<String> selectRetracted(
+      FindingRetraction retraction, List<Fact> candidates, Set<String> withdrawnIds) {
+    // Of several that fit, the one that was withdrawn may be right.
+    return candidates.stream()
+        .filter(retraction::fitsFinding)
+        .map(Fact::getRecordId)
+        .reduce((older, newer) ->
+            withdrawnIds.contains(older) && !withdrawnIds.contains(newer) ? older : newer)
+        .or(() ->
+            candidates.stream()
+                .filter(retraction::fitsIncompleteFinding)
+                .map(Fact::getRecordId)
+                .filter(withdrawnIds::contains)
+                .findFirst());
   }
 
   private List<FindingRetraction> readRetractions(Fact withdrawal) {
@@ -188,7 +212,24 @@ final class EarlierFindingCheck {
     return revised;
   }
 
-  private void disputeFinding(Fact finding) {
+  /** Lists the other confused findings with the code of {@code finding}, and their retractions. */
+  private List<String> listRelatedIds(Fact finding, Set<String> confusedIds) {
+    return unappliedRetractions.stream()
+        .filter(retraction -> retraction.hasCode(finding))
+        .flatMap(retraction ->
+            Stream.concat(
+                findingsById.values().stream()
+                    .filter(retraction::hasCode)
+                    .map(Fact::getRecordId)
+                    .filter(confusedIds::contains),
+                Stream.of(retraction.formatRecordId())))
+        .filter(id -> !id.equals(finding.getRecordId()))
+        .distinct()
+        .limit(MAX_RELATED_ID_COUNT)
+        .toList();
+  }
+
+  private void disputeFinding(Fact finding, List<String> relatedIds) {
     charts.addFact(
         memberId,
         FindingMarkers.markRetractable(
@@ -199,6 +240,9 @@ final class EarlierFindingCheck {
         .getAccessReviewBuilder()
         .setMemberId(memberId)
         .addItems(
-            Findings.createReviewItem(finding).toBuilder().setCause(ReviewItem.Cause.RETRACTION));
+            Findings.createReviewItem(
+                    finding.toBuilder().addAllDisputedRecordIds(relatedIds).build())
+                .toBuilder()
+                .setCause(ReviewItem.Cause.RETRACTION));
   }
 }

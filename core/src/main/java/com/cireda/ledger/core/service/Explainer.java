@@ -174,12 +174,17 @@ final class Explainer {
         finding.verdict().getReason() == Verdict.Reason.OBSERVATION_IN_DOUBT
             ? "finding"
             : "patient";
+    String instruction =
+        stored.getDisputedRecordIdsCount() == 0
+            ? "A reviewer must confirm the " + task + "."
+            : "An earlier release may have applied a retraction to the wrong finding: compare the actions "
+                + String.join(", ", stored.getDisputedRecordIdsList())
+                + ". Discard the finding that the clinician retracted, and file the other.";
     return new Explanation(
         shown.getDemographics(),
         RecommendationVersion.newBuilder()
             .setSeverity(Severity.WARNING)
-            .setSummary(
-                "The clinician " + verb + subject + ". A reviewer must confirm the " + task + ".")
+            .setSummary("The clinician " + verb + subject + ". " + instruction)
             .build(),
         List.of(),
         0,

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,11 @@ public record FindingRetraction(Action action, String deviceId, String author) {
 
   /** Returns the {@code quarantine_id} of this action's markers. */
   public String formatDisputeId() {
-    return FindingMarkers.formatDisputeId(Findings.formatRecordId(deviceId, action.getSequence()));
+    return FindingMarkers.formatDisputeId(formatRecordId());
+  }
+
+  public String formatRecordId() {
+    return Findings.formatRecordId(deviceId, action.getSequence());
   }
 
   /**
@@ -73,6 +78,16 @@ public record FindingRetraction(Action action, String deviceId, String author) {
         : recordId.equals(finding.getRecordId());
   }
 
+  /** Returns whether {@code finding} fits, apart from the stated fields that it lacks. */
+  public boolean fitsIncompleteFinding(Fact finding) {
+    Fact stated = action.getObservation();
+    Fact.Builder completed = finding.toBuilder();
+    Maps.difference(stated.getAllFields(), finding.getAllFields())
+        .entriesOnlyOnLeft()
+        .forEach(completed::setField);
+    return hasCode(finding) && hasReading(finding) && fitsFinding(completed.build());
+  }
+
   /** For a {@code finding} that fits. Where an author is unknown, the device stands for them. */
   public boolean hasSameAuthor(Fact finding) {
     return author.equals(finding.getAuthor()) || isSameDevice(finding);
@@ -91,7 +106,7 @@ public record FindingRetraction(Action action, String deviceId, String author) {
     return Findings.parseDeviceId(finding.getRecordId()).equals(deviceId);
   }
 
-  private boolean hasCode(Fact finding) {
+  public boolean hasCode(Fact finding) {
     Fact stated = action.getObservation();
     return finding.getType() == stated.getType()
         && finding.getSystem().equals(stated.getSystem())

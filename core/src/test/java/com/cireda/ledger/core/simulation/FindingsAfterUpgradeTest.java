@@ -88,6 +88,39 @@ class FindingsAfterUpgradeTest {
     assertThat(visits.listFindingReviews()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFieldThatTheWithdrawnFindingLacksMattersOnlyIfAnotherFindingHasIt(boolean hasOther) {
+    if (hasOther) {
+      tablet.recordFinding("a", LATEX);
+    }
+    tablet.recordFinding("a", "allergy sct:419199007 0");
+    tablet.retractFinding("a", VisitScenario.parseFinding(LATEX));
+    assertThat(tablet.syncActions(1)).containsOnly("APPLIED");
+
+    upgradeCluster();
+
+    assertThat(visits.listFindings("a")).hasSize(hasOther ? 2 : 0);
+    assertThat(visits.listFindingReviews()).hasSize(hasOther ? 2 : 0);
+  }
+
+  @Test
+  void theReviewOfAConfusedFindingNamesTheOtherOneAndTheRetraction() {
+    Action latex = tablet.recordFinding("a", LATEX);
+    tablet.recordFinding("a", PENICILLIN);
+    tablet.retractFinding("a", latex.getObservation());
+    tablet.retractFinding("a", tablet.recordFinding("a", "allergy rx:1191 @2001").getObservation());
+    var _ = tablet.syncActions(1);
+
+    upgradeCluster();
+
+    assertThat(visits.scenario.listOpenReviews())
+        .map(review -> review.explanation().cited().getSummary())
+        .satisfiesExactlyInAnyOrder(
+            summary -> assertThat(summary).contains("actions tablet/2, tablet/3.", "Discard"),
+            summary -> assertThat(summary).contains("actions tablet/1, tablet/3.", "Discard"));
+  }
+
   @Test
   void aFindingUnderAResetClockStartsWithItsPackage() {
     Fact weight = VisitScenario.parseFinding("vital loinc:29463-7 0 value=70 unit=kg");
