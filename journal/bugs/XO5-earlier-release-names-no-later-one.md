@@ -6,4 +6,8 @@
 
 **Cause:** `CatalogReplica` compiles the active rules before it checks the engine version.
 
-**Open.** 0.4.0 cannot change, and the manual names the message. Raising `StoreState.FORMAT_VERSION` was not tried. This release has the same order of checks. There is no test.
+**Fix:** Stores have format version 3, which 0.4.0 refuses when it opens them. This release checks the engine version before it compiles a rule; it too had taken such a catalog for a damaged one.
+
+**Cost:** 0.4.0 refuses a store as soon as this release has written to it, also if the cluster never served. The way back is the backup, as the manual says.
+
+**Test:** `ReplicaTest.catalogOfALaterEngineVersionHaltsTheNodeWhenItIsOpened` and `StoreTest.writesAFormatVersionThatTheLastReleaseRefuses`. Both failed without the fix.

@@ -13,8 +13,8 @@ import java.nio.ByteBuffer;
 public record StoreState(Position position, long commitIndex, long digest) {
   static final StoreState EMPTY = new StoreState(new Position(0, 0), 0, 0);
 
-  /** Covers key layout, value encodings and this record. */
-  static final int FORMAT_VERSION = 2;
+  /** Covers key layout, value encodings and this record. Release 0.4.0 wrote version 2. */
+  static final int FORMAT_VERSION = 3;
 
   static StoreState decode(byte[] value) {
     ByteBuffer buffer = ByteBuffer.wrap(value);

@@ -445,6 +445,12 @@ class StoreTest {
     assertFails(Reason.CORRUPT, this::reopenStore);
   }
 
+  /** Release 0.4.0 reads versions 1 and 2, and compiles the rules before any other check. */
+  @Test
+  void writesAFormatVersionThatTheLastReleaseRefuses() {
+    assertThat(ByteBuffer.wrap(StoreState.EMPTY.encode()).getInt()).isGreaterThan(2);
+  }
+
   @Test
   void refusesLaterFormatVersion() {
     byte[] encoded = StoreState.EMPTY.encode();

@@ -69,6 +69,11 @@ public final class Environments {
     invalidatedAt = systemTime;
   }
 
+  /** Reads the latest engine version of a catalog's store, and compiles no rules. */
+  public static int readEngineVersion(KeyValueReader reader, long asOf) {
+    return new EngineVersions(reader).findVersion(asOf);
+  }
+
   /**
    * Returns a time at or after the last rule activation and source recovery. It differs between
    * nodes, so apply may use it only to skip a check that would find nothing.

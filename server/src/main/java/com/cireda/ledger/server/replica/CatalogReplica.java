@@ -3,6 +3,7 @@ package com.cireda.ledger.server.replica;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.CacheSizes;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.log.CommittedEntry;
@@ -25,9 +26,11 @@ public final class CatalogReplica extends Replica {
 
   CatalogReplica(Store store, int partitionCount, Function<String, RuleBundle> compiler) {
     super(CATALOG_ID, store);
+    // Opening the catalog compiles its rules, which may need the later engine.
+    EntryControls.requireSupported(
+        Environments.readEngineVersion(store, store.getState().position().systemTime()));
     catalog =
         new Catalog(store, store.getState().position(), partitionCount, compiler, CACHE_SIZES);
-    EntryControls.requireSupported(catalog.getEnvironments().get(Long.MAX_VALUE).engineVersion());
     byte[] stored = store.getAttachment();
     if (stored != null) {
       setTopology(decodeTopology(stored));

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -124,6 +125,7 @@ class ReplicaTest {
   void catalogOfALaterEngineVersionHaltsTheNodeWhenItIsOpened() {
     var writes = new WriteSet();
     writes.put(Table.ENGINE_VERSIONS, Keys.encode(1), Keys.encode(Environment.ENGINE_VERSION + 1L));
+    writes.put(Table.RULE_BUNDLES, Keys.encode(1), "laterSyntax: true".getBytes(UTF_8));
     Store store = catalog.getStore();
     store.commit(new Position(1, 1), writes);
 
