@@ -10,6 +10,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.legacy.IndexBuilder;
 import com.cireda.ledger.core.service.legacy.UpgradeSteps;
+import com.cireda.ledger.core.service.matching.Matcher;
 import java.io.IOException;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,29 @@ class UpgradeStepsTest {
     assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isTrue();
 
     (checksFindingsFirst ? checkLinks : checkFindings).run();
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  @Test
+  void theChecksEndAlthoughTheMatcherAlwaysHasATask() throws IOException {
+    var match = new MatchLedger(new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")));
+    match.putMember("m", PERSON);
+    match.runMatcher();
+    Cluster gateway = match.scenario.cluster.connectGateway(_ -> {});
+    UpgradeSteps.runBlockingSteps(gateway);
+    new EarlierFindings(gateway).flagNextReviews();
+    var builder = new IndexBuilder(gateway);
+    var matcher = new Matcher(gateway);
+
+    for (int step = 0; step < 60 && UpgradeSteps.hasPendingChecks(readLatest(gateway)); step++) {
+      match.sendPatient("p" + step, "Odile Tarrow; " + (1900 + step) + "-01-02");
+      assertThat(readLatest(gateway).catalog().getMatchIndexes().getQueue().findOldestTime())
+          .isPresent();
+      if (!builder.advanceMatchIndexes()) {
+        var _ = matcher.completeTasks(3);
+      }
+    }
+
     assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
   }
 

@@ -50,6 +50,9 @@ public final class IndexBuilder {
 
   private final Transactions transactions;
 
+  /** The tasks that were queued up to this system time precede the next check. Zero if unset. */
+  private long awaitedTaskTime;
+
   public IndexBuilder(Cluster cluster) {
     transactions = new Transactions(cluster, null);
   }
@@ -79,19 +82,30 @@ public final class IndexBuilder {
             .filter(index -> !isComplete(index))
             .findFirst()
             .or(this::findEarlierCheck);
-    next.ifPresent(this::commitStep);
+    if (next.isPresent()) {
+      commitStep(next.get());
+      awaitedTaskTime = transactions.getLocalSnapshot().asOf();
+    }
     return next.isPresent();
   }
 
-  /** The matcher's other tasks come first. */
+  /** The checks alternate with the matcher's tasks, whose queue may never be empty. */
   private Optional<Index> findEarlierCheck() {
     Snapshot snapshot = transactions.getLocalSnapshot();
+    if (awaitedTaskTime == 0) {
+      awaitedTaskTime = snapshot.asOf();
+    }
     return Stream.of(Index.EARLIER_MEMBERS, Index.EARLIER_MERGES, Index.EARLIER_MATCHES)
         .filter(index -> !isComplete(index))
         .findFirst()
         .filter(_ ->
             snapshot.getEnvironment().engineVersion() >= 5
-                && snapshot.catalog().getMatchIndexes().getQueue().findOldestTime().isEmpty());
+                && snapshot
+                    .catalog()
+                    .getMatchIndexes()
+                    .getQueue()
+                    .listTasks(awaitedTaskTime, 1)
+                    .isEmpty());
   }
 
   private boolean isComplete(Index index) {
