@@ -116,6 +116,21 @@ class EarlierIdentitiesTest {
     assertThat(upgradeCluster()).hasSize(itemCount);
   }
 
+  @Test
+  void aRemovedDeathThatItsSourceReversedAndRepeatedIsDisputed() {
+    storeReport("a", "clinic", FIRST_DATE);
+    removeDeath("a", "a");
+    var reversal = new Proposal();
+    reversal
+        .editCatalog()
+        .addSourcePatientsBuilder()
+        .setIdentifier(Identifier.newBuilder().setSourceId("clinic").setPatientId("a"));
+    storeMembers(reversal);
+    storeReport("a", "clinic", FIRST_DATE);
+
+    assertThat(upgradeCluster()).containsExactly("a");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDeathThatReachedOnlyTheMergedMemberOpensAnItemUnlessItWasRemoved(boolean isRemoved) {
@@ -134,6 +149,65 @@ class EarlierIdentitiesTest {
     repeated.getDemographicsBuilder().setDeceasedAt(FIRST_DATE);
     scenario.ledger.getSetup().enrollMembers(ROOT, List.of(repeated.build()));
     assertThat(readDeath("a")).isEqualTo(FIRST_DATE);
+  }
+
+  @Test
+  void aDeathThatReachedOnlyTheMergedMemberOpensAnItemAfterAMergeIntoANewerOne() {
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a"));
+    storeDeath("b", FIRST_DATE);
+    scenario.enrollMember("c");
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("next").setFromMemberId("a").setIntoMemberId("c"));
+
+    assertThat(upgradeCluster()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionThatReachedOnlyTheMergedMemberOpensAnItem(boolean isSurvivorCorrected) {
+    storeDeath("a", FIRST_DATE);
+    storeDeath("b", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    storeDeath("b", SECOND_DATE);
+    if (isSurvivorCorrected) {
+      storeDeath("a", SECOND_DATE + FactNotation.DAY);
+    }
+
+    assertThat(upgradeCluster()).hasSize(isSurvivorCorrected ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"part, 1", "whole, 0", "reported, 0", "stated, 0"})
+  void aMergedMembersDeathThatASplitCopiedIsDisputedIfNothingElseStatesIt(
+      String kind, int itemCount) {
+    storeDeath("b", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    if (kind.equals("reported")) {
+      var proposal = new Proposal();
+      addReport(proposal, "b", "lab", FIRST_DATE);
+      storeMembers(proposal);
+    }
+    IdentityChange.Builder split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("a")
+            .setIntoMemberId("c")
+            .addAllIdentifiers(
+                kind.equals("whole")
+                    ? listIdentifiers("b")
+                    : List.of(MatchLedger.toIdentifier("b")));
+    if (kind.equals("stated")) {
+      split.getDemographicsBuilder().setName("Ruth Okafor").setDeceasedAt(FIRST_DATE);
+    }
+    commitChange(split, member -> withDeath(member, FIRST_DATE));
+    if (kind.equals("whole")) {
+      storeMembers(
+          new Proposal(), readSnapshot().getMember("b").toBuilder().setMergedInto("c").build());
+    }
+
+    assertThat(upgradeCluster()).filteredOn("b"::equals).hasSize(itemCount);
   }
 
   @Test
@@ -245,6 +319,11 @@ class EarlierIdentitiesTest {
 
   private void storeReport(String memberId, String sourceId, long deceasedAt) {
     var proposal = new Proposal();
+    addReport(proposal, memberId, sourceId, deceasedAt);
+    storeMembers(proposal, withDeath(readSnapshot().getMember(memberId), deceasedAt));
+  }
+
+  private void addReport(Proposal proposal, String memberId, String sourceId, long deceasedAt) {
     proposal
         .editCatalog()
         .addSourcePatientsBuilder()
@@ -252,7 +331,6 @@ class EarlierIdentitiesTest {
         .setDeathChangedAt(scenario.getTime())
         .getCurrentBuilder()
         .setDeceasedAt(deceasedAt);
-    storeMembers(proposal, withDeath(readSnapshot().getMember(memberId), deceasedAt));
   }
 
   private void removeDeath(String memberId, String reportedPatientId) {

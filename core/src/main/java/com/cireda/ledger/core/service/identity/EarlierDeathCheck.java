@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.DeathStatement;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
@@ -9,10 +10,11 @@ import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.patient.Placeholders;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Finds a death, or its absence, that a release before 0.5.0 stored against the statements about a
@@ -37,7 +39,7 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
     if (!LifeDates.isPossibleDeath(person.getBirthDate(), person.getDeceasedAt())) {
       // The scan for the losses of releases before 0.4.0 flags theirs.
       long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(4);
-      return new MemberHistory(snapshot, member.getMemberId())
+      return getHistory(member)
                   .findStartTime(
                       version -> DeathReports.hasEqualDeaths(version.getDemographics(), person))
               < upgradedAt
@@ -46,6 +48,13 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
     }
     if (Placeholders.hasPossibleDeath(person, Demographics.getDefaultInstance())) {
       return Optional.of("the date of death may be a placeholder");
+    }
+    if (isCopiedDeath()) {
+      return Optional.of(
+          "a split copied the death from a member that stayed with the other person");
+    }
+    if (hasUnappliedDeath()) {
+      return Optional.of("a steward stated another date for a member that was merged into it");
     }
     return inferDeaths().isStated(person.getDeceasedAt())
         ? Optional.empty()
@@ -58,8 +67,7 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
     EarlierDeaths.addStewardStatements(
         snapshot,
         planned,
-        ImmutableList.copyOf(
-            snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf())),
+        streamMergeTree().toList(),
         earlier ->
             earlier.listRemovals().stream().filter(removal -> !isCancelled(removal)).toList());
     return new FamilyDeaths(
@@ -71,7 +79,8 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
     return listPatients().stream()
         .filter(patient ->
             DeathReports.isStanding(patient)
-                && patient.getCurrent().getDeceasedAt() == removal.getDeceasedAt())
+                && patient.getCurrent().getDeceasedAt() == removal.getDeceasedAt()
+                && isReportedThroughout(patient, removal))
         .map(patient ->
             snapshot
                 .catalog()
@@ -83,20 +92,83 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
                 && earlier.getCurrent().getDeceasedAt() == removal.getDeceasedAt());
   }
 
+  /** A report that its source reversed or redated, and then repeated, stood without a steward. */
+  private boolean isReportedThroughout(SourcePatient patient, DeathStatement removal) {
+    SourcePatients patients = snapshot.catalog().getDirectory().getSourcePatients();
+    return Stream.iterate(
+            patient,
+            version -> version.getChangedAt() > removal.getSystemTime(),
+            version -> patients.getVersion(patient.getIdentifier(), version.getChangedAt() - 1))
+        .allMatch(
+            version -> DeathReports.hasEqualDeaths(version.getCurrent(), patient.getCurrent()));
+  }
+
   /** Returns whether a steward gave a merged member a death that never reached {@link #member}. */
   private boolean hasUnappliedDeath() {
-    return Streams.stream(
-            snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf()))
-        .filter(merged -> merged.getDemographics().hasDeceasedAt())
+    return streamMergeTree()
+        .filter(merged ->
+            merged.getDemographics().hasDeceasedAt()
+                && !DeathReports.hasEqualDeaths(merged.getDemographics(), member.getDemographics()))
         .anyMatch(merged -> {
           var earlier = new EarlierDeaths(snapshot, merged.getMemberId());
           long writeTime = earlier.findWriteTime();
-          return writeTime >= new MemberHistory(snapshot, merged.getMemberId()).findMergeTime()
-              && writeTime
-                  >= new MemberHistory(snapshot, member.getMemberId())
-                      .findStartTime(version -> !version.getDemographics().hasDeceasedAt())
+          return writeTime >= getHistory(merged).findMergeTime()
+              && !isSuperseded(merged, writeTime)
               && earlier.findStewardDeath().isPresent();
         });
+  }
+
+  /**
+   * Returns whether the death of a member that {@code merged} was merged into has changed since
+   * {@code writeTime}, or whether a later merge brought a survivor with its own date.
+   */
+  private boolean isSuperseded(Member merged, long writeTime) {
+    long startTime = writeTime;
+    for (Member child = merged; !child.getMergedInto().isEmpty(); ) {
+      Member parent = snapshot.getMember(child.getMergedInto());
+      startTime = Math.max(startTime, getHistory(child).findMergeTime());
+      if (new EarlierDeaths(snapshot, parent.getMemberId()).findWriteTime() >= startTime) {
+        return true;
+      }
+      child = parent;
+    }
+    return startTime > writeTime && member.getDemographics().hasDeceasedAt();
+  }
+
+  /**
+   * Returns whether the death rests only on a split's copy of a steward's statement about a member
+   * that stayed with the other person.
+   */
+  private boolean isCopiedDeath() {
+    Demographics person = member.getDemographics();
+    OptionalLong death = OptionalLong.of(person.getDeceasedAt());
+    List<SourcePatient> patients = listPatients();
+    List<Member> subjects =
+        streamMergeTree()
+            .filter(subject ->
+                new EarlierDeaths(snapshot, subject.getMemberId()).findStewardDeath().equals(death))
+            .toList();
+    return !subjects.isEmpty()
+        && subjects.stream().allMatch(this::hasOriginsDeath)
+        && DeathReports.streamConfirmed(patients).noneMatch(time -> time == death.getAsLong())
+        && patients.stream()
+            .filter(DeathReports::isStanding)
+            .noneMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), person));
+  }
+
+  private boolean hasOriginsDeath(Member target) {
+    return !target.getOriginMemberId().isEmpty()
+        && new EarlierDeaths(snapshot, target.getMemberId()).findWriteTime()
+            < getHistory(target).findCreationTime();
+  }
+
+  private Stream<Member> streamMergeTree() {
+    return Streams.stream(
+        snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf()));
+  }
+
+  private MemberHistory getHistory(Member subject) {
+    return new MemberHistory(snapshot, subject.getMemberId());
   }
 
   /** Returns whether a split has brought a report that was overruled before it. */
@@ -106,8 +178,7 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
             patient -> patient.getCurrent().hasDeceasedAt() && !DeathReports.isStanding(patient))
         .map(SourcePatient::getIdentifier)
         .anyMatch(id -> {
-          long linkTime =
-              new MemberHistory(snapshot, member.getMemberId()).findLinkTime(List.of(id));
+          long linkTime = getHistory(member).findLinkTime(List.of(id));
           return Keys.isMember(
                   snapshot.rewindTo(linkTime - 1).getHolder(id.getSourceId(), id.getPatientId()))
               && !MemberHistory.isMovedByMerge(snapshot, id, linkTime);
