@@ -101,6 +101,7 @@ export class TestCluster {
       ...options,
     );
     await this.runCommand("start", "--timeout=180");
+    await this.callApi("/v1/admin/restore/confirmation", {});
   }
 
   readClusterFile(): ClusterFile {

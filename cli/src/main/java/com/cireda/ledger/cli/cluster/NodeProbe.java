@@ -15,7 +15,12 @@ import java.util.List;
 /** Queries the readiness of single nodes. */
 final class NodeProbe implements AutoCloseable {
   /** A ready node can lack a serving replica of some partition, and then fails its requests. */
-  record Result(boolean ready, boolean servesAllPartitions, String description) {}
+  record Result(
+      boolean ready, boolean servesAllPartitions, String description, List<String> warnings) {
+    Result(String failure) {
+      this(false, false, failure, List.of());
+    }
+  }
 
   private record Status(boolean ready, List<String> waitingFor, List<String> warnings) {}
 
@@ -45,11 +50,10 @@ final class NodeProbe implements AutoCloseable {
     Attempt attempt = transport.sendOnce(statusRequest, url).join();
     Reply reply = attempt.reply();
     if (reply == null) {
-      return new Result(
-          false, false, attempt.sent() ? "not responding" : "not accepting connections");
+      return new Result(attempt.sent() ? "not responding" : "not accepting connections");
     }
     if (reply.status() != 200) {
-      return new Result(false, false, "not ready, HTTP status " + reply.status());
+      return new Result("not ready, HTTP status " + reply.status());
     }
     Status status = reply.parseBody(Status.class);
     String description = status.ready() ? "ready" : "not ready";
@@ -64,7 +68,8 @@ final class NodeProbe implements AutoCloseable {
         status.ready()
             && status.waitingFor().stream()
                 .noneMatch(reason -> reason.startsWith(NodeStatus.UNSERVED_PREFIX)),
-        description);
+        description,
+        status.warnings());
   }
 
   @Override

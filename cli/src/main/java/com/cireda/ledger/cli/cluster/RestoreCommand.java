@@ -77,7 +77,7 @@ final class RestoreCommand implements Callable<Integer> {
       description =
           "Also keeps the tokens and signing keys of --definition, and applies each later"
               + " revocation, change of role and reassignment that is in the archive, or in the"
-              + " access-changes file beside the backup.")
+              + " access-changes file beside the backup. The tokens are held until the restore is confirmed.")
   private boolean keepsTokens;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Node count on this machine.")
@@ -96,20 +96,29 @@ final class RestoreCommand implements Callable<Integer> {
     if (keepsTokens && oldDefinitionFile == null) {
       throw new ParameterException(command.commandLine(), "--keep-tokens requires --definition");
     }
-    if (source.archive == null) {
-      restoreWithLaterChanges(Objects.requireNonNull(source.backup));
-    } else {
-      restoreArchive(source.archive);
-    }
+    long accessChangeTime =
+        source.archive == null
+            ? restoreWithLaterChanges(Objects.requireNonNull(source.backup))
+            : restoreArchive(source.archive);
+    printLine(
+        "Access is as of %s, so %s get 503 until you confirm the restore. Repeat every later %s, also those of any cluster that was restored since. Then call POST /v1/admin/restore/confirmation with adminToken."
+            .formatted(
+                Transactions.formatTime(accessChangeTime),
+                keepsTokens ? "all tokens but adminToken" : "sign-ins through an identity provider",
+                keepsTokens
+                    ? "revocation, change of role, reassignment, key rotation and change of clusterSecret"
+                    : "revocation of an account or sso: user"));
     return 0;
   }
 
-  private void restoreWithLaterChanges(Path backup)
+  /** Returns the system time through which the new cluster has every access change. */
+  private long restoreWithLaterChanges(Path backup)
       throws IOException, InterruptedException, GeneralSecurityException {
-    AccessJournals.LaterChanges later = findLaterChanges(backup);
+    AccessJournals.LaterChanges later =
+        AccessJournals.findLaterChanges(backup, this::printWarning).orElse(null);
     if (later == null) {
-      restoreBackup(backup, /* lacksAccessChanges= */ true);
-      return;
+      restoreBackup(backup);
+      return BackupManifest.read(backup).logState().systemTimeMicros();
     }
     if (keepsTokens && oldDefinitionFile != null) {
       later.requireCurrentSecret(
@@ -117,61 +126,42 @@ final class RestoreCommand implements Callable<Integer> {
     }
     List<AccessChange> changes = later.listChanges(keepsTokens);
     if (changes.isEmpty()) {
-      restoreBackup(backup, later.isCopy());
-    } else {
-      restoreReplayed(directory -> {
-        ArchiveRestore.appendChanges(backup, changes, directory);
-        return later.isCopy();
-      });
+      restoreBackup(backup);
+      return later.journal().getSystemTime();
     }
-    printLine(
-        "The %s up to %s are applied."
-            .formatted(
-                keepsTokens
-                    ? "revocations and other access changes"
-                    : "changes of accounts and access limits",
-                Transactions.formatTime(later.journal().getSystemTime())));
+    return restoreReplayed(directory -> {
+      ArchiveRestore.appendChanges(backup, changes, directory);
+      return later.journal().getSystemTime();
+    });
   }
 
-  /** Without --keep-tokens, a damaged file must not prevent the restore. */
-  private AccessJournals.@Nullable LaterChanges findLaterChanges(Path backup) throws IOException {
-    try {
-      return AccessJournals.findLaterChanges(backup).orElse(null);
-    } catch (IOException e) {
-      if (keepsTokens) {
-        throw e;
-      }
-      printWarning(String.valueOf(e.getMessage()));
-      return null;
-    }
-  }
-
-  private void restoreArchive(ArchiveOptions options)
+  /** Returns what {@link #restoreWithLaterChanges} does. */
+  private long restoreArchive(ArchiveOptions options)
       throws IOException, InterruptedException, GeneralSecurityException {
     try (Archive archive = options.openArchive(oldDefinitionFile)) {
       RestorePlan plan = options.readPlan(archive);
       if (keepsTokens && oldDefinitionFile != null) {
         checkDefinition(oldDefinitionFile, plan);
       }
-      restoreReplayed(directory -> {
+      return restoreReplayed(directory -> {
         ArchiveRestore.Result result =
             ArchiveRestore.writeBackup(archive, plan, keepsTokens, directory);
         result.warnings().forEach(this::printWarning);
         printLine(
             "Replayed the archive into a backup as of "
                 + Transactions.formatTime(plan.systemTime()));
-        return result.lacksAccessChanges();
+        return result.accessChangeTime();
       });
     }
   }
 
   private interface BackupWriter {
-    /** Returns whether the backup may lack access changes that the old cluster made. */
-    boolean writeBackup(Path directory) throws IOException, InterruptedException;
+    /** Returns the system time through which the backup has every access change. */
+    long writeBackup(Path directory) throws IOException, InterruptedException;
   }
 
-  /** Restores the temporary backup that {@code writer} creates. */
-  private void restoreReplayed(BackupWriter writer)
+  /** Restores the temporary backup that {@code writer} creates, and returns its result. */
+  private long restoreReplayed(BackupWriter writer)
       throws IOException, InterruptedException, GeneralSecurityException {
     var existing = new ClusterDirectory(path);
     if (!DurableFiles.exists(existing.getRestoreMarker())) {
@@ -183,7 +173,9 @@ final class RestoreCommand implements Callable<Integer> {
             Files.createDirectories(target.resolve("..").normalize()),
             "." + target.getFileName() + "-replay-");
     try {
-      restoreBackup(backup, writer.writeBackup(backup));
+      long accessChangeTime = writer.writeBackup(backup);
+      restoreBackup(backup);
+      return accessChangeTime;
     } finally {
       StoreDirectory.deleteRecursively(backup);
     }
@@ -219,32 +211,23 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreBackup(Path backup, boolean lacksAccessChanges)
-      throws IOException, GeneralSecurityException {
+  private void restoreBackup(Path backup) throws IOException, GeneralSecurityException {
     BackupManifest manifest = BackupFiles.verifyBackup(backup);
-    Credential.Hold hold = Credential.Hold.NOT_HELD;
-    if (lacksAccessChanges) {
-      hold = keepsTokens ? Credential.Hold.TOKENS : Credential.Hold.SIGN_INS;
-    }
     boolean isNewDirectory = !DurableFiles.exists(path);
     ClusterDirectory directory = ClusterDirectory.create(path);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       directory.discardIncompleteRestore();
-      restoreOrDelete(directory, backup, manifest, hold, isNewDirectory);
+      restoreOrDelete(directory, backup, manifest, isNewDirectory);
     }
   }
 
   private void restoreOrDelete(
-      ClusterDirectory directory,
-      Path backup,
-      BackupManifest manifest,
-      Credential.Hold hold,
-      boolean isNewDirectory)
+      ClusterDirectory directory, Path backup, BackupManifest manifest, boolean isNewDirectory)
       throws IOException, GeneralSecurityException {
     requireNoCluster(directory);
     List<Path> earlierFiles = DurableFiles.listFiles(path);
     try {
-      restoreCluster(directory, backup, manifest, hold);
+      restoreCluster(directory, backup, manifest);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       directory.discardIncompleteRestore();
       for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
@@ -256,8 +239,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreCluster(
-      ClusterDirectory directory, Path backup, BackupManifest manifest, Credential.Hold hold)
+  private void restoreCluster(ClusterDirectory directory, Path backup, BackupManifest manifest)
       throws IOException, GeneralSecurityException {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
@@ -272,6 +254,8 @@ final class RestoreCommand implements Callable<Integer> {
     if (source.archive != null && oldDefinitionFile != null) {
       keepAuthority(oldDefinitionFile, directory);
     }
+    // No record of access changes can show that it is complete, so every restore starts a hold.
+    Credential.Hold hold = keepsTokens ? Credential.Hold.TOKENS : Credential.Hold.SIGN_INS;
     PrintWriter output = command.commandLine().getOut();
     for (NodeAddress node : nodes) {
       directory.writeNodeFiles(definition, node);
@@ -295,20 +279,9 @@ final class RestoreCommand implements Callable<Integer> {
         hosts.isEmpty()
             ? "Start it with: cireda cluster start --dir " + path
             : "Copy each node's directory to its host and run: cireda node --config node.json");
-    output.println(
-        keepsTokens
-            ? "Then repeat every revocation, change of role, reassignment and key rotation that "
-                + (source.archive == null
-                    ? "was made after the backup, and is not applied."
-                    : "the archive lacks; all archived ones are applied.")
-            : "Then register each device, source and user again, which returns its new token.");
-    if (hold != Credential.Hold.NOT_HELD) {
-      output.printf(
-          "%s, so %s get 503 until you repeat the missing revocations and call POST /v1/admin/restore/confirmation with adminToken.%n",
-          source.archive == null
-              ? "The node's own access-changes file is not beside the backup"
-              : "The archive lacks access changes",
-          keepsTokens ? "all other tokens" : "sign-ins through an identity provider");
+    if (!keepsTokens) {
+      output.println(
+          "Then register each device, source and user again, which returns its new token.");
     }
     output.println(
         "Each source's watermark is held: have it resend what its item names, then resolve that item (see cireda quarantine).");

@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.config.NodeAddress;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -130,18 +132,23 @@ final class StartCommand implements Callable<Integer> {
     try (NodeProbe probe = new NodeProbe(cluster.directory())) {
       while (true) {
         List<String> pending = new ArrayList<>();
+        var warnings = new LinkedHashSet<String>();
         for (NodeAddress node : cluster.selectNodes(nodeIds)) {
           ProcessHandle process = processes.get(node.id());
           if (process == null || !process.isAlive()) {
             throw new IOException(describeExit(node, cluster.directory().getLogFile(node.id())));
           }
           NodeProbe.Result result = probe.probeNode(node);
+          warnings.addAll(result.warnings());
           // Some partitions may be only on nodes that this command leaves down.
           if (!(nodeIds.isEmpty() ? result.servesAllPartitions() : result.ready())) {
             pending.add(node.id() + " " + result.description());
           }
         }
         if (pending.isEmpty()) {
+          warnings.stream()
+              .filter(warning -> warning.endsWith(Principal.HOLD_REMEDY))
+              .forEach(warning -> command.commandLine().getErr().println("Warning: " + warning));
           return;
         }
         poller.awaitNextPoll(String.join("; ", pending));

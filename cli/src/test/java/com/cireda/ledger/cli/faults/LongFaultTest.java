@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
@@ -115,6 +116,10 @@ class LongFaultTest {
       restoreTime = Outcome.parseTime(client.read(lab.getPath()).requireBody(), "asOf");
     }
     restoreBackup(backupOutput.getFirst(), keepsTokens);
+    try (var transport = new Transport(readClusterFile().toTransportOptions())) {
+      new AdminClient(transport, readClusterFile().adminToken())
+          .post("/v1/admin/restore/confirmation", Map.of());
+    }
     if (!keepsTokens) {
       try (var runner = new WorkloadRunner(readClusterFile(), SEED)) {
         RecordingClient client = runner.createRound("registration").client();

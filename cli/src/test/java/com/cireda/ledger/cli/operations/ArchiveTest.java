@@ -447,6 +447,7 @@ class ArchiveTest {
                 Stream.of(options))
             .toArray());
     AdminClient admin = startNodes(restored, "n1");
+    restored.confirmRestore();
     answersByPath.forEach(
         (path, expected) -> assertThat(admin.get(path)).as(path).isEqualTo(expected));
     assertThat(uploadAction(restored)).isEqualTo("3 applied");

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 
+import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
@@ -134,6 +135,12 @@ final class EmbeddedCluster implements AutoCloseable {
                   && status.path("settled").asBoolean()
                   && status.path("waitingFor").isEmpty());
     }
+  }
+
+  /** Ends the hold with which every restored cluster starts. */
+  void confirmRestore() throws IOException {
+    new AdminClient(transport, ClusterFile.read(directory).adminToken())
+        .post("/v1/admin/restore/confirmation", Map.of());
   }
 
   JsonNode waitForStatus(String nodeId, Predicate<JsonNode> condition) throws IOException {

@@ -252,6 +252,7 @@ class OperationsTest {
           4, "restore", "--backup", output[0], "--definition", definition, "--keep-tokens");
       restored.startNodes("n1", "n2", "n3", "n4");
       restored.waitUntilHealthy();
+      restored.confirmRestore();
 
       writer.assertFacts(restored, "n4", backupTime);
       String path = "/v1/members/m0/facts?limit=10000";

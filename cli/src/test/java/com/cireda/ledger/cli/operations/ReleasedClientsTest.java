@@ -110,6 +110,7 @@ class ReleasedClientsTest {
           directory.resolve("original/definition.json"));
       restored.startNodes(Fixture.NODE_ID);
       restored.waitUntilHealthy();
+      restored.confirmRestore();
 
       ClusterFile clusterFile = ClusterFile.read(restored.getDirectory());
       FixtureAnswer.assertUnchanged(answers, clusterFile);

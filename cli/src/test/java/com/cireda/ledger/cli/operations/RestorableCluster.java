@@ -133,6 +133,10 @@ public final class RestorableCluster implements AutoCloseable {
             Object.class));
   }
 
+  void confirmRestore() throws IOException {
+    cluster.confirmRestore();
+  }
+
   @Override
   public void close() throws IOException {
     cluster.close();

@@ -41,7 +41,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,7 @@ class RestoreSetupTest {
       revokeDevice(cluster, "stolen", backup);
 
       cluster.restoreBackup(backup, "--keep-tokens");
+      cluster.confirmRestore();
 
       assertThatThrownBy(() -> syncDevice(cluster, "stolen", revokedToken, Map.of()))
           .hasMessageContaining("401");
@@ -144,7 +147,7 @@ class RestoreSetupTest {
       cluster
           .getAdmin()
           .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
-      cluster.sendRequest("POST", "/v1/admin/restore/confirmation", Map.of());
+      cluster.confirmRestore();
       assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(401);
       assertThat(getSyncStatus(cluster, "kept", keptToken)).isEqualTo(200);
     }
@@ -152,7 +155,6 @@ class RestoreSetupTest {
 
   /** The file is left as by a node that was down during the revocation. */
   @Test
-  @KnownIssue(value = "RC21", failure = "the revoked token")
   void theFileOfANodeThatWasDownRevivesNoToken() throws IOException {
     try (var cluster = new RestorableCluster(directory)) {
       String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
@@ -166,7 +168,37 @@ class RestoreSetupTest {
 
       assertThat(getSyncStatus(cluster, "stolen", revokedToken))
           .as("the revoked token")
-          .isNotEqualTo(200);
+          .isEqualTo(503);
+    }
+  }
+
+  @Test
+  void aSecondRestoreOfOneBackupRevivesNoToken() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
+      String backup = cluster.createBackup();
+      cluster.restoreBackup(backup, "--keep-tokens");
+      cluster.confirmRestore();
+      cluster
+          .getAdmin()
+          .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
+
+      cluster.restoreBackup(backup, "--keep-tokens");
+
+      assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void aDamagedAccessFileDoesNotPreventKeepingTheTokens() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      String token = cluster.getAdmin().registerDevice("tablet", "first");
+      String backup = cluster.createBackup();
+      Files.writeString(Path.of(findJournal(backup) + "-damaged"), "?");
+
+      cluster.restoreBackup(backup, "--keep-tokens");
+
+      assertThat(getSyncStatus(cluster, "tablet", token)).isEqualTo(503);
     }
   }
 
@@ -177,27 +209,7 @@ class RestoreSetupTest {
       String backup = cluster.createBackup();
       Path journal = findJournal(backup);
       Files.move(journal, Path.of(journal + "-dead"));
-      cluster
-          .getAdmin()
-          .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
-
-      cluster.restoreBackup(backup, "--keep-tokens");
-
-      assertThat(getSyncStatus(cluster, "stolen", revokedToken)).isEqualTo(401);
-    }
-  }
-
-  @Test
-  void aStopSavesTheLastRevocation() throws IOException {
-    try (var cluster = new RestorableCluster(directory)) {
-      String revokedToken = cluster.getAdmin().registerDevice("stolen", "first");
-      String backup = cluster.createBackup();
-      // The node has then just written the file, and rests.
-      cluster.getAdmin().registerDevice("other", "first");
-      revokeDevice(cluster, "other", backup);
-      cluster
-          .getAdmin()
-          .post("/v1/credentials/revocations", Map.of("kind", "device", "id", "stolen"));
+      revokeDevice(cluster, "stolen", backup);
 
       cluster.restoreBackup(backup, "--keep-tokens");
 
@@ -261,7 +273,7 @@ class RestoreSetupTest {
         "the revocation is beside the backup",
         () -> {
           try {
-            return AccessJournals.findLaterChanges(Path.of(backup)).stream()
+            return AccessJournals.findLaterChanges(Path.of(backup), Assertions::fail).stream()
                 .flatMap(later -> later.journal().getChangesList().stream())
                 .anyMatch(change -> change.getSystemTime() == revokedAt);
           } catch (IOException e) {
@@ -298,12 +310,12 @@ class RestoreSetupTest {
       assertThat(restored.voterRecordFile()).isNotEqualTo(voterRecord);
       assertThat(Files.getPosixFilePermissions(restored.dataDir().resolve("stores/catalog/LOCK")))
           .contains(PosixFilePermission.OWNER_WRITE);
-      Files.createDirectory(logDirectory.resolve("n2"));
+      Files.move(logDirectory.resolve("n1"), logDirectory.resolve("n2"));
       assertThat(
               LogDisk.selectDirectoryName(
                   restored.withSetting(
-                      "node",
-                      Json.MAPPER.<ObjectNode>valueToTree(restored.node()).put("id", "n2"))))
+                      "node", Json.MAPPER.<ObjectNode>valueToTree(restored.node()).put("id", "n2")),
+                  directory.resolve("n2/log")))
           .as("the log of a node that is added on an old host")
           .isNotEqualTo("n2");
     }
@@ -336,6 +348,30 @@ class RestoreSetupTest {
       restored.waitUntilHealthy();
       var admin = new AdminClient(restored.getTransport(), config.adminToken());
       assertThat(admin.find("/v1/members/member")).isPresent();
+    }
+  }
+
+  /** A write to a hung backupDir holds the same monitor, and ignores interrupts as well. */
+  @Test
+  void aBlockedWriteOfTheAccessFileDoesNotBlockAStop() throws IOException {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.startNodes("n1");
+      cluster.waitUntilHealthy();
+      Object journals = cluster.readServiceField("n1", "accessJournals");
+
+      synchronized (journals) {
+        EmbeddedCluster.POLLING.waitUntil(
+            "the task is blocked",
+            () ->
+                Thread.getAllStackTraces().keySet().stream()
+                    .anyMatch(thread ->
+                        thread.getName().equals("access-journal")
+                            && thread.getState() == Thread.State.BLOCKED));
+
+        assertThat(CompletableFuture.runAsync(() -> cluster.stopNode("n1")))
+            .succeedsWithin(Duration.ofMinutes(2));
+      }
     }
   }
 

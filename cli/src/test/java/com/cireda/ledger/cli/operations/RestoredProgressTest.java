@@ -225,6 +225,7 @@ class RestoredProgressTest {
       assertThat(directory.resolve("state/imports")).isDirectoryContaining("glob:**.checkpoint");
 
       cluster.restoreBackup(cluster.createBackup(), "--keep-tokens");
+      cluster.confirmRestore();
 
       assertThat(CommandResult.runCommand((Object[]) arguments.get()).output())
           .contains("Imported 70001 records");

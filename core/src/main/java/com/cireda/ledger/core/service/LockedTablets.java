@@ -34,6 +34,9 @@ public final class LockedTablets {
     Snapshot latest =
         local.getAssignments(device.id()).isRevoked(device.generation()) ? local : readLatest();
     var assignments = latest.getAssignments(device.id());
+    if (!assignments.isRevoked(device.generation())) {
+      Principal.checkTokensNotHeld(latest.catalog().getCredentials(), latest.asOf());
+    }
     if (!assignments.isUnrevoked(device.generation())) {
       throw new LedgerException(
           LedgerException.Code.UNAUTHENTICATED, "uploadGrant is revoked or unknown");

@@ -14,6 +14,10 @@ public record Principal(Credential.Kind kind, String id, int generation) {
   public static final Credential ROOT_CREDENTIAL =
       Credential.newBuilder().setId(ROOT.id).setRole(Credential.Role.ADMIN).build();
 
+  /** Ends each message about the hold of a restore. */
+  public static final String HOLD_REMEDY =
+      "repeat the revocations that it lost, then call POST /v1/admin/restore/confirmation with adminToken";
+
   public static Principal of(Credential credential) {
     return new Principal(credential.getKind(), credential.getId(), credential.getGeneration());
   }
@@ -35,6 +39,10 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       return ROOT_CREDENTIAL;
     }
     Credential credential = credentials.get(kind, id, asOf);
+    // The lost interval may have issued or extended a token that the restored catalog would refuse.
+    if (!isEndedBy(credential)) {
+      checkTokensNotHeld(credentials, asOf);
+    }
     if (credential == null || !matchesCredential(credential)) {
       throw new LedgerException(
           LedgerException.Code.UNAUTHENTICATED, "the token is revoked or unknown");
@@ -42,8 +50,14 @@ public record Principal(Credential.Kind kind, String id, int generation) {
     if (hasExpired(credential, asOf)) {
       throw new LedgerException(LedgerException.Code.UNAUTHENTICATED, "the token has expired");
     }
-    checkTokensNotHeld(credentials, asOf);
     return credential;
+  }
+
+  /** Whether {@code credential} has revoked or replaced this token, which no later entry undoes. */
+  public boolean isEndedBy(@Nullable Credential credential) {
+    return credential != null
+        && generation <= credential.getGeneration()
+        && !matchesCredential(credential);
   }
 
   static void checkTokensNotHeld(Credentials credentials, long asOf) {
@@ -56,7 +70,7 @@ public record Principal(Credential.Kind kind, String id, int generation) {
   public static LedgerException createHoldException() {
     return new LedgerException(
         LedgerException.Code.RESTORE_UNCONFIRMED,
-        "the cluster was restored, and waits for an administrator to repeat the lost revocations and to call POST /v1/admin/restore/confirmation");
+        "the cluster was restored, and an administrator must " + HOLD_REMEDY);
   }
 
   /** As {@link #requireCredential}, but returns null for a token that has ended. */

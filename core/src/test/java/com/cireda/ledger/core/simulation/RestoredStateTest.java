@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.ProviderGrant;
 import com.cireda.ledger.core.model.SessionReport;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LockedTablets;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.TabletService;
@@ -149,6 +150,34 @@ class RestoredStateTest {
 
     scenario.ledger.getAccess().confirmRestore(ROOT);
     assertThat(tablets.relayActions(ROOT, "tablet", sealed, 0).acknowledgedThrough()).isEqualTo(1);
+  }
+
+  /** The lost interval may have issued or extended each, and a 401 erases a tablet's packages. */
+  @Test
+  void onlyATokenThatIsKnownToHaveEndedIsUnauthenticatedDuringAHold() {
+    AccessService access = scenario.ledger.getAccess();
+    Principal revoked = access.putDevice(ROOT, "revoked", "nurse").principal();
+    access.revokeCredential(ROOT, Credential.Kind.DEVICE, "revoked");
+    Principal expired =
+        access.putDevice(ROOT, "expired", "nurse", readLatest().asOf() + 1_000_000).principal();
+    scenario.ledger.getSetup().advanceClock(ROOT, 2_000_000);
+    scenario.ledger.getSetup().recordRestore(scenario.getTime(), Credential.Hold.TOKENS);
+    LockedTablets lockedTablets = scenario.ledger.getTablets().getLockedTablets();
+
+    for (Principal token :
+        List.of(
+            expired,
+            new Principal(Credential.Kind.DEVICE, "unknown", 1),
+            new Principal(Credential.Kind.DEVICE, "expired", expired.generation() + 1),
+            new Principal(Credential.Kind.DEVICE, "revoked", revoked.generation() + 1))) {
+      assertThatThrownBy(() -> access.authenticatePrincipal(token), "%s", token)
+          .hasMessageContaining("was restored");
+      assertThatThrownBy(() -> lockedTablets.readAccessState(token), "%s", token)
+          .hasMessageContaining("was restored");
+    }
+    assertThatThrownBy(() -> access.authenticatePrincipal(revoked)).hasMessageContaining("revoked");
+    assertThatThrownBy(() -> lockedTablets.readAccessState(revoked))
+        .hasMessageContaining("revoked");
   }
 
   private List<ProviderGrant> listGrants(ProviderGrants grants) {

@@ -33,12 +33,22 @@ public final class HistoryFile {
               .formatted(directory.resolve(FILE_NAME), expected));
     }
     String stored = file.getText().strip();
-    if (!stored.equals(expected.value()) && !stored.equals(expected.getOriginal().value())) {
+    if (!isRelated(stored, expected)) {
       throw new IOException(
           "%s holds history %s, but this node's historyId is %s; the data or the configuration is another cluster's or out of date"
               .formatted(directory, stored, expected));
     }
     return new HistoryId(stored);
+  }
+
+  /** Whether the intact file of {@code directory} names {@code expected} or its original. */
+  public static boolean hasRelatedHistory(Path directory, HistoryId expected) throws IOException {
+    return isRelated(
+        ChecksummedFile.readFile(directory.resolve(FILE_NAME)).getText().strip(), expected);
+  }
+
+  private static boolean isRelated(String stored, HistoryId expected) {
+    return stored.equals(expected.value()) || stored.equals(expected.getOriginal().value());
   }
 
   public static void writeHistory(Path directory, HistoryId history) throws IOException {

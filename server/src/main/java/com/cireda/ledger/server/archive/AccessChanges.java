@@ -46,9 +46,9 @@ final class AccessChanges {
       Credential credential = change.getCredential();
       boolean limitsSignIns =
           switch (credential.getKind()) {
-            case ACCOUNT, SUBJECT, RESTORE -> true;
+            case ACCOUNT, SUBJECT -> true;
             case USER -> credential.getId().startsWith(ProviderGrants.ID_PREFIX);
-            case DEVICE, SOURCE, UNRECOGNIZED -> false;
+            case DEVICE, SOURCE, RESTORE, UNRECOGNIZED -> false;
           };
       if (keepsTokens || limitsSignIns || change.hasRecentAccesses()) {
         selected.add(encoded);

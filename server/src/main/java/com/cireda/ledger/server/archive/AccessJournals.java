@@ -24,31 +24,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the access changes in a file beside this node's backups, so that a restore does not undo
  * those after its backup.
  */
-public final class AccessJournals implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(AccessJournals.class);
-
+public final class AccessJournals {
   /** No backup's name has an at sign. */
   private static final String FILE_PREFIX = "access-changes@";
 
   /** Limits the scans of all credentials to a twentieth of a thread. */
   private static final int REST_FACTOR = 20;
 
-  /**
-   * The newest journal beside a backup, with only the changes after that backup.
-   *
-   * @param isCopy whether no node has kept this file current, so that it may lack any later change
-   */
-  public record LaterChanges(AccessJournal journal, boolean isCopy) {
+  /** The newest journal beside a backup, with only the changes after that backup. */
+  public record LaterChanges(AccessJournal journal) {
     public List<AccessChange> listChanges(boolean keepsTokens) throws IOException {
       return AccessChanges.selectChanges(journal.getChangesList(), keepsTokens);
     }
@@ -100,16 +93,6 @@ public final class AccessJournals implements AutoCloseable {
     TimeUnit.NANOSECONDS.sleep(REST_FACTOR * writeChanges());
   }
 
-  /** Saves the changes since the last {@link #updateFile}. */
-  @Override
-  public void close() {
-    try {
-      var _ = writeChanges();
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("{} lacks the latest access changes: {}", file, e.toString());
-    }
-  }
-
   /** Returns the duration of its scan in nanoseconds. */
   private synchronized long writeChanges() throws IOException {
     if (!replicas.isCatalogServing()) {
@@ -134,19 +117,20 @@ public final class AccessJournals implements AutoCloseable {
     long systemTime = replica.getCatalog().getPosition().systemTime();
     List<Long> replacedFingerprints = replica.getTopology().replacedFingerprints();
     long startNanos = System.nanoTime();
-    AccessJournal.Builder journal =
+    AccessJournal journal =
         AccessJournal.newBuilder()
             .setHistoryId(historyId)
             .setSystemTime(systemTime)
             .addAllReplacedFingerprints(replacedFingerprints)
-            .addAllChanges(AccessChanges.readStoredChanges(replica.getStore(), 0, systemTime));
+            .addAllChanges(AccessChanges.readStoredChanges(replica.getStore(), 0, systemTime))
+            .build();
     long scanNanos = System.nanoTime() - startNanos;
     // The file is created for its owner only, because backupDir may be readable by others.
     Path temporary = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
     try {
       var compressed = new ByteArrayOutputStream();
       try (var output = new GZIPOutputStream(compressed)) {
-        journal.setOrigin(describeOrigin(temporary)).build().writeTo(output);
+        journal.writeTo(output);
       }
       Files.write(
           temporary, compressed.toByteArray(), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
@@ -168,44 +152,34 @@ public final class AccessJournals implements AutoCloseable {
         .toList();
   }
 
-  /** A rename within the directory keeps both parts. */
-  private static String describeOrigin(Path journalFile) throws IOException {
-    return journalFile.toRealPath().getParent() + "#" + Files.getAttribute(journalFile, "unix:ino");
-  }
-
-  public static Optional<LaterChanges> findLaterChanges(Path backup) throws IOException {
+  /** Passes a warning to {@code warnings} for each file that it cannot read. */
+  public static Optional<LaterChanges> findLaterChanges(Path backup, Consumer<String> warnings)
+      throws IOException {
     BackupManifest manifest = BackupManifest.read(backup);
     if (manifest.historyId() == null) {
       return Optional.empty();
     }
     String historyId = new HistoryId(manifest.historyId()).getOriginal().value();
     long backupTime = manifest.logState().systemTimeMicros();
-    var candidates = new ArrayList<LaterChanges>();
+    var journals = new ArrayList<AccessJournal>();
     for (Path candidate : listJournals(backup.toRealPath().resolve("..").normalize(), historyId)) {
-      AccessJournal journal = readJournal(candidate);
-      candidates.add(
-          new LaterChanges(
-              journal.toBuilder()
-                  .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
-                  .clearChanges()
-                  .addAllChanges(
-                      Iterables.filter(
-                          journal.getChangesList(), change -> change.getSystemTime() > backupTime))
-                  .build(),
-              !journal.getOrigin().equals(describeOrigin(candidate))));
+      try (InputStream input = new GZIPInputStream(Files.newInputStream(candidate))) {
+        journals.add(AccessJournal.parseFrom(input));
+      } catch (IOException e) {
+        warnings.accept(candidate + " cannot be read, and is ignored: " + e);
+      }
     }
-    return candidates.stream()
-        .max(
-            Comparator.comparingLong((LaterChanges later) -> later.journal().getSystemTime())
-                .thenComparing(later -> !later.isCopy()));
-  }
-
-  private static AccessJournal readJournal(Path file) throws IOException {
-    try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
-      return AccessJournal.parseFrom(input);
-    } catch (IOException e) {
-      throw new IOException(
-          file + " cannot be read, so a restore may undo revocations: " + e.getMessage(), e);
-    }
+    return journals.stream()
+        .max(Comparator.comparingLong(AccessJournal::getSystemTime))
+        .map(journal ->
+            new LaterChanges(
+                journal.toBuilder()
+                    .setSystemTime(Math.max(backupTime, journal.getSystemTime()))
+                    .clearChanges()
+                    .addAllChanges(
+                        Iterables.filter(
+                            journal.getChangesList(),
+                            change -> change.getSystemTime() > backupTime))
+                    .build()));
   }
 }

@@ -39,8 +39,9 @@ public final class ArchiveRestore {
    * What {@link #writeBackup} could not read.
    *
    * @param warnings one for each checkpoint that it skipped, and for missing access changes
+   * @param accessChangeTime the backup has every access change through this system time
    */
-  public record Result(List<String> warnings, boolean lacksAccessChanges) {}
+  public record Result(List<String> warnings, long accessChangeTime) {}
 
   /** Fills the empty {@code directory}. The backup also has the plan's later access changes. */
   @CanIgnoreReturnValue
@@ -66,15 +67,16 @@ public final class ArchiveRestore {
                 .formatted(Transactions.formatTime(plan.gapEndTime())));
       }
       List<AccessChange> accessChanges = List.of();
+      long accessChangeTime = plan.systemTime();
       try {
         accessChanges =
             AccessChanges.selectChanges(
                 listAccessChanges(archive, plan, engine, directory), keepsTokens);
-      } catch (IOException e) {
-        if (keepsTokens) {
-          throw e;
+        if (plan.gapEndTime() == 0) {
+          accessChangeTime = plan.head().getLastSystemTime();
         }
-        warnings.add(String.valueOf(e.getMessage()));
+      } catch (DamagedObjectException e) {
+        warnings.add(plan.describeMissingAccess(e));
       }
       var tail =
           new ArchiveTail(
@@ -100,7 +102,7 @@ public final class ArchiveRestore {
           plan.decodeLatestTopology(),
           engine,
           directory);
-      return new Result(warnings, warnings.size() > download.warnings().size());
+      return new Result(warnings, accessChangeTime);
     }
   }
 

@@ -36,7 +36,7 @@ public record RestorePlan(
     long systemTime,
     List<String> warnings) {
   /**
-   * What a restore that keeps the tokens also reads.
+   * What a restore reads beyond its time.
    *
    * @param changesByTime the archived changes of credentials, signing keys and access limits after
    *     the plan's time
@@ -163,16 +163,16 @@ public record RestorePlan(
 
   LaterAccess readLaterAccess(Archive archive) throws IOException {
     ArchiveHead.Checkpoint latest = head.getCheckpointsList().getLast();
-    try {
-      return new LaterAccess(
-          AccessChanges.readChangesAfter(archive, head, systemTime),
-          Math.min(head.getGapEndTime(), latest.getSystemTime()) > systemTime
-              ? archive.readSegment(latest.getSegmentName()).getCheckpoint()
-              : null);
-    } catch (DamagedObjectException e) {
-      throw new IOException(
-          e.getMessage() + "; without its access changes, a restore must omit --keep-tokens", e);
-    }
+    return new LaterAccess(
+        AccessChanges.readChangesAfter(archive, head, systemTime),
+        Math.min(head.getGapEndTime(), latest.getSystemTime()) > systemTime
+            ? archive.readSegment(latest.getSegmentName()).getCheckpoint()
+            : null);
+  }
+
+  String describeMissingAccess(DamagedObjectException cause) {
+    return "%s; a restore lacks the access changes after %s"
+        .formatted(cause.getMessage(), Transactions.formatTime(systemTime));
   }
 
   /** Refuses to keep the tokens of a {@code clusterSecret} that the cluster has replaced. */
@@ -184,8 +184,8 @@ public record RestorePlan(
   /**
    * The plan whose checkpoint was downloaded.
    *
-   * @param warnings the plan's, why each later checkpoint was skipped, or why the tokens cannot be
-   *     kept
+   * @param warnings the plan's, why each later checkpoint was skipped, or why later access changes
+   *     are missing
    */
   public record Download(RestorePlan plan, long byteCount, List<String> warnings) {}
 
@@ -197,8 +197,8 @@ public record RestorePlan(
       var warnings = new ArrayList<>(download.warnings());
       try {
         var _ = readLaterAccess(archive);
-      } catch (IOException e) {
-        warnings.add(String.valueOf(e.getMessage()));
+      } catch (DamagedObjectException e) {
+        warnings.add(describeMissingAccess(e));
       }
       return new Download(download.plan(), download.byteCount(), warnings);
     } finally {

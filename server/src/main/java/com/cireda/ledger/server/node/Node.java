@@ -56,7 +56,8 @@ public final class Node implements AutoCloseable {
 
   private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = lockDataDirectory(config);
-    LogDisk.linkLog(data.getLogPath(), config.logDir(), LogDisk.selectDirectoryName(config));
+    LogDisk.linkLog(
+        data.getLogPath(), config.logDir(), LogDisk.selectDirectoryName(config, data.getLogPath()));
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));

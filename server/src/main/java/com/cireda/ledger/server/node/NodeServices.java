@@ -107,6 +107,7 @@ final class NodeServices implements NodeRuntime {
   private final Scrubber scrubber;
   private final DigestAudit audit;
   private final RecomputeDriver recomputation;
+  private final AccessJournals accessJournals;
   private final Backups backups;
   private final NodeArchive archive;
   private final NodeHealth health;
@@ -187,7 +188,7 @@ final class NodeServices implements NodeRuntime {
                     peer, PeerRequest.newBuilder().setScrub(request), ScrubReply::parseFrom));
     audit = new DigestAudit(nodeId, reports, scrubber);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
-    var accessJournals = resources.add(new AccessJournals(config, replicas));
+    accessJournals = new AccessJournals(config, replicas);
     backups =
         resources.add(
             new Backups(config, log, writer, engine, fetcher, context, accessJournals::startFile));
@@ -225,9 +226,11 @@ final class NodeServices implements NodeRuntime {
             directory,
             resources);
     archive.startTasks(resources);
+    // A write to a hung backupDir ignores interrupts.
+    resources
+        .add(new BackgroundTasks(Duration.ofSeconds(2)))
+        .schedulePeriodicTask("access-journal", Duration.ofMillis(250), accessJournals::updateFile);
     var tasks = resources.add(new BackgroundTasks());
-    tasks.schedulePeriodicTask(
-        "access-journal", Duration.ofMillis(250), accessJournals::updateFile);
     tasks.schedulePeriodicTask(
         "responders",
         Duration.ofMillis(25),

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.replica;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.log.format.HistoryFile;
 import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,10 +19,22 @@ public final class LogDisk {
   private LogDisk() {}
 
   /**
-   * Names the node's directory in {@code logDir}, where a restored cluster may find the old log.
+   * Names the node's directory in {@code logDir}. Under its id, a restored node may find the old
+   * cluster's log, so it uses that name only for a log that is its own.
    */
-  public static String selectDirectoryName(NodeConfig config) {
-    return config.restored() ? config.node().id() + "-" + config.clusterId() : config.node().id();
+  public static String selectDirectoryName(NodeConfig config, Path logPath) throws IOException {
+    String nodeId = config.node().id();
+    Path logDir = config.logDir();
+    if (!config.restored() || logDir == null) {
+      return nodeId;
+    }
+    Path candidate = logDir.resolve(nodeId);
+    boolean isOwnLog =
+        Files.isDirectory(candidate)
+            && (Files.exists(logPath)
+                ? Files.isSameFile(logPath, candidate)
+                : HistoryFile.hasRelatedHistory(candidate, config.resolveHistoryId()));
+    return isOwnLog ? nodeId : nodeId + "-" + config.clusterId();
   }
 
   /** Links {@code logPath} to the node's directory in {@code logDir}, unless that is null. */

@@ -130,7 +130,7 @@ class DamagedArchiveTest {
   }
 
   @Test
-  void onlyKeptTokensNeedALaterSegmentWithAnAccessChange() throws Exception {
+  void aDamagedLaterSegmentWithAnAccessChangeIsOnlyAWarning() throws Exception {
     appendEntries(2);
     long intactTime = head.getLastSystemTime();
     CatalogChange change =
@@ -155,7 +155,7 @@ class DamagedArchiveTest {
     assertThat(plan.verifyFiles(archive).warnings())
         .singleElement()
         .asString()
-        .contains(damagedName, "omit --keep-tokens");
+        .contains(damagedName, "lacks the access changes after");
     assertThatThrownBy(() -> plan.readLaterAccess(archive)).hasMessageContaining(damagedName);
   }
 

@@ -267,11 +267,13 @@ class ProviderSignInTest {
           }
         }
       }
-      restored.post(
-          "/v1/sealed-actions", null, "{'uploadGrant': '" + uploadGrant + "', 'actions': []}");
+      String upload = "{'uploadGrant': '" + uploadGrant + "', 'actions': []}";
+      assertThat(restored.tryPost("/v1/sealed-actions", null, upload).status())
+          .isEqualTo(hold == Credential.Hold.TOKENS ? 503 : 200);
 
       restored.post("/v1/admin/restore/confirmation", ADMIN, "");
 
+      restored.post("/v1/sealed-actions", null, upload);
       restored.post("/v1/oidc/sessions", null, signIn);
       restored.post(path + "/sync", token, "{}");
       assertThat(restored.get("/v1/status", ADMIN).json().get("warnings").toString())

@@ -76,10 +76,7 @@ public final class AccessService {
     Snapshot snapshot = transactions.getLocalSnapshot();
     Credential credential =
         snapshot.catalog().getCredentials().get(principal.kind(), principal.id(), snapshot.asOf());
-    return credential != null
-        && principal.generation() <= credential.getGeneration()
-        && !principal.matchesCredential(credential)
-        && snapshot.findReassignmentTime(principal).isEmpty();
+    return principal.isEndedBy(credential) && snapshot.findReassignmentTime(principal).isEmpty();
   }
 
   public Registration putSource(Principal admin, Source source) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.RefusalReporter;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
@@ -118,9 +119,10 @@ public final class NodeRoutes {
       Credential.Hold hold = ledger.getAccess().getHold();
       if (hold == Credential.Hold.TOKENS || (hold == Credential.Hold.SIGN_INS && hasProvider)) {
         warnings.add(
-            "%s wait since the restore: repeat the revocations that it lost, then call POST /v1/admin/restore/confirmation"
+            "%s wait since the restore: %s"
                 .formatted(
-                    hold == Credential.Hold.TOKENS ? "all tokens but adminToken" : "sign-ins"));
+                    hold == Credential.Hold.TOKENS ? "all tokens but adminToken" : "sign-ins",
+                    Principal.HOLD_REMEDY));
       }
       warnings.addAll(RefusalReporter.listWarnings(runtime.getCluster().getCatalog()));
       Snapshot snapshot = new Transactions(runtime.getCluster(), null).getLocalSnapshot();
