@@ -1,22 +1,29 @@
 # RC21, OPS2, XO8: A restore with the old tokens undid or misdated later access changes
 
-**Who found it.** RC21 was recorded as a limit; a model tester found OPS2.
+**Who found it.** RC21 was recorded as a limit; model testers found OPS2 and XO8.
 
 **How it showed.** After `restore --backup --keep-tokens` a revoked token synced. After `--archive --until T`, access limits were those of T, and a reassignment after T refused the earlier token's upload and recalled nothing.
 
 **Cause.** Nothing beside a backup recorded later changes. Those from an archive were dated to T, so every lost package appeared to follow them.
 
-**Fix.** A node that has written a backup keeps every change of credentials, signing keys and access limits in `backupDir/access-changes@…`, and the restore replays the later ones as it does an archive's. Each change keeps its own time, inside the lost interval, unless that is ahead of the clock.
+**Fix.** Every restore starts a hold, in the entry that records it: tokens, or without `--keep-tokens` sign-ins, get 503 until an administrator confirms. The command prints the time after which changes must be repeated.
 
-A backup is complete only once that file exists, and a stop saves the last changes.
+To keep that interval short, each node whose `backupDir` has a backup keeps every change of credentials, signing keys and access limits in `access-changes@…`, and the restore replays the later ones as it does an archive's.
+Each change keeps its own time, inside the lost interval, unless that is ahead of the clock.
 
-**Without a current file.** A backup that is copied alone cannot know later revocations, and a copied file is only as new as its copy. The file therefore names its own directory and inode. If it is missing or a copy, or an archive has a gap or a damaged access change, the entry that records the restore also starts a hold: tokens, or without `--keep-tokens` sign-ins, get 503 until an administrator confirms.
-Refusing `--keep-tokens` there was rejected, because every backup of 0.4.0 lacks the file. Status 401 was rejected, because it makes tablets erase their packages.
+During a hold only a token that the catalog shows as revoked or replaced gets 401, which erases a tablet. An unknown or expired one gets 503, since the lost interval may have issued or extended it.
 
-**XO8.** A model tester then killed the node that had taken the backup, before a revocation. Every node now keeps a file in a `backupDir` that has one, and the newest counts (`RestoreSetupTest#aNodeContinuesTheFileOfADeadNodeInASharedBackupDir`).
+**Failed attempts.** The first fix held access only if the record looked incomplete: a file with another directory or inode, a gap, a damaged segment. These cases looked complete:
 
-**Open.** Without a shared `backupDir`, a node's own file lacks the changes that the others accepted while it was down (`RestoreSetupTest#theFileOfANodeThatWasDownRevivesNoToken`). Only a hold after every restore would cover that, and would stop every restore that follows 0.4.0's manual.
+- the file of a node that was down (XO8), or that crashed before its next write;
+- an archive that lost `head` with its newest segments, or its last seconds;
+- the record of the original cluster, after a restored one had revoked a token ([YA2](YA2-second-restore-revives-tokens.md)).
 
-**Cost.** With later changes, the restore needs the space of one more copy. A held cluster serves no tablet until one more request.
+No test of the record can work: a restore reads the same bytes whether or not a cluster that it cannot reach has revoked a token since.
+Acknowledging a revocation only once it is beside every backup would make revocations fail with the backup's disk, and would not cover copies.
+The inode, the write at a node's stop, and the refusal of `--keep-tokens` for a damaged file or later segment are deleted.
 
-**Test.** `RestoreSetupTest#keptTokensHaveTheAccessChangesAfterTheBackupAtTheirOwnTimes`, `#aCopiedBackupRevivesNoToken`, `#aStopSavesTheLastRevocation`; `ProviderSignInTest#aRestoreThatMayLackRevocationsWaitsForItsConfirmation`.
+**Cost.** A procedure written for 0.4.0 needs one more request after `--keep-tokens`, or with single sign-on; no tablet or source is served until then. With later changes, the restore needs the space of one more copy.
+
+**Test.** Seen to fail without the rule: `RestoreSetupTest#theFileOfANodeThatWasDownRevivesNoToken` and `#aDamagedAccessFileDoesNotPreventKeepingTheTokens`; `RestoredStateTest#onlyATokenThatIsKnownToHaveEndedIsUnauthenticatedDuringAHold`.
+Also `RestoreSetupTest#keptTokensHaveTheAccessChangesAfterTheBackupAtTheirOwnTimes` and `#aCopiedBackupRevivesNoToken`; `ProviderSignInTest#aRestoreThatMayLackRevocationsWaitsForItsConfirmation`.

@@ -6,8 +6,8 @@
 
 **Cause.** `RestorePlan.read` followed the chain of later access changes for every restore. Only `--keep-tokens` uses them.
 
-**Fix.** `RestorePlan.readLaterAccess` reads them for `--keep-tokens`, whose error says to omit the option. `verify` prints that error as a warning.
+**Fix.** A restore warns that it lacks the later access changes, and so does `verify`. Its [hold](RC21-backup-revives-tokens.md) covers them.
 
 **Not done.** A later checkpoint has the lost changes, as it has those of a gap, so such a restore could also keep the tokens.
 
-**Test.** `DamagedArchiveTest#onlyKeptTokensNeedALaterSegmentWithAnAccessChange`.
+**Test.** `DamagedArchiveTest#aDamagedLaterSegmentWithAnAccessChangeIsOnlyAWarning`.

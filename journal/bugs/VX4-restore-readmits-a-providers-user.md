@@ -6,7 +6,7 @@
 
 **Cause.** Only `--keep-tokens` applies later access changes. Without it a new secret ends every token, but a provider's user gets another by signing in.
 
-**Fix.** Every restore applies the later changes of accounts, subjects, `sso:` users and access limits. If it cannot read them, it [holds sign-ins](RC21-backup-revives-tokens.md).
+**Fix.** Every restore applies the later changes of accounts, subjects, `sso:` users and access limits. It also [holds sign-ins](RC21-backup-revives-tokens.md) until it is confirmed.
 
 **Cost.** With such changes, a restore of a backup needs the space of one more copy.
 

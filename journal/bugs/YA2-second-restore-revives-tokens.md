@@ -4,6 +4,10 @@
 
 **How it showed:** A backup was restored with `--keep-tokens`, and the new cluster revoked a tablet. The same backup was then restored again, with that cluster's definition. The tablet synced, and nothing was held.
 
-**Cause:** The `access-changes` file beside the backup is the original cluster's own, so it counts as current. A restored cluster has another history, and writes a file only from its first backup on.
+**Cause:** The `access-changes` file beside the backup is the original cluster's own, so it counted as current. A restored cluster has another history, and writes a file only from its first backup on.
 
-**Open.** The command prints the time through which it has the changes, and the manual says to repeat the later ones. A hold whenever `--definition` has another `historyId` than the backup would cover this case, but not a restore with the original definition. It has no test of its own.
+**Fix:** Every restore now [holds access](RC21-backup-revives-tokens.md) until it is confirmed, and the command says to repeat the changes of any cluster that was restored since. A hold only for a `--definition` with another `historyId` would have missed a restore with the original definition.
+
+**Cost:** That of RC21.
+
+**Test:** `RestoreSetupTest#aSecondRestoreOfOneBackupRevivesNoToken`, which was seen to fail.

@@ -4,8 +4,10 @@
 
 **How it showed.** After `log/` was moved to `LOG_DIR/NODE_ID`, as the manual said, a restored sole node ignored it and waited with "every copy of the log was lost". The moved log was untouched.
 
-**Cause.** Since FB1's fix, `LogDisk.selectDirectoryName` always adds the `clusterId` on a restored node, and the procedure did not say so. Clusters that 0.4.0 restored have no `restored` setting and are not affected.
+**Cause.** Since FB1's fix, `LogDisk.selectDirectoryName` always added the `clusterId` on a restored node, and the procedure did not say so. Clusters that 0.4.0 restored have no `restored` setting and are not affected.
 
-**Fix.** Only the manual changed: it names the restored node's directory. The node still does not notice its own log under the other name.
+**Fix.** A restored node uses `LOG_DIR/NODE_ID` if its link points there, or if it has no log and that directory has its own `historyId`. The old cluster's log has another, so it is still left alone. Changing only the manual, the first attempt, broke the procedure of 0.4.0.
 
-**Test.** None for the procedure.
+**Cost.** None known.
+
+**Test.** `SeparateLogDiskTest#aRestoredNodeFindsItsLogUnderItsId`, which was seen to fail.
