@@ -20,7 +20,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +42,7 @@ public final class NewsDetector {
     private final Principal device;
     private final long afterTime;
     private long checkedTime;
+    private long checkedNewsCount;
     private @Nullable List<String> memberIds;
 
     public Watch(Principal device, long afterTime) {
@@ -55,11 +56,8 @@ public final class NewsDetector {
   private final SequencedMap<String, Long> newsTimesByMember = new LinkedHashMap<>();
   private final Map<Integer, Long> scannedTimesByPartition = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> scansByPartition = new HashMap<>();
-  private final AtomicBoolean hasUnreportedNews = new AtomicBoolean();
+  private final AtomicLong newsCount = new AtomicLong();
   private long scannedTime;
-
-  /** The time of the last scan that found news, which is older if its partition was slow. */
-  private long lastNewsTime;
 
   public NewsDetector(Cluster cluster) {
     transactions = new Transactions(cluster, null);
@@ -75,7 +73,12 @@ public final class NewsDetector {
       scanIndex(snapshot);
       scannedTime = snapshot.asOf();
     }
-    return watch -> watch.checkedTime < snapshot.asOf() && hasNews(watch, snapshot);
+    // A slow scan adds its news after the call that started it, perhaps without a later entry.
+    long count = newsCount.get();
+    return watch ->
+        watch.afterTime < snapshot.asOf()
+            && (watch.checkedTime < snapshot.asOf() || watch.checkedNewsCount < count)
+            && hasNews(watch, snapshot, count);
   }
 
   /** Each partition has a task of its own, so that a silent one delays no other's news. */
@@ -94,9 +97,6 @@ public final class NewsDetector {
     CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, SCAN_WAIT_MILLIS, TimeUnit.MILLISECONDS)
         .join();
-    if (hasUnreportedNews.getAndSet(false)) {
-      lastNewsTime = snapshot.asOf();
-    }
   }
 
   private void scanPartition(Snapshot snapshot, int partition) {
@@ -136,14 +136,14 @@ public final class NewsDetector {
     if (newsTimesByMember.size() > MAX_MEMBER_COUNT) {
       newsTimesByMember.pollFirstEntry();
     }
-    hasUnreportedNews.set(true);
+    newsCount.incrementAndGet();
   }
 
   private synchronized long getNewsTime(String memberId) {
     return newsTimesByMember.getOrDefault(memberId, 0L);
   }
 
-  private boolean hasNews(Watch watch, Snapshot snapshot) {
+  private boolean hasNews(Watch watch, Snapshot snapshot, long count) {
     Credential credential = watch.device.findValidCredential(snapshot);
     if (credential == null || snapshot.isLost(watch.afterTime)) {
       return true;
@@ -156,7 +156,7 @@ public final class NewsDetector {
             .equals(schedule.listCaseload(clinicianId, snapshot.asOf()))) {
       return true;
     }
-    if (lastNewsTime > watch.checkedTime) {
+    if (count > watch.checkedNewsCount) {
       if (watch.memberIds == null) {
         watch.memberIds = List.copyOf(schedule.listCaseload(clinicianId, snapshot.asOf()).keySet());
       }
@@ -167,6 +167,7 @@ public final class NewsDetector {
       }
     }
     watch.checkedTime = snapshot.asOf();
+    watch.checkedNewsCount = count;
     return false;
   }
 }

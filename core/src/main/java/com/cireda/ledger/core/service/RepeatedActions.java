@@ -48,11 +48,6 @@ final class RepeatedActions {
   }
 
   private static Action getContent(Action action) {
-    return action.toBuilder()
-        .clearSequence()
-        .clearExtraFields()
-        .clearAuthor()
-        .clearWasConflict()
-        .build();
+    return SavedActions.editContent(action).clearSequence().build();
   }
 }

@@ -12,6 +12,8 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ActionView;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -104,22 +106,17 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     long first = actions.getFirst().getSequence();
     long cursor = checkNoGap(first);
     var saved = new ActionView[(int) Math.min(cursor - first + 1, actions.size())];
-    long unreadThrough = first - 1 + saved.length;
-    for (Iterator<DeviceSync> syncs = scanSyncs(SCAN_ROW_COUNT); unreadThrough >= first; ) {
-      DeviceSync sync = syncs.next();
-      if (sync.getFirstSequence() != 0 && sync.getFirstSequence() <= unreadThrough) {
-        unreadThrough = sync.getFirstSequence() - 1;
-        visitActions(
-            sync,
-            view -> {
-              long index = view.action().getSequence() - first;
-              if (index >= 0
-                  && index < saved.length
-                  && hasSameContent(view, actions.get((int) index), isRelayed)) {
-                saved[(int) index] = shareContent(view, actions.get((int) index));
-              }
-            });
-      }
+    for (DeviceSync sync : listSavingSyncs(first, saved.length)) {
+      visitActions(
+          sync,
+          view -> {
+            long index = view.action().getSequence() - first;
+            if (index >= 0
+                && index < saved.length
+                && hasSameContent(view, actions.get((int) index), isRelayed)) {
+              saved[(int) index] = shareContent(view, actions.get((int) index));
+            }
+          });
     }
     int reusedIndex = Arrays.asList(saved).indexOf(null);
     if (reusedIndex >= 0) {
@@ -129,6 +126,57 @@ record SavedActions(Snapshot snapshot, String deviceId) {
           cursor);
     }
     return List.of(saved);
+  }
+
+  /**
+   * Returns how many leading {@code actions} are saved, from the device's partition alone. Returns
+   * zero unless they are all the actions of earlier syncs, and have those syncs' digests.
+   */
+  int countResentByDigest(List<Action> actions) {
+    long first = actions.getFirst().getSequence();
+    int savedCount = (int) Math.min(checkNoGap(first) - first + 1, actions.size());
+    for (DeviceSync sync : listSavingSyncs(first, savedCount)) {
+      long from = sync.getFirstSequence() - first;
+      long to = sync.getAcknowledgedThrough() - first + 1;
+      if (from < 0
+          || to > savedCount
+          || computeDigest(actions.subList((int) from, (int) to)) != sync.getActionsDigest()) {
+        return 0;
+      }
+    }
+    return savedCount;
+  }
+
+  static long computeDigest(List<Action> actions) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    for (Action action : actions) {
+      byte[] content = editContent(action).build().toByteArray();
+      hasher.putInt(content.length).putBytes(content);
+    }
+    return hasher.hash().asLong();
+  }
+
+  /** Returns {@code action} without the fields in which a resend may differ. */
+  static Action.Builder editContent(Action action) {
+    // Release 0.1.0 saved no extra fields.
+    return action.toBuilder().clearExtraFields().clearWasConflict().clearAuthor();
+  }
+
+  /**
+   * Returns the syncs that saved the {@code count} sequences from {@code first}, latest first. It
+   * omits their packages, which can be thousands each.
+   */
+  private List<DeviceSync> listSavingSyncs(long first, int count) {
+    var saving = new ArrayList<DeviceSync>();
+    long unreadThrough = first - 1 + count;
+    for (Iterator<DeviceSync> syncs = scanSyncs(SCAN_ROW_COUNT); unreadThrough >= first; ) {
+      DeviceSync sync = syncs.next();
+      if (sync.getFirstSequence() != 0 && sync.getFirstSequence() <= unreadThrough) {
+        unreadThrough = sync.getFirstSequence() - 1;
+        saving.add(sync.toBuilder().clearHeldPackageIds().clearOfferedMemberIds().build());
+      }
+    }
+    return saving;
   }
 
   private void visitActions(DeviceSync sync, Consumer<ActionView> visitor) {
@@ -144,15 +192,13 @@ record SavedActions(Snapshot snapshot, String deviceId) {
   }
 
   private static boolean hasSameContent(ActionView saved, Action resent, boolean isRelayed) {
-    // Release 0.1.0 saved no extra fields.
-    Action.Builder first =
-        saved.action().toBuilder().clearExtraFields().setMemberId(saved.getMemberId());
-    Action.Builder second = resent.toBuilder().clearExtraFields().clearWasConflict();
+    Action.Builder first = editContent(saved.action()).setMemberId(saved.getMemberId());
+    Action.Builder second = editContent(resent);
     // A sealed copy is JSON, in which an invalid value is quoted otherwise than in a compact sync.
     if (isRelayed && !first.getInvalidCause().isEmpty() && !second.getInvalidCause().isEmpty()) {
       second.setInvalidCause(first.getInvalidCause());
     }
-    return first.clearAuthor().build().equals(second.clearAuthor().build());
+    return first.build().equals(second.build());
   }
 
   /** Returns a view that takes little memory beyond {@code resent}, whatever was saved with it. */

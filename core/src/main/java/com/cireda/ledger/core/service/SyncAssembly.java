@@ -153,14 +153,16 @@ final class SyncAssembly {
     acknowledgedThrough = findAcknowledgedThrough(plan, pushedRows);
   }
 
-  /** The actions of a blocked request were neither saved nor compared with the saved ones. */
+  /** A blocked request acknowledges only the actions that were compared with the saved ones. */
   private long findAcknowledgedThrough(SyncPlan plan, Map<Integer, List<byte[]>> pushedRows) {
     List<Action> sent = plan.getRequest().actions();
     if (plan.hasNewActions()) {
       return sent.getLast().getSequence();
     }
     long cursor = findCursor(plan, pushedRows);
-    return plan.isBlocked() ? Math.min(cursor, sent.getFirst().getSequence() - 1) : cursor;
+    return plan.isBlocked()
+        ? Math.min(cursor, sent.getFirst().getSequence() - 1 + plan.getSavedCount())
+        : cursor;
   }
 
   private static int countPackages(List<SyncPlan.PlannedMember> planned) {

@@ -59,7 +59,11 @@ final class SyncPlan {
   private boolean proposed;
   private boolean isUploadOnly;
   private boolean isBlocked;
+  private int savedCount;
+
+  /** Empty if a halted partition has one of the {@link #savedCount} verdicts. */
   private List<ActionView> savedResults = List.of();
+
   private List<PlannedMember> members = List.of();
   private int partitionCount;
   private OptionalLong visitsOmittedFrom = OptionalLong.empty();
@@ -147,6 +151,9 @@ final class SyncPlan {
       long first = actions.getFirst().sequence();
       long last = actions.getLast().sequence();
       record.setFirstSequence(first).setAcknowledgedThrough(last);
+      if (snapshot.getEnvironment().engineVersion() >= 5) {
+        record.setActionsDigest(SavedActions.computeDigest(FlatAction.asMessages(actions)));
+      }
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
     }
 
@@ -189,7 +196,7 @@ final class SyncPlan {
   }
 
   private List<FlatAction> listNewActions() {
-    return isBlocked ? List.of() : sentActions.subList(savedResults.size(), sentActions.size());
+    return isBlocked ? List.of() : sentActions.subList(savedCount, sentActions.size());
   }
 
   private ListMultimap<String, Action> planReferrals(
@@ -219,27 +226,33 @@ final class SyncPlan {
 
   private void matchSavedActions(Snapshot snapshot) {
     isBlocked = false;
+    var saved = new SavedActions(snapshot, device.id());
     try {
-      savedResults =
-          new SavedActions(snapshot, device.id()).matchResent(request.actions(), isRelayed());
+      savedResults = saved.matchResent(request.actions(), isRelayed());
+      savedCount = savedResults.size();
     } catch (LedgerException e) {
-      blockActions(snapshot, e);
+      savedResults = List.of();
+      savedCount = isCausedByHalt(snapshot, e) ? saved.countResentByDigest(request.actions()) : 0;
+      if (savedCount == 0) {
+        blockActions(snapshot, e);
+      }
     }
   }
 
   /** Rethrows the {@code failure} of a read, unless the sync can still issue packages. */
   private void blockActions(Snapshot snapshot, LedgerException failure) {
-    isBlocked =
-        failure.getCode() == LedgerException.Code.UNAVAILABLE
-            && request.includePackages()
-            && !isUploadOnly
-            && !snapshot.isHalted(device.id())
-            && sentActions.stream()
-                .anyMatch(action -> snapshot.isHalted(getEventMemberId(action.memberId())));
+    isBlocked = request.includePackages() && !isUploadOnly && isCausedByHalt(snapshot, failure);
     if (!isBlocked) {
       throw failure;
     }
-    savedResults = List.of();
+  }
+
+  /** Whether an action's partition has halted, and the device's own has not. */
+  private boolean isCausedByHalt(Snapshot snapshot, LedgerException failure) {
+    return failure.getCode() == LedgerException.Code.UNAVAILABLE
+        && !snapshot.isHalted(device.id())
+        && sentActions.stream()
+            .anyMatch(action -> snapshot.isHalted(getEventMemberId(action.memberId())));
   }
 
   /** A token that a reassignment replaced cannot act on later packages. */
@@ -273,13 +286,24 @@ final class SyncPlan {
   }
 
   boolean hasNewActions() {
-    return !isBlocked && savedResults.size() < request.actions().size();
+    return !isBlocked && savedCount < request.actions().size();
+  }
+
+  /** Returns how many of the request's leading actions are known to be saved already. */
+  int getSavedCount() {
+    return savedCount;
   }
 
   /**
-   * Whether a halted partition has resent actions, which therefore cannot be compared with the
-   * saved ones, or the package of a referred finding. The proposal then has no actions, and only
-   * issues packages.
+   * Whether a halted partition kept the plan from deciding an action or from reading its verdict.
+   */
+  boolean lacksVerdicts() {
+    return isBlocked || savedResults.size() < savedCount;
+  }
+
+  /**
+   * Whether a halted partition has resent actions that no digest confirms, or the package of a
+   * referred finding. The proposal then has no actions, and only issues packages.
    */
   boolean isBlocked() {
     return isBlocked;

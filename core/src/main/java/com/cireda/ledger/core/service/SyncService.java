@@ -351,7 +351,7 @@ public final class SyncService {
         Suppliers.memoize(() ->
             new SyncAssembly(plan, transactions.awaitSnapshot(position), commit, rendered, false));
     try {
-      if (!plan.isBlocked()
+      if (!plan.lacksVerdicts()
           && commit.rowsByPartition().size() == plan.countPartitions()
           && cluster.getCatalog().getPosition().index() >= position.index()
           && !assembly.get().needsReads()) {
@@ -364,7 +364,7 @@ public final class SyncService {
     CacheCounter.REPLIES.recordLookup(false);
     return CompletableFuture.supplyAsync(
             () -> {
-              if (plan.isBlocked()) {
+              if (plan.lacksVerdicts()) {
                 return buildPartialReply(plan, commit, rendered);
               }
               try {

@@ -4,6 +4,8 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
@@ -14,11 +16,13 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
 import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.core.view.Trace;
 import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -116,27 +120,72 @@ class RepeatedSyncTest {
   }
 
   @Test
-  @KnownIssue(value = "RC49", failure = "acknowledgedThrough beside a halted partition")
   void aResendBesideAHaltedPartitionSavesItsNewActions() {
-    Cluster gateway = scenario.cluster.connectGateway(_ -> {});
-    int partition = gateway.getCatalog().getPartition("a");
+    Device device = addDeviceWithSavedFinding();
+    device.recordFinding("a", "allergy rx:1191 0");
+    assertThat(syncBesideHalt(device, device.actions).acknowledgedThrough()).isEqualTo(2);
+    device.recordFinding("a", "allergy rx:2670 0");
+
+    assertThat(syncBesideHalt(device, device.actions.subList(0, 2)).acknowledgedThrough())
+        .isEqualTo(2);
+    assertThat(syncBesideHalt(device, device.actions).acknowledgedThrough()).isEqualTo(3);
+
+    SyncReply reply =
+        scenario
+            .ledger
+            .getSync()
+            .syncDevice(device.principal, new SyncService.Request(device.actions, List.of(), true));
+    assertThat(reply.results())
+        .extracting(ActionView::systemTime)
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .doesNotContain(reply.systemTime());
+  }
+
+  @Test
+  void aResendWithOtherContentBesideAHaltedPartitionSavesNothing() {
+    Device device = addDeviceWithSavedFinding();
+    device.recordFinding("a", "allergy rx:1191 0");
+    var actions = new ArrayList<>(device.actions);
+    actions.set(0, actions.getFirst().toBuilder().setNote("other").build());
+
+    assertThat(syncBesideHalt(device, actions).acknowledgedThrough()).isZero();
+    assertThat(syncBesideHalt(device, List.of()).acknowledgedThrough()).isOne();
+  }
+
+  @Test
+  @KnownIssue(value = "RC49", failure = "acknowledgedThrough beside a halted partition")
+  void aFindingForAMergedMemberIsSavedBesideAHaltedPartition() {
+    Device device = addDeviceWithSavedFinding();
+    device.recordFinding("a", "allergy rx:1191 0");
+    scenario.enrollMember("b");
+    visits.mergeMembers("a", "b");
+
+    assertThat(syncBesideHalt(device, device.actions).acknowledgedThrough())
+        .isPositive()
+        .as("acknowledgedThrough beside a halted partition")
+        .isEqualTo(2);
+  }
+
+  /** Returns a device whose own record is not in the partition of member "a". */
+  private Device addDeviceWithSavedFinding() {
+    Catalog catalog = scenario.cluster.pickNode().getCatalog();
     Device device =
         visits.addDevice(
             Stream.of("d", "e", "f", "g")
-                .filter(id -> gateway.getCatalog().getPartition(id) != partition)
+                .filter(id -> catalog.getPartition(id) != catalog.getPartition("a"))
                 .findFirst()
                 .orElseThrow());
     device.recordFinding("a", "allergy rx:723 0");
     var _ = device.syncActions();
-    device.recordFinding("a", "allergy rx:1191 0");
+    return device;
+  }
 
-    SyncReply reply =
-        new Ledger(createFailingGateway(partition, /* isHalted= */ true))
-            .getSync()
-            .syncDevice(device.principal, new SyncService.Request(device.actions, List.of(), true));
-    assertThat(reply.acknowledgedThrough())
-        .as("acknowledgedThrough beside a halted partition")
-        .isEqualTo(2);
+  private SyncReply syncBesideHalt(Device device, List<Action> actions) {
+    int partition = scenario.cluster.pickNode().getCatalog().getPartition("a");
+    return new Ledger(createFailingGateway(partition, /* isHalted= */ true))
+        .getSync()
+        .syncDevice(device.principal, new SyncService.Request(actions, List.of(), true));
   }
 
   @Test
@@ -153,6 +202,28 @@ class RepeatedSyncTest {
     var hasNews = new AtomicBoolean();
     Throwable failure = catchThrowable(() -> hasNews.set(detector.readNews().test(watch)));
     assertThat(hasNews).as("news beside a silent partition, after %s", failure).isTrue();
+  }
+
+  @Test
+  void newsOfASlowScanIsReportedWithoutALaterEntry() {
+    var watch = new NewsDetector.Watch(tablet.principal, scenario.getTime());
+    scenario.ingestFacts("a", "o order rx:860975 9; e lab loinc:33914-3 1 value=24 unit=mL/min");
+    var _ = tablet.syncActions();
+    Cluster gateway = createFailingGateway(-1, /* isHalted= */ false);
+    var scans = new ArrayList<Runnable>();
+    var detector =
+        new NewsDetector(
+            Reflection.newProxy(
+                Cluster.class,
+                (_, method, arguments) ->
+                    method.getName().equals("startBlockingTask")
+                        ? scans.add((Runnable) arguments[0])
+                        : method.invoke(gateway, arguments)));
+    assertThat(detector.readNews().test(watch)).isFalse();
+
+    scans.forEach(Runnable::run);
+
+    assertThat(detector.readNews().test(watch)).as("news after the scan's end").isTrue();
   }
 
   @Test

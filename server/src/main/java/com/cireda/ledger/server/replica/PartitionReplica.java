@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -49,6 +50,9 @@ public final class PartitionReplica extends Replica {
   private volatile SliceRouter router;
   private volatile BooleanSupplier hasImportTimedOut =
       () -> getLagNanos() > MAX_IMPORT_STALL.toNanos();
+
+  private volatile boolean lacksImportSource;
+  private final AtomicLong lastImportIndex = new AtomicLong();
 
   private final SliceQueue queue;
 
@@ -147,6 +151,16 @@ public final class PartitionReplica extends Replica {
     return queue.isImporting() && hasImportTimedOut.getAsBoolean();
   }
 
+  /** Whether a read of the current import has failed, because no replica of its source answered. */
+  boolean lacksImportSource() {
+    return lacksImportSource;
+  }
+
+  /** Whether a replay after a crash would read another partition again. */
+  boolean hasUnflushedImport() {
+    return lastImportIndex.get() > getStore().getFlushedIndex();
+  }
+
   /** For a replica whose router feeds no serving replica, and so may wait for longer. */
   void setImportTimeout(BooleanSupplier hasTimedOut) {
     hasImportTimedOut = hasTimedOut;
@@ -235,11 +249,14 @@ public final class PartitionReplica extends Replica {
                     index,
                     reads,
                     rows -> {
+                      lacksImportSource = false;
                       imported.complete(rows);
                       awaitCommit(index + 1);
+                      lastImportIndex.accumulateAndGet(index + 1, Math::max);
                     });
           } catch (LedgerException _) {
             // No replica of a source partition has reached the index yet.
+            lacksImportSource = true;
           } catch (RuntimeException | Error e) {
             imported.completeExceptionally(e);
           }

@@ -230,15 +230,17 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   /**
-   * Whether every replica of this node serves, apart from those that fail persistently. A partition
-   * that it is only receiving has its replicas on other nodes.
+   * Whether every replica of this node serves, apart from those that fail persistently or wait for
+   * an unavailable partition. A partition that it is only receiving has its replicas on other
+   * nodes.
    */
   public boolean hasStartedReplicas() {
     Topology topology = replicas.getTopology();
     return replicas.isCatalogServing()
         && listUnservedPartitions(topology).stream()
             .filter(id -> topology.getPlacement(id).replicas().contains(nodeId))
-            .allMatch(id -> recovery.hasPersistentFault(id) || isDisputed(id));
+            .allMatch(
+                id -> recovery.hasPersistentFault(id) || isDisputed(id) || lacksImportSource(id));
   }
 
   /** Whether the catalog has failed so often that no partition is expected to open soon. */
@@ -256,6 +258,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
     return replica != null && replica.isDisputed();
   }
 
+  private boolean lacksImportSource(int storeId) {
+    return replicas.findReplica(storeId) instanceof PartitionReplica replica
+        && replica.lacksImportSource();
+  }
+
   private String describeWait(int storeId) {
     Replica replica = replicas.findReplica(storeId);
     if (replica != null && replica.getStore().hasForeignWrite()) {
@@ -271,6 +278,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
     if (isDisputed(storeId)) {
       return "a majority: the digest differs from another replica's";
+    }
+    if (lacksImportSource(storeId)) {
+      return "the facts of a link change, from a partition that no replica serves";
     }
     return replica != null && replica.isCaughtUp()
         ? "another replica to confirm the digest"

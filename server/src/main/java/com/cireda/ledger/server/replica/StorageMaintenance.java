@@ -1,15 +1,22 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.store.StoreException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /** Flushes replicas as the log grows, and watches compaction backlog and free disk space. */
 public final class StorageMaintenance {
+  /** Bounds the flushes of a bulk enrolment, which imports into every partition all the time. */
+  private static final Duration MIN_IMPORT_FLUSH_INTERVAL = Duration.ofSeconds(8);
 
   private final LocalReplicas replicas;
   private final DiskReserve disks;
   private final FlushClock flushClock;
   private final FlushSchedule<Replica> flushSchedule;
+  private final Map<Replica, Long> importFlushNanos = new WeakHashMap<>();
   private volatile double compactionDebt;
   private volatile boolean diskNearlyFull;
   private volatile List<String> problems = List.of();
@@ -25,7 +32,9 @@ public final class StorageMaintenance {
   public void flushDueReplicas() {
     List<Replica> open = replicas.listReplicas();
     long offset = flushClock.advanceOffset(replicas.getLogOffset(), System.nanoTime());
-    for (Replica replica : flushSchedule.takeDueStores(open, offset)) {
+    var due = new LinkedHashSet<Replica>(takeImportingReplicas(System.nanoTime()));
+    due.addAll(flushSchedule.takeDueStores(open, offset));
+    for (Replica replica : due) {
       try {
         replica.saveProgress();
         replica.getStore().flush();
@@ -33,6 +42,20 @@ public final class StorageMaintenance {
         replica.fail(e);
       }
     }
+  }
+
+  /** The replay of an import needs its source partition, whose halt a crash would thus spread. */
+  private List<PartitionReplica> takeImportingReplicas(long nowNanos) {
+    importFlushNanos
+        .values()
+        .removeIf(nanos -> nowNanos - nanos >= MIN_IMPORT_FLUSH_INTERVAL.toNanos());
+    List<PartitionReplica> importing =
+        replicas.listPartitions().stream()
+            .filter(
+                replica -> replica.hasUnflushedImport() && !importFlushNanos.containsKey(replica))
+            .toList();
+    importing.forEach(replica -> importFlushNanos.put(replica, nowNanos));
+    return importing;
   }
 
   public void measurePressure() {

@@ -18,7 +18,10 @@ import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.store.Store;
 import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -77,9 +80,10 @@ class HaltedSyncTest {
 
     assertPartial(sendActions(), 0);
     assertPartial(sendActions(first), 1);
-    assertPartial(sendActions(first), 0);
-    assertPartial(sendActions(first, second), 0);
-    assertPartial(sendActions(), 1);
+    assertPartial(sendActions(first), 1);
+    assertPartial(sendActions(first, second), 2);
+    assertPartial(sendActions(first, second), 2);
+    assertPartial(sendActions(), 2);
 
     resumePartition();
     Response reply = sendActions(first, second);
@@ -144,14 +148,41 @@ class HaltedSyncTest {
   }
 
   @Test
+  void mergeIsFlushedSoThatACrashDoesNotReplayIt() throws Exception {
+    Store store = findReplica(getReceivingPartition()).getStore();
+    long earlierIndex = node.findComponent(ReplicatedLog.class).getStatus().committedIndex();
+
+    assertThat(mergeHaltedMember().status()).isEqualTo(200);
+
+    POLLING.waitUntil(
+        "the receiving partition has flushed the merge",
+        () -> store.getFlushedIndex() > earlierIndex);
+  }
+
+  @Test
+  void nodeBecomesReadyAlthoughAReplayNeedsTheHaltedPartition() throws Exception {
+    assertThat(mergeHaltedMember().status()).isEqualTo(200);
+    node.stopNode();
+    StoreDirectory.deleteRecursively(
+        node.config.dataDir().resolve("stores/partition-" + getReceivingPartition()));
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+
+    node.startNode();
+
+    Files.delete(lockFile);
+    String uri = "/v1/members/" + served.memberId + "/recommendations";
+    POLLING.waitUntil("the replay ends", () -> node.send("GET", uri, ADMIN, null).status() == 200);
+  }
+
+  @Test
   @KnownIssue(value = "RC33", failure = "an unrelated member of the receiving partition")
   void sourceThatIsLostWhileItsMergeCommitsHaltsNoOtherMember() throws Exception {
     String unrelatedId =
         IntStream.range(0, 1000)
             .mapToObj(number -> "unrelated" + number)
             .filter(id ->
-                Keys.getPartition(id, node.config.partitionCount())
-                    == Keys.getPartition(served.memberId, node.config.partitionCount()))
+                Keys.getPartition(id, node.config.partitionCount()) == getReceivingPartition())
             .findFirst()
             .orElseThrow();
     var _ = new TestPatient(node, unrelatedId);
@@ -328,9 +359,16 @@ class HaltedSyncTest {
   private void failPartition() throws Exception {
     Files.delete(lockFile);
     Files.createDirectory(lockFile);
-    var replicas =
-        (LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas");
-    replicas.findPartition(HALTED_PARTITION).fail(new IOException("planted failure"));
+    findReplica(HALTED_PARTITION).fail(new IOException("planted failure"));
+  }
+
+  private PartitionReplica findReplica(int partition) throws Exception {
+    return ((LocalReplicas) readField(node.findComponent(ReplicaSupervisor.class), "replicas"))
+        .findPartition(partition);
+  }
+
+  private int getReceivingPartition() {
+    return Keys.getPartition(served.memberId, node.config.partitionCount());
   }
 
   private void haltPartition() throws Exception {

@@ -41,7 +41,7 @@ final class TestNode implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("cireda-gateway");
   private final List<ReservedPort> ports =
       List.of(new ReservedPort(), new ReservedPort(), new ReservedPort());
-  private final Node node;
+  private Node node;
   private final HttpClient client;
 
   record Response(int status, HttpResponse<String> http, JsonNode json) {
@@ -105,8 +105,18 @@ final class TestNode implements AutoCloseable {
                     ADMIN)
                 .withSetting("partitionCount", 4)
                 .withSetting("simulatedClock", true));
-    node = Node.start(config);
     client = HttpClient.newBuilder().sslContext(certificate.createClientContext()).build();
+    startNode();
+  }
+
+  /** Keeps the data and the ports for {@link #startNode}. */
+  final void stopNode() {
+    node.close();
+  }
+
+  /** Returns once the node is ready. */
+  final void startNode() throws IOException {
+    node = Node.start(config);
     new Polling(Duration.ofMillis(50), Duration.ofMinutes(2))
         .waitUntil("the node is ready", () -> send("GET", "/ready", null, null).status() == 200);
   }
