@@ -42,6 +42,7 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
+import com.cireda.ledger.server.replica.CatalogReplica;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReader;
@@ -195,7 +196,7 @@ final class NodeServices implements NodeRuntime {
     logBudgetBytes = (long) config.logRetentionMiB() << 20;
     var archivedTopology = new ArchivedTopology(config, servesClients);
     resources
-        .add(new BackgroundTasks(ArchivedTopology.READ_TIMEOUT))
+        .add(new BackgroundTasks(ArchivedTopology.CLOSE_TIMEOUT))
         .schedulePeriodicTask(
             "archived-topology", Duration.ofSeconds(5), archivedTopology::readVersionIfUnknown);
     health = new NodeHealth(config, log, replicas, reports, archivedTopology, secretFingerprint);
@@ -259,6 +260,12 @@ final class NodeServices implements NodeRuntime {
         "controller",
         Duration.ofMillis(200),
         () -> {
+          if (replicas.isCatalogServing()) {
+            // The time is read first, so the version is at least that of this time.
+            CatalogReplica catalog = replicas.getCatalog();
+            archivedTopology.recordVersion(
+                catalog.getProgress().systemTime(), catalog.getTopology().version());
+          }
           // New versions of an outdated log's topology could reach the archived one.
           if (!archivedTopology.isLaterThan(replicas.getTopology())) {
             controller.reconcileTopology();
