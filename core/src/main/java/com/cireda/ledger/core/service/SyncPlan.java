@@ -150,10 +150,10 @@ final class SyncPlan {
     if (!actions.isEmpty()) {
       long first = actions.getFirst().sequence();
       long last = actions.getLast().sequence();
-      record.setFirstSequence(first).setAcknowledgedThrough(last);
       if (snapshot.getEnvironment().engineVersion() >= 5) {
         record.setActionsDigest(SavedActions.computeDigest(FlatAction.asMessages(actions)));
       }
+      record.setFirstSequence(first).setAcknowledgedThrough(last);
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
     }
 
