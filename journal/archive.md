@@ -27,6 +27,7 @@ Single runs on one node with four shared CPUs:
 | Run | Result |
 |---|---|
 | `benchmarks/time-archive`, 40 syncs/s beside a backfill and a split of 30,000 facts | Highest lag 5.9 s. The thread that archives the log took 0.28 of the node's 57 CPU seconds. 16 MB of log and 60 MB of stores were restored in 18 s. |
+| `benchmarks/time-archive` on the standard population, with 50 syncs/s and the backfill; engine version 5 | A first checkpoint of 2,605 MiB in 115 s, during the devices' preparation, and then a lag of at most 5.3 s. With 216 MiB of log, it was restored in 46 s. The checker read the restored cluster 9,544 times, repeated 1,000 of the old cluster's reads, and found no violation in 1.3M verdicts and 3.4M rows. |
 | 1.2 GiB of stores that do not compress | First checkpoint in 83 s, with the polls of `verify`. Restored for three hosts in 22 s. |
 
 ## What failed

@@ -16,13 +16,11 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | | Read in the code: refills in words, such as `ONE`, quarantine their order. A deletion of an undated vital sign without its value may find nothing. |
 | Log | Threads of low priority may cause the pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md). A partition that replays an unflushed merge needs its source again, so a restart may spread a halt. |
 | | Seen once: with a hung archive, SIGTERM took 22 s of the 30 s that `cluster stop` allows; the read of the head at a start can add 10 s to it. K2's check compares only version numbers, so old disks that change their topology before the archive answers may pass it. A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
-| Backups | A hung node slows another's backup by 20 s a store. A checkpoint's four local copies of tables ignore the disk reserve. `news` with an `after` in a lost interval may miss what a second restore brought back. `benchmarks/time-archive` compares no restored answers. If `head` and the newest segments are lost together, `--keep-tokens` may hold no tokens although those segments had revocations. |
+| Backups | A hung node slows another's backup by 20 s a store. A checkpoint's four local copies of tables ignore the disk reserve. `news` with an `after` in a lost interval may miss what a second restore brought back. |
 
 ## The hold after a restore
 
-- A renamed cluster directory makes its `access-changes` file count as a copy, and the message says that it is not beside the backup. Restoring a backup of a held cluster prints nothing about its hold; only the status warns. `cluster start` and a waiting importer do not mention a hold.
 - RC13's script still fails: a sync gets `packageLost` for a held package only with `clinicianNotices`, which `openapi.yaml` does not say. With that field it passes.
-- Not tried: a token that is newer than the backup gets 401 during a hold, so its tablet erases its packages; a hung `backupDir` may block a node's stop in `AccessJournals.close`.
 - `LargestRequestsTest` has not run with `-Droutes.callerCount`, so `.ci/run` omits it.
 | Findings | The review that the upgrade opens for a confused retraction asks to "confirm the patient", and names neither the retraction nor the other finding, so a reviewer may file both. A retraction of 0.4.0 that stated a `display` that its finding lacked also gets such a review. |
 | Findings | Untried: which side keeps the flag of a suspended member's retraction after a split; a retraction that fits a moved finding which is already withdrawn. |

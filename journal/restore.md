@@ -29,4 +29,4 @@ The backup cannot know which tokens were revoked later, so the only safe default
 | Raise every credential's generation | The lost interval may have issued, and revoked, the next generations too. |
 | **A new cluster secret** | It also ends signing keys that were revoked later, and needs no stored state. |
 
-The cost is registering every device again. `--keep-tokens` avoids it for an operator who has a record of the revocations.
+The cost is registering every device again. `--keep-tokens` avoids it for an operator who has a record of the revocations, and [confirms](bugs/RC21-backup-revives-tokens.md) having repeated them.
