@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -68,6 +71,28 @@ class LateAttemptTest {
 
       assertThat(transport.execute(access).parseBody(JsonNode.class)).isEqualTo(first);
     }
+  }
+
+  /** Under the checker, which must accept that the resend's time precedes an earlier reply. */
+  @Test
+  void batchThatIsResentAfterALostReplyHasItsFirstTime() {
+    ledger.enrollMember("p");
+    var batch = ObservationBatch.of(List.of(ledger.createFacts("p").createEgfr(1, 24)), null);
+    String token =
+        ledger.getAdmin().putSource(ledger.toId("lab"), new Source("lab", null, "linked", null));
+    Request request =
+        Request.of("POST", "/v1/sources/" + ledger.toId("lab") + "/observations", token, batch)
+            .withIdempotencyKey("batch");
+    RecordedTransport.Interceptor replyLoss =
+        attempt -> {
+          ledger.getRecordedTransport().recordLostReply(attempt);
+          return true;
+        };
+    JsonNode first =
+        ledger.getTransport().execute(request.withTag(replyLoss)).parseBody(JsonNode.class);
+    ledger.sendWatermarks(List.of("clinic"));
+
+    assertThat(ledger.getTransport().execute(request).parseBody(JsonNode.class)).isEqualTo(first);
   }
 
   private JsonNode readVisits(String memberId) {

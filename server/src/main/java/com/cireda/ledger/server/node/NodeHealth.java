@@ -49,9 +49,6 @@ final class NodeHealth {
   /** Three idle ticks. */
   private static final Duration CUT_OFF_SILENCE = Duration.ofMillis(300);
 
-  /** Above the time in which polls find a new leader whose entries have arrived. */
-  private static final Duration LEADER_POLL_TIMEOUT = Duration.ofMillis(500);
-
   private static final String STATUS_HINT = "This node is not ready; GET /v1/status says why";
 
   private final String nodeId;
@@ -62,13 +59,12 @@ final class NodeHealth {
   private final ArchivedTopology archivedTopology;
   private final long secretFingerprint;
   private final boolean wasBootstrapped;
+  private final LeaderContact leaderContact = new LeaderContact();
 
   // Once the node has started, other nodes answer for a replica that fails, so it stays ready.
   private volatile boolean started;
   private volatile boolean ready;
   private volatile boolean checksTokens;
-  private volatile boolean lacksLeader;
-  private long leaderExpectedNanos = System.nanoTime();
   private volatile boolean savesActionsOnly;
   private volatile String refusalDetail = STATUS_HINT;
 
@@ -134,13 +130,16 @@ final class NodeHealth {
 
   void updateReadiness(long dispatchLagNanos) {
     boolean wasReady = ready;
-    updateLeaderContact();
+    leaderContact.recordSample(
+        System.nanoTime(),
+        log.getStatus().leaderId() != null,
+        replicas.hasReceivedEntryWithin(CUT_OFF_SILENCE));
     checksTokens =
         dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
             && replicas.isCatalogServing()
             && replicas.isReceivingEntries()
             && !isCutOff()
-            && !lacksLeader
+            && !lacksLeader()
             && SecretAgreement.isInForce(secretFingerprint, replicas.getTopology(), reports);
     ready = acceptsOperations() && listClusterWaitReasons().isEmpty();
     // A ready node gives a tablet its verdicts and packages too, so it must not be sent here.
@@ -167,16 +166,7 @@ final class NodeHealth {
 
   /** Whether the log advances under a leader that this node cannot reach, so cannot submit to. */
   boolean lacksLeader() {
-    return lacksLeader;
-  }
-
-  private void updateLeaderContact() {
-    boolean hasLeader = log.getStatus().leaderId() != null;
-    boolean isElection = !lacksLeader && !replicas.hasReceivedEntryWithin(CUT_OFF_SILENCE);
-    if (hasLeader || isElection) {
-      leaderExpectedNanos = System.nanoTime();
-    }
-    lacksLeader = System.nanoTime() - leaderExpectedNanos > LEADER_POLL_TIMEOUT.toNanos();
+    return leaderContact.lacksLeader();
   }
 
   private List<String> listClusterWaitReasons() {
@@ -257,7 +247,7 @@ final class NodeHealth {
     if (!replicas.isReceivingEntries() || isCutOff()) {
       problems.add("entries from the log");
     }
-    if (started && !ready && !lacksLeader && problems.isEmpty()) {
+    if (started && !ready && !lacksLeader() && problems.isEmpty()) {
       problems.add("this node to catch up with the log");
     }
     for (NodeStatus.Member member : members) {

@@ -84,9 +84,7 @@ record TimeCheck(Findings findings) {
    */
   private static boolean isAnsweredResend(Operation resend, List<Operation> operations) {
     Attempt attempt = resend.getAttempt();
-    if (attempt.method().equals("GET")
-        || resend.matches(Route.SYNC)
-        || resend.matches(Route.OBSERVATIONS)) {
+    if (attempt.method().equals("GET") || resend.matches(Route.SYNC)) {
       return false;
     }
     return operations.stream()

@@ -204,6 +204,23 @@ class CheckerTest {
         .isEqualTo(isViolation ? List.of(Violation.Kind.REAL_TIME_ORDER) : List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"504, 28, false", "0, 28, false", "503, 28, true", "504, 22, true"})
+  void allowsOriginalTimeForResentBatchOnlyAfterUnknownOutcome(
+      int status, int second, boolean isViolation) throws IOException {
+    history.getStep("correction attempt").status = status;
+    for (String name : List.of("correction", "facts after correction", "facts of target")) {
+      history.getStep(name).reply =
+          history.getStep(name).reply.replace("00:00:30", "00:00:" + second);
+    }
+    history.getStep("facts before correction").reply =
+        history.getStep("facts after correction").reply.replace("00:00:32", "00:00:29");
+
+    List<Violation.Kind> kinds = listViolationKinds();
+    assertThat(kinds.contains(Violation.Kind.REAL_TIME_ORDER)).isEqualTo(isViolation);
+    assertThat(kinds.isEmpty()).isEqualTo(!isViolation);
+  }
+
   @Test
   void allowsUnknownOutcomeToHaveNoEffect() throws IOException {
     history.getStep("correction attempt").status = 504;
