@@ -35,4 +35,3 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - The simulation does not exercise RD19's rule on a further gap: seeds 30 to 129 pass with the fix reverted, and seeds 0 to 29 with `isEstablished` always true. `StandingRecommendationTest` guards the fix.
 - Seed 323 of `SimulationTest`, which CI does not run, has a needless review: a cited record's other variant gained a coding in the evaluation that withdrew the recommendation. That is RD45's cause, in `ReviewCollector.addAfterRetractions`.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.
-- `OutboundConformanceTest` once got `notReady` from a sole node, which had just become ready after a start of about 39 s at the beginning of the slow tests. The node logged nothing. Starved CPUs may explain it, and a model reviewer suspects LOG5's fix: after a stall of 500 ms, one leaderless sample sets `lacksLeader` in `NodeHealth.updateLeaderContact`. Its timer should start at that sample. `TestNode` now repeats such a request, as a client would, so it would not notice a brief loss of readiness.

@@ -72,3 +72,14 @@ test("another coding names the allergen of a generic code", () => {
   });
   assert.equal(formatGroupName([allergy]), "Allergy to substance: Latex");
 });
+
+test("an order whose text is in another coding, or missing, is its own product", () => {
+  const otherCodings = [{ system: "local", code: "W5", display: "Warfarin 5 mg" }];
+  const listNames = (order: Partial<Schemas["ChartItem"]>) =>
+    listProducts([createOrder(5, { display: undefined, ...order }), createOrder(1)])
+      .map(formatProductName)
+      .sort();
+  assert.deepEqual(listNames({ otherCodings }), ["Warfarin 1 mg", "Warfarin 5 mg"]);
+  assert.deepEqual(listNames({ codeName: "Warfarin" }), ["Warfarin (code 5)", "Warfarin 1 mg"]);
+  assert.deepEqual(listNames({ code: "1" }), ["Warfarin 1 mg"]);
+});

@@ -139,3 +139,28 @@ test("a clinician's later answer disagrees only with other sources", () => {
   assert.equal(hasDisagreement(group), false);
   assert.equal(hasDisagreement([...group, { ...taking, author: undefined }]), true);
 });
+
+for (const [system, code, isShared] of [
+  ["urn:cireda:local:", "uncoded", false],
+  ["http://terminology.hl7.org/CodeSystem/v3-NullFlavor", "UNK", false],
+  ["http://www.nlm.nih.gov/research/umls/rxnorm", "5640", true],
+] as const) {
+  test(`an answer under the code ${code} applies to another text: ${isShared}`, () => {
+    const createGroup = (display: string) =>
+      [
+        { type: "medicationOrder", system, code, display, validFrom: "2027-01-05T00:00:00Z" },
+      ] as ChartGroup;
+    const observation: Observation = {
+      type: "medicationStatement",
+      system,
+      code,
+      display: "Advil",
+      validFrom: EARLIER_TIME,
+    };
+    const findings = [{ observation, packageId: "p", isUnsent: true, isInReview: false }];
+    const isAnswered = (display: string) =>
+      !!findDrugAnswer(createGroup(display), findings, "nurse", Date.parse(EARLIER_TIME));
+
+    assert.deepEqual([isAnswered("Advil"), isAnswered("Motrin")], [true, isShared]);
+  });
+}

@@ -44,32 +44,56 @@ function isDenial(item: Schemas["ChartItem"]): boolean {
   return !!item.negated || !!item.qualifiers?.includes("stopped");
 }
 
+function isOrder({ type }: Schemas["ChartItem"]): boolean {
+  return type === "medicationOrder";
+}
+
+/** Returns all of `items` if none is preferred. */
+function selectPreferred(
+  items: Schemas["ChartItem"][],
+  isPreferred: (item: Schemas["ChartItem"]) => unknown,
+): Schemas["ChartItem"][] {
+  return items.some(isPreferred) ? items.filter(isPreferred) : items;
+}
+
+/** A local code or a placeholder can stand for several subjects, which only their names tell apart. */
+export function hasSameSubject(
+  first: Partial<Schemas["Fact"]>,
+  second: Partial<Schemas["Fact"]>,
+): boolean {
+  const formatName = (fact: Partial<Schemas["Fact"]>) =>
+    formatFactName({ ...fact, negated: false }).toLowerCase();
+  return (
+    first.system === second.system &&
+    first.code === second.code &&
+    (/rxnorm$|ndc$/i.test(first.system ?? "") || formatName(first) === formatName(second))
+  );
+}
+
 /**
  * Lists the items that name a group, one for each current product. Orders go first, because they
  * state the strength.
  */
 function listSubjects(group: ChartGroup): ChartGroup {
-  const preferences: ((item: Schemas["ChartItem"]) => unknown)[] = [
-    (item) => !isDenial(item),
+  const current = selectPreferred(
+    selectPreferred(group, (item) => !isDenial(item)),
     ({ author }) => !author,
-    ({ display }) => display,
-    ({ type }) => type === "medicationOrder",
-  ];
-  const [first = group[0], ...others] = preferences
-    .reduce<Schemas["ChartItem"][]>(
-      (items, isPreferred) => (items.some(isPreferred) ? items.filter(isPreferred) : items),
-      group,
-    )
-    .filter(
-      (item, index, items) => items.findIndex((other) => isSameProduct(item, other)) === index,
-    );
+  );
+  const named = selectPreferred(selectPreferred(current, findDisplay), isOrder);
+  // An order without a display is still a product, unless a fill must name the group.
+  const [first = group[0], ...others] = [
+    ...named,
+    ...(named.some(isOrder) ? current.filter(isOrder) : []),
+  ].filter(
+    (item, index, items) => items.findIndex((other) => isSameProduct(item, other)) === index,
+  );
   return first.type?.startsWith("medication") && !isDenial(first) ? [first, ...others] : [first];
 }
 
 /** The fills of one product have many package codes, so only a display tells fills apart. */
 function isSameProduct(first: Schemas["ChartItem"], second: Schemas["ChartItem"]): boolean {
   const display = findDisplay(first)?.toLowerCase();
-  const areOrders = [first, second].every(({ type }) => type === "medicationOrder");
+  const areOrders = [first, second].every(isOrder);
   return (
     first.code === second.code ||
     (display === findDisplay(second)?.toLowerCase() && (!!display || !areOrders))
@@ -166,7 +190,7 @@ function ItemLine(props: { item: Schemas["ChartItem"]; groupName: string; namesP
           isDrug
             ? props.namesProduct
               ? formatProductName([item])
-              : item.display
+              : findDisplay(item)
             : (item.display || item.otherCodings) &&
               listNames(item)
                 .filter((name) => !groupName.includes(name))
@@ -225,7 +249,9 @@ export function ChartPanel(props: {
                   key={item}
                   item={item}
                   groupName={name}
-                  namesProduct={products.length > 1}
+                  namesProduct={
+                    products.length > 1 || (isOrder(item) && item.code !== findSubject(group).code)
+                  }
                 />
               ))}
             </ul>

@@ -1,5 +1,5 @@
 import VITAL_SIGNS from "../../../../protocol/src/main/resources/vital-signs.json";
-import { type ChartGroup, findSubject, listGroups } from "../shared/chart";
+import { type ChartGroup, findSubject, hasSameSubject, listGroups } from "../shared/chart";
 import { formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
@@ -174,8 +174,7 @@ function isOmittedNegation(observation: Observation, { chart }: MemberPackage): 
     !chart?.[SECTIONS_BY_TYPE[observation.type]].items.some(
       (item) =>
         !item.negated &&
-        item.system === observation.system &&
-        item.code === observation.code &&
+        hasSameSubject(item, observation) &&
         parseStartMs(item) < parseStartMs(observation),
     )
   );
@@ -250,7 +249,7 @@ export function findDrugAnswer(
       !isInReview &&
       observation.type === "medicationStatement" &&
       parseStartMs(observation) >= earliestMs &&
-      group.some(({ system, code }) => system === observation.system && code === observation.code),
+      group.some((item) => hasSameSubject(item, observation)),
   );
 }
 

@@ -103,6 +103,32 @@ class FhirReaderTest {
     assertThat(allergy.earlierReading()).isEqualTo(new Observation.EarlierReading(null, null));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          Observation | 'status': 'final', 'effectivePeriod': {'end': '2026-03-05'}, 'issued': '2026-04-01T00:00:00Z'
+          Observation | 'status': 'final', 'effectiveTiming': {'event': ['2026-03-06', '2026-03-05']}, 'issued': '2026-04-01T00:00:00Z'
+          Observation | 'status': 'final', 'effectiveTiming': {'repeat': {'boundsPeriod': {'start': '2026-03-05'}}}, 'issued': '2026-04-01T00:00:00Z'
+          Condition | 'onsetPeriod': {'end': '2026-03-05'}, 'recordedDate': '2026-04-01'
+          AllergyIntolerance | 'onsetPeriod': {'end': '2026-03-05'}, 'recordedDate': '2026-04-01'
+          Procedure | 'status': 'completed', 'performedPeriod': {'end': '2026-03-05'}
+          MedicationStatement | 'status': 'completed', 'effectivePeriod': {'end': '2026-03-05'}, 'dateAsserted': '2026-04-01'
+          MedicationStatement | 'status': 'active', 'effectivePeriod': {'end': '2026-04-01'}, 'dateAsserted': '2026-03-05'
+          """)
+  void aStatedTimeWithoutAStartPrecedesTheTimeOfRecording(String type, String fields)
+      throws IOException {
+    String code = type.startsWith("Medication") ? "medicationCodeableConcept" : "code";
+
+    assertThat(
+            readLines(createResource(type, "'" + code + "': " + DRUG + ", " + fields))
+                .getSingleEffective()
+                .validFrom())
+        .isEqualTo("2026-03-05");
+  }
+
   @Test
   void undatedDeathIsNotTreatedAsLiving() throws IOException {
     assertThat(

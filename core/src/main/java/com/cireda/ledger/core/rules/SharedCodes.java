@@ -1,24 +1,30 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.terminology.Code;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** The codes and ingredients of some facts, which tell whether another has the same substance. */
 final class SharedCodes {
-  private final Set<Code> codes = new HashSet<>();
+  private final SetMultimap<Code, String> displaysByCode = HashMultimap.create();
   private final Set<Integer> ingredients = new HashSet<>();
+  private final boolean comparesDisplays;
   private boolean hasUnknownCode;
 
-  private SharedCodes() {}
+  private SharedCodes(int engineVersion) {
+    comparesDisplays = engineVersion >= 5;
+  }
 
   /** Keeps the facts that have a code or an ingredient in common with one of {@code reference}. */
   static FactList selectSharingCode(FactList list, FactList reference) {
     if (reference.isCertainlyEmpty()) {
       return reference;
     }
-    var shared = new SharedCodes();
+    var shared = new SharedCodes(list.context().getEngineVersion());
     reference.facts().forEach(shared::addFact);
     if (!list.context().hasUnknownCode() && reference.candidates().isEmpty()) {
       reference.facts().forEach(fact -> list.context().recordRead(SetBits.ofSubstances(fact)));
@@ -33,7 +39,7 @@ final class SharedCodes {
   }
 
   private void addFact(IndexedFact fact) {
-    codes.add(fact.getCode());
+    displaysByCode.put(fact.getCode(), getDisplay(fact));
     ingredients.addAll(fact.classification().ingredients());
     hasUnknownCode |= fact.hasUnknownCode();
   }
@@ -44,7 +50,25 @@ final class SharedCodes {
         return true;
       }
     }
-    return !fact.fact().getCode().isEmpty() && codes.contains(fact.getCode());
+    Code code = fact.getCode();
+    return !fact.fact().getCode().isEmpty()
+        && displaysByCode.get(code).stream()
+            .anyMatch(display -> namesOneSubstance(code, display, getDisplay(fact)));
+  }
+
+  /** A placeholder needs displays that agree, and a code without a system none that disagree. */
+  private boolean namesOneSubstance(Code code, String firstDisplay, String secondDisplay) {
+    boolean isPlaceholder = Code.isPlaceholder(code.code());
+    if (!comparesDisplays || !(isPlaceholder || code.lacksSystem())) {
+      return true;
+    }
+    return (firstDisplay.isEmpty() || secondDisplay.isEmpty())
+        ? !isPlaceholder
+        : firstDisplay.contains(secondDisplay) || secondDisplay.contains(firstDisplay);
+  }
+
+  private static String getDisplay(IndexedFact fact) {
+    return fact.fact().getDisplay().toLowerCase(Locale.ROOT);
   }
 
   private boolean mayBeSharedBy(IndexedFact fact) {

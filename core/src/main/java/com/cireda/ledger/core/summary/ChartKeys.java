@@ -4,26 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.view.ChartSection;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.TreeSet;
 
 /** The parts of the keys of groups and series. */
 final class ChartKeys {
-  /**
-   * Codes that name no subject: the importer's for a text, and HL7's null flavors and absent
-   * reasons.
-   */
-  private static final Set<String> PLACEHOLDER_CODES =
-      Set.of("uncoded", "oth", "unk", "ni", "unknown", "other");
-
   private ChartKeys() {}
 
   static boolean hasPlaceholderCode(Fact fact) {
-    return PLACEHOLDER_CODES.contains(fact.getCode().toLowerCase(Locale.ROOT));
+    return Code.isPlaceholder(fact.getCode());
   }
 
   /**

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.terminology;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
@@ -65,6 +66,10 @@ public record Code(String system, String code) {
   /** Also ICD-10-PCS, which sources send under the same name. */
   private static final Pattern ICD_10_CODE = Pattern.compile("[A-Z][0-9A-Z]{1,6}|[0-9][0-9A-Z]{6}");
 
+  /** The importer's code for a text, and HL7's null flavors and absent reasons. */
+  private static final Set<String> PLACEHOLDER_CODES =
+      Set.of("uncoded", "oth", "unk", "ni", "unknown", "other");
+
   private static final Pattern SNOMED_CODE = Pattern.compile("[1-9][0-9]{5,17}");
   private static final int MAX_CACHED_SYSTEM_COUNT = 4096;
   private static final Map<String, String> SYSTEMS_BY_ALIAS = indexAliases();
@@ -94,6 +99,16 @@ public record Code(String system, String code) {
       SYSTEMS_BY_SPELLING.put(system, uri);
     }
     return uri;
+  }
+
+  /** Returns whether {@code code} names no subject, so that only a display does. */
+  public static boolean isPlaceholder(String code) {
+    return PLACEHOLDER_CODES.contains(code.toLowerCase(Locale.ROOT));
+  }
+
+  /** Returns whether the sender stated no system, so that equal codes may be of two tables. */
+  public boolean lacksSystem() {
+    return toAlias(system).isEmpty();
   }
 
   public static boolean isStandardSystem(String system) {

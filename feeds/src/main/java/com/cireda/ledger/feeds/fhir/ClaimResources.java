@@ -112,7 +112,7 @@ final class ClaimResources {
                 .validFrom(
                     getTime(
                         "serviced[x] or billablePeriod",
-                        findChild(line, "serviced[x]"),
+                        ResourceFacts.getEventTime(findChild(line, "serviced[x]")),
                         findChild(line, "date"),
                         period,
                         firstService))

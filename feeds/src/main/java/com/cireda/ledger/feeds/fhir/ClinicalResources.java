@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.fhir;
 
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.findTime;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getEnd;
+import static com.cireda.ledger.feeds.fhir.ResourceFacts.getEventTime;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.hasCode;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
@@ -77,7 +78,9 @@ final class ClinicalResources {
               .details(DetailTexts.formatResult(result, part))
               .validFrom(
                   getTime(
-                      "effective[x] or issued", result.getEffective(), result.getIssuedElement()));
+                      "effective[x] or issued",
+                      getEventTime(result.getEffective()),
+                      result.getIssuedElement()));
       setValue(fact, part.getValue(), facts);
       if (index > 0) {
         fact.groupPrefix(facts.recordId + "#");
@@ -132,7 +135,7 @@ final class ClinicalResources {
         condition.getVerificationStatus(),
         condition.getClinicalStatus(),
         hasValue(condition.getAbatement()) ? condition.getAbatement() : null,
-        condition.getOnset(),
+        getEventTime(condition.getOnset()),
         condition.getRecordedDateElement(),
         condition.getMeta().getLastUpdatedElement());
   }
@@ -187,7 +190,7 @@ final class ClinicalResources {
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
         null,
-        allergy.getOnset(),
+        getEventTime(allergy.getOnset()),
         allergy.getRecordedDateElement(),
         allergy.getMeta().getLastUpdatedElement());
   }
@@ -342,7 +345,9 @@ final class ClinicalResources {
                 .validFrom(
                     getTime(
                         "performed[x]",
-                        procedure.getPerformed(),
+                        status.equals("completed")
+                            ? getEventTime(procedure.getPerformed())
+                            : procedure.getPerformed(),
                         notDone ? procedure.getMeta().getLastUpdatedElement() : null));
         // Care such as hospice counts until its end.
         if (spansDays(procedure.getPerformed())) {

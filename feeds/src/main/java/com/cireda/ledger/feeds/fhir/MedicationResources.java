@@ -170,6 +170,9 @@ final class MedicationResources {
                 statement.getEffective(),
                 statement.getDateAssertedElement());
         String end = findTime(getEnd(statement.getEffective()));
+        if (findTime(statement.getEffective()) == null) {
+          start = Objects.requireNonNull(findEarlier(start, end));
+        }
         addCourse(
             facts,
             "medicationStatement",
@@ -187,7 +190,7 @@ final class MedicationResources {
                 ? end
                 : Dosages.readCourse(statement.getDosage())
                     .findEnd(start)
-                    .orElseGet(() -> Course.addSupply(start, null)));
+                    .orElse(Course.addSupply(start, null)));
       }
     }
   }

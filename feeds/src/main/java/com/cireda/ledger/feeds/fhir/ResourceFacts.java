@@ -8,17 +8,20 @@ import com.cireda.ledger.feeds.Translation;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.BaseDateTimeType;
 import org.hl7.fhir.r4.model.CodeableConcept;
+import org.hl7.fhir.r4.model.DateTimeType;
 import org.hl7.fhir.r4.model.IdType;
 import org.hl7.fhir.r4.model.Meta;
 import org.hl7.fhir.r4.model.Period;
 import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Resource;
+import org.hl7.fhir.r4.model.Timing;
 import org.hl7.fhir.r4.model.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -320,6 +323,20 @@ final class ResourceFacts {
       throw new InvalidRecordException("no valid time: expected " + fields);
     }
     return time;
+  }
+
+  /** Reduces a period without a start to its end, and a timing to its first event or its bounds. */
+  static @Nullable Type getEventTime(@Nullable Type time) {
+    return switch (time) {
+      case Period period when findTime(period) == null -> getEnd(period);
+      case Timing timing ->
+          timing.getEvent().stream()
+              .filter(event -> findTime(event) != null)
+              .min(Comparator.comparing(DateTimeType::getValue))
+              .map(Type.class::cast)
+              .orElseGet(() -> getEventTime(timing.getRepeat().getBounds()));
+      case null, default -> time;
+    };
   }
 
   static @Nullable Type getEnd(@Nullable Type time) {
