@@ -149,7 +149,7 @@ for (const [system, code, isShared] of [
     const createGroup = (display: string) =>
       [
         { type: "medicationOrder", system, code, display, validFrom: "2027-01-05T00:00:00Z" },
-      ] as ChartGroup;
+      ] as unknown as ChartGroup;
     const observation: Observation = {
       type: "medicationStatement",
       system,
