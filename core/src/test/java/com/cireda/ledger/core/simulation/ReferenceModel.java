@@ -94,23 +94,34 @@ final class ReferenceModel {
 
   Set<Code> validateEnrolment(Member request) {
     Set<Code> codes = EnumSet.noneOf(Code.class);
+    List<Identifier> claimed = listClaimedIdentifiers(request);
     for (MemberModel member : members.values()) {
       if (member.memberId.equals(request.getMemberId())) {
-        if (!member.mergedInto.isEmpty() && request.getIdentifiersCount() > 0) {
+        if (!member.mergedInto.isEmpty() && !claimed.isEmpty()) {
           codes.add(Code.MEMBER_MERGED);
         }
-      } else if (request.getIdentifiersList().stream().anyMatch(member.identifiers::contains)) {
+      } else if (claimed.stream().anyMatch(member.identifiers::contains)) {
         codes.add(Code.IDENTIFIER_TAKEN);
       }
     }
     return codes;
   }
 
+  /** Omits the identifiers that a merged member brought to the survivor that still has them. */
+  private List<Identifier> listClaimedIdentifiers(Member request) {
+    MemberModel member = members.get(request.getMemberId());
+    return request.getIdentifiersList().stream()
+        .filter(id ->
+            !broughtIdentifiers.getOrDefault(member, Set.of()).contains(id)
+                || findHolder(id) != listMergeChain(member).getLast())
+        .toList();
+  }
+
   void enrollMember(Member request, long time) {
     MemberModel member =
         members.computeIfAbsent(
             request.getMemberId(), id -> new MemberModel(id, facts, patients, findings));
-    if (member.identifiers.addAll(request.getIdentifiersList())
+    if (member.identifiers.addAll(listClaimedIdentifiers(request))
         || !request.getDemographics().equals(member.demographics)) {
       member.identityVersion = Math.max(1, member.identityVersion);
       member.demographics = request.getDemographics();

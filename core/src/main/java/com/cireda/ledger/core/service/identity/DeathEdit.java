@@ -14,7 +14,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,11 +82,7 @@ record DeathEdit(
     String survivorId = snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf());
     proposal.claimExclusive(ClaimKeys.hashMember(survivorId));
     FamilyDeaths survivorDeaths = FamilyDeaths.of(snapshot, planned, survivorId);
-    List<Identifier> brought =
-        new MemberHistory(snapshot, memberId)
-            .findLastUnmerged().member().getIdentifiersList().stream()
-                .filter(Set.copyOf(planned.getMember(survivorId).getIdentifiersList())::contains)
-                .toList();
+    List<Identifier> brought = new MemberHistory(snapshot, memberId).listBroughtIdentifiers();
     var deaths = new FamilyDeaths(planned, memberId, brought, snapshot.asOf());
     recordStatement(patch, deaths);
     deaths.updateMember();

@@ -18,6 +18,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.Findings;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -252,7 +253,11 @@ final class EnrolmentPlan {
   private static List<Identifier> listNewIdentifiers(
       Snapshot snapshot, Member requested, Map<Identifier, String> owners) {
     var added = new ArrayList<Identifier>();
-    for (Identifier identifier : requested.getIdentifiersList()) {
+    List<Identifier> brought =
+        new MemberHistory(snapshot, requested.getMemberId()).listBroughtIdentifiers();
+    // A roster may repeat the identifiers that a member had when it was merged.
+    for (Identifier identifier :
+        Iterables.filter(requested.getIdentifiersList(), id -> !brought.contains(id))) {
       String owner = owners.putIfAbsent(identifier, requested.getMemberId());
       if (owner == null) {
         owner = snapshot.catalog().getDirectory().getLinkedMemberId(identifier, snapshot.asOf());

@@ -156,6 +156,21 @@ record MemberHistory(Snapshot snapshot, String memberId) {
         .orElse(Set.of());
   }
 
+  /**
+   * Lists the identifiers that the member had when it was merged away, and that its survivor has.
+   * It is empty unless the member is merged.
+   */
+  List<Identifier> listBroughtIdentifiers() {
+    Member member = snapshot.findMember(memberId);
+    if (member == null || member.getMergedInto().isEmpty()) {
+      return List.of();
+    }
+    Member survivor = snapshot.getMember(getDirectory().resolveMerges(memberId, snapshot.asOf()));
+    return findLastUnmerged().member().getIdentifiersList().stream()
+        .filter(Set.copyOf(survivor.getIdentifiersList())::contains)
+        .toList();
+  }
+
   MemberVersion findLastUnmerged() {
     return streamVersions()
         .filter(version -> version.member().getMergedInto().isEmpty())

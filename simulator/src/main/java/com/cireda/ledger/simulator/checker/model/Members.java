@@ -182,7 +182,9 @@ public final class Members {
   private void enrollMember(Enrolment member, Operation write) {
     long time = write.getWindow().earliest();
     MemberState previous = findPossibleState(member.memberId, time).orElse(null);
-    Set<Identifier> identifiers = new HashSet<>(member.identifiers);
+    // A merged member can only repeat identifiers that its survivor has.
+    boolean isMerged = previous != null && previous.mergedInto() != null;
+    Set<Identifier> identifiers = new HashSet<>(isMerged ? List.of() : member.identifiers);
     identifiers.forEach(identifier -> firstHolders.putIfAbsent(identifier, member.memberId));
     var demographics =
         new Demographics(member.name, member.birthDate, member.sex, member.deceasedAt);
