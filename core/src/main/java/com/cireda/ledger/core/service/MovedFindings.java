@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Refers a sync's retractions to the members under which a reviewer has filed their findings. A
@@ -69,6 +70,9 @@ final class MovedFindings {
           charts.findMoved(
               holderIds,
               finding -> retractions.stream().anyMatch(item -> item.fitsFinding(finding)));
+      Set<String> effectiveIds =
+          charts.listEffective().stream().map(Fact::getRecordId).collect(Collectors.toSet());
+      holdersByFinding.keySet().removeIf(finding -> !effectiveIds.contains(finding.getRecordId()));
       for (FindingRetraction retraction : retractions) {
         List<Fact> moved = retraction.listCarriers(List.copyOf(holdersByFinding.keySet()));
         for (Fact finding : moved) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.catalog.Suspensions.Suspension;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
@@ -23,6 +24,7 @@ import com.cireda.ledger.core.view.ChartSection;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -520,6 +522,74 @@ class FindingReviewTest {
     assertThat(visits.listFindings("a"))
         .map(Fact::getValidFromDate)
         .containsExactlyInAnyOrder("", "2001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, a", "a, b"})
+  void aSuspendedMembersRetractionFlagsBothSidesOfASplit(String splitId, String targetId) {
+    Action finding = tablet.recordFinding("b", ALLERGY);
+    var _ = tablet.syncActions();
+    visits.mergeMembers(targetId, splitId);
+    var _ = tablet.syncActions();
+    var suspension =
+        new Suspension(splitId, visits.scenario.getTime() + 1, Suspension.NOT_ENDED, false, "");
+    setSuspension(suspension);
+    tablet.retractFinding(splitId, finding.getObservation());
+    assertThat(tablet.syncActions()).containsExactly("MEMBER_SUSPENDED");
+    setSuspension(suspension.withEndTime(visits.scenario.getTime() + 1));
+
+    visits.splitMember(splitId, targetId);
+    var _ = tablet.syncActions();
+    assertThat(tablet.listIncompleteSections("b")).containsExactly(ChartSection.ALLERGIES);
+
+    visits.fileReview(Iterables.getOnlyElement(visits.listFindingReviews()), "b");
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
+  @Test
+  void aRetractionDoesNotFitAMovedFindingThatIsAlreadyWithdrawn() {
+    mergeAndDownload();
+    Action finding = tablet.recordFinding("a", ALLERGY);
+    visits.splitMember("a", "b");
+    var _ = tablet.syncActions();
+    visits.fileReview(Iterables.getOnlyElement(visits.listFindingReviews()), "b");
+    var _ = tablet.syncActions();
+    tablet.retractFinding("b", finding.getObservation());
+    assertThat(tablet.syncActions()).containsExactly("APPLIED");
+
+    tablet.recordFinding("a", ALLERGY);
+    assertThat(tablet.syncActions()).containsExactly("APPLIED");
+    tablet.retractFinding("a", finding.getObservation());
+    assertThat(tablet.syncActions()).containsExactly("APPLIED");
+    tablet.retractFinding("a", finding.getObservation());
+    assertThat(tablet.syncActions()).containsExactly("UNKNOWN_OBSERVATION");
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
+  }
+
+  @Test
+  @KnownIssue(value = "NC3", failure = "the author of the second clinician's finding")
+  void anUnsealedActionOfALostAssignmentIsNotTheFirstClinicians() {
+    visits.takeBackup();
+    tablet.assignClinician("second");
+    visits.scenario.ledger.getSetup().grantUnscheduledAccess(tablet.principal, "a", "cover");
+    var _ = tablet.syncActions();
+    tablet.recordFinding("a", ALLERGY);
+    tablet.assignClinician("nurse");
+    visits.restoreBackup();
+    tablet.assignClinician("nurse");
+    assertThat(tablet.syncActions()).containsExactly("UNKNOWN_PACKAGE");
+
+    assertThat(Iterables.getOnlyElement(visits.listFindingReviews()).action().clinicianId())
+        .as("the author of the second clinician's finding")
+        .isNotEqualTo("nurse");
+  }
+
+  private void setSuspension(Suspension suspension) {
+    for (SimulatedNode node : visits.scenario.cluster.getNodes()) {
+      node.getCatalog().getSuspensions().replaceSuspensions(List.of(suspension));
+    }
   }
 
   /** Returns the reviews of an allergy and of its retraction. */
