@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.model.SplitLease.PackageHolders;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ public final class Proposal {
   private final KeyList sharedKeys = new KeyList();
   private long readIndex;
   private List<String> advisedMemberIds = List.of();
+  private Supplier<List<PackageHolders>> packageHolders = List::of;
   private CatalogChange.@Nullable Builder catalogChange;
   private long clockAdvanceMicros;
   private long itemBytes;
@@ -97,6 +100,15 @@ public final class Proposal {
 
   List<String> getAdvisedMemberIds() {
     return advisedMemberIds;
+  }
+
+  /** Sets what the lease lists if the entry is a split and void. See {@link SplitGuard}. */
+  void setPackageHolders(Supplier<List<PackageHolders>> holders) {
+    packageHolders = holders;
+  }
+
+  List<PackageHolders> readPackageHolders() {
+    return packageHolders.get();
   }
 
   Proposal setReadIndex(long index) {

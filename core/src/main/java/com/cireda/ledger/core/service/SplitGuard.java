@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SplitLease.PackageHolders;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -29,10 +32,17 @@ public final class SplitGuard {
   private SplitGuard() {}
 
   /**
-   * Voids {@code proposal} if one of {@code members} gets a fact or a sync after {@code snapshot}.
+   * Voids {@code proposal} if one of {@code members} gets a fact, an action or a package on a
+   * further device after {@code snapshot}.
+   *
+   * @param packageHolders reads the devices that have a package at {@code snapshot}, for a lease
    */
   public static void requireNoWrites(
-      Snapshot snapshot, Collection<Member> members, Proposal proposal) {
+      Snapshot snapshot,
+      Collection<Member> members,
+      Supplier<List<PackageHolders>> packageHolders,
+      Proposal proposal) {
+    proposal.setPackageHolders(packageHolders);
     proposal.requireUnchanged(Registers.UNCLAIMED_WRITES, snapshot.index());
     for (Member member : members) {
       proposal.claimExclusive(ClaimKeys.hashActions(member.getMemberId()));
@@ -45,9 +55,26 @@ public final class SplitGuard {
     declareWrites(snapshot, Iterables.transform(holders, ClaimKeys::hashFacts), proposal);
   }
 
-  /** A sync declares each member that it has an action or may issue a package for. */
-  static void declareActions(Snapshot snapshot, Iterable<String> memberIds, Proposal proposal) {
-    declareWrites(snapshot, Iterables.transform(memberIds, ClaimKeys::hashActions), proposal);
+  /**
+   * A sync declares each member that it has an action or may issue a package for. A further package
+   * of one identity version outdates no preview, so it is not declared if a lease lists the first.
+   */
+  static void declareSync(
+      Snapshot snapshot,
+      String deviceId,
+      List<String> memberIds,
+      Predicate<String> hasActions,
+      Proposal proposal) {
+    List<String> heldIds =
+        hasLease(snapshot)
+            ? snapshot
+                .catalog()
+                .getSplitLeases()
+                .listHeldMemberIds(deviceId, holders -> isCurrent(snapshot, holders))
+            : List.of();
+    Iterable<String> declaredIds =
+        Iterables.filter(memberIds, id -> !heldIds.contains(id) || hasActions.test(id));
+    declareWrites(snapshot, Iterables.transform(declaredIds, ClaimKeys::hashActions), proposal);
   }
 
   /**
@@ -83,17 +110,27 @@ public final class SplitGuard {
               .setChangeId(split.getChangeId())
               .addMemberIds(split.getFromMemberId())
               .addMemberIds(split.getIntoMemberId())
+              .addAllPackageHolders(voided.readPackageHolders())
               .setDurationMicros(Math.min(MIN_LEASE_MICROS + 2 * attemptMicros, MAX_LEASE_MICROS));
           cluster.awaitCatalog(cluster.commitUnconditional(proposal).index());
         });
   }
 
   private static void declareWrites(Snapshot snapshot, Iterable<Long> keys, Proposal proposal) {
-    if (!snapshot.catalog().getSplitLeases().listMemberIds(snapshot.asOf()).isEmpty()) {
+    if (hasLease(snapshot)) {
       keys.forEach(proposal::claimShared);
     } else if (!Iterables.isEmpty(keys)) {
       proposal.markChanged(Registers.UNCLAIMED_WRITES);
     }
+  }
+
+  private static boolean hasLease(Snapshot snapshot) {
+    return !snapshot.catalog().getSplitLeases().listMemberIds(snapshot.asOf()).isEmpty();
+  }
+
+  private static boolean isCurrent(Snapshot snapshot, PackageHolders holders) {
+    Member member = snapshot.findMember(holders.getMemberId());
+    return member != null && member.getIdentityVersion() == holders.getIdentityVersion();
   }
 
   private static LongStream streamFactKeys(Member member) {

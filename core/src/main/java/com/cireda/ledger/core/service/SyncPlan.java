@@ -186,7 +186,12 @@ final class SyncPlan {
     slices.finishSlices(record.build(), proposal);
     partitionCount = proposal.countSlices();
     List<String> memberIds = Lists.transform(members, PlannedMember::memberId);
-    SplitGuard.declareActions(snapshot, memberIds, proposal);
+    SplitGuard.declareSync(
+        snapshot,
+        device.id(),
+        memberIds,
+        id -> record.getActionMemberIdsList().contains(id) || referrals.containsKey(id),
+        proposal);
     proposal.setAdvisedMemberIds(memberIds);
     return proposal;
   }

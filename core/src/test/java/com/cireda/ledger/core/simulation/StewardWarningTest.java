@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.matching.CandidateFilter;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a steward must learn before or from a link, a merge or a split. */
@@ -129,7 +130,6 @@ class StewardWarningTest {
   }
 
   @Test
-  @KnownIssue(value = "YI1", failure = "concurrent writes voided the request")
   void downloadsByAListedTabletDoNotStarveASplit() {
     scenario.syncDevice("listed", List.of(), 0);
     long previewAsOf = scenario.getTime();
@@ -139,6 +139,25 @@ class StewardWarningTest {
                 _ -> {}, () -> scenario.syncDevice("listed", List.of(), 0)));
 
     assertThatCode(() -> commitSplit(ledger, previewAsOf)).doesNotThrowAnyException();
+  }
+
+  /** The listed tablet voids the first attempt, so the second one has a lease. */
+  @ParameterizedTest
+  @CsvSource({"further, false, a further tablet", "listed, true, new actions"})
+  void aSyncUnderTheLeaseOutdatesASplitsPreview(String deviceId, boolean hasActions, String cause) {
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5");
+    List<Action> actions = scenario.createAcceptances("listed");
+    long previewAsOf = scenario.getTime();
+    Runnable download = () -> scenario.syncDevice("listed", List.of(), 0);
+    Runnable sync = () -> scenario.syncDevice(deviceId, hasActions ? actions : List.of(), 0);
+    // The second submission is the lease.
+    var syncs = new ArrayDeque<>(List.of(download, download, sync));
+    var ledger =
+        new Ledger(
+            scenario.cluster.connectGateway(
+                _ -> {}, () -> Optional.ofNullable(syncs.poll()).ifPresent(Runnable::run)));
+
+    assertThatThrownBy(() -> commitSplit(ledger, previewAsOf)).hasMessageContaining(cause);
   }
 
   private static long commitSplit(Ledger ledger, long previewAsOf) {

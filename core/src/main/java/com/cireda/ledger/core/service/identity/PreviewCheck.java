@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.identity;
 import com.cireda.ledger.core.catalog.MemberVersions;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.SplitLease.PackageHolders;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
@@ -17,6 +18,7 @@ import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +29,22 @@ final class PreviewCheck {
 
   /** Makes a write that commits after the plan's snapshot void {@code proposal}. */
   static void guardProposal(IdentityPlan plan, Proposal proposal) {
-    SplitGuard.requireNoWrites(plan.snapshot(), listMembers(plan), proposal);
+    SplitGuard.requireNoWrites(
+        plan.snapshot(), listMembers(plan), () -> readPackageHolders(plan), proposal);
+  }
+
+  private static List<PackageHolders> readPackageHolders(IdentityPlan plan) {
+    Snapshot snapshot = plan.snapshot();
+    return listMemberIds(plan).stream()
+        .map(snapshot::findMember)
+        .filter(Objects::nonNull)
+        .map(member ->
+            PackageHolders.newBuilder()
+                .setMemberId(member.getMemberId())
+                .setIdentityVersion(member.getIdentityVersion())
+                .addAllDeviceIds(collectHolderIds(snapshot, member))
+                .build())
+        .toList();
   }
 
   static void requireUnchanged(IdentityPlan plan, long previewAsOf) {
@@ -40,8 +57,7 @@ final class PreviewCheck {
               + " is after the system time "
               + Transactions.formatTime(snapshot.asOf()));
     }
-    for (String memberId :
-        listMembers(plan).stream().map(Member::getMemberId).distinct().toList()) {
+    for (String memberId : listMemberIds(plan)) {
       Member member = snapshot.findMember(memberId);
       if (!MemberVersions.haveSameContent(
           member, snapshot.rewindTo(previewAsOf).findMember(memberId))) {
@@ -59,6 +75,10 @@ final class PreviewCheck {
         throw createRefusal(memberId, "a package on a further tablet");
       }
     }
+  }
+
+  private static List<String> listMemberIds(IdentityPlan plan) {
+    return listMembers(plan).stream().map(Member::getMemberId).distinct().toList();
   }
 
   private static List<Member> listMembers(IdentityPlan plan) {
@@ -90,14 +110,16 @@ final class PreviewCheck {
    */
   private static boolean hasFurtherDevice(Snapshot snapshot, Member member, long previewAsOf) {
     Set<String> deviceIds = collectDeviceIds(snapshot, member, previewAsOf);
-    if (deviceIds.isEmpty()) {
-      return false;
-    }
+    return !deviceIds.isEmpty()
+        && !collectHolderIds(snapshot.rewindTo(previewAsOf), member).containsAll(deviceIds);
+  }
+
+  /** Returns the devices with a package of the identity version of {@code member}. */
+  private static Set<String> collectHolderIds(Snapshot snapshot, Member member) {
     long versionStartTime =
         new MemberHistory(snapshot, member.getMemberId())
             .findStartTime(version -> version.getIdentityVersion() == member.getIdentityVersion());
-    return !collectDeviceIds(snapshot.rewindTo(previewAsOf), member, versionStartTime - 1)
-        .containsAll(deviceIds);
+    return collectDeviceIds(snapshot, member, versionStartTime - 1);
   }
 
   private static Set<String> collectDeviceIds(Snapshot snapshot, Member member, long afterTime) {
