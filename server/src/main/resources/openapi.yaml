@@ -2876,7 +2876,11 @@ components:
       type: object
       properties:
         actions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Action"}}
-        held: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/HeldPackage"}}
+        held:
+          type: array
+          maxItems: 10000
+          items: {$ref: "#/components/schemas/HeldPackage"}
+          description: A sync without packages recalls as packageLost those that a restore lost. They stay valid, unless they reflect a merge or split, which may be lost too.
         cited:
           type: array
           maxItems: 10000

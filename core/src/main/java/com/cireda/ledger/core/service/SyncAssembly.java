@@ -147,7 +147,7 @@ final class SyncAssembly {
     if (!isUploadOnly) {
       request.inbox().cited().forEach(recalls::addCited);
     }
-    if (followsClinician && !request.includePackages() && !isUploadOnly) {
+    if (!request.includePackages() && !isUploadOnly) {
       request.held().forEach(recalls::addUnreplaced);
     }
     acknowledgedThrough = findAcknowledgedThrough(plan, pushedRows);
