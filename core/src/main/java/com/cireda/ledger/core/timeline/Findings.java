@@ -57,8 +57,8 @@ public final class Findings {
 
   /**
    * A device's clock may be wrong, so the fact starts no later than {@code savedAt}. From engine
-   * version 5, a start that was read from that clock does not precede {@code issuedAt}, the system
-   * time of the action's package.
+   * version 5, if {@code occurredAt} precedes {@code issuedAt}, the system time of the action's
+   * package, a start that was read from that clock is raised to it.
    */
   public static Fact.Builder createFact(
       Action action,
@@ -83,7 +83,7 @@ public final class Findings {
     }
     if (engineVersion >= 5
         && fact.getValidFromDate().isEmpty()
-        && statedTime < issuedAt - CLOCK_TOLERANCE_MICROS
+        && Math.max(statedTime, action.getOccurredAt()) < issuedAt
         && Math.abs(statedTime - action.getOccurredAt()) <= CLOCK_TOLERANCE_MICROS) {
       if (fact.hasValidTo() && fact.getValidTo() <= issuedAt) {
         fact.clearValidToDate().setValidTo(fact.getValidTo() + issuedAt - statedTime);
