@@ -55,9 +55,7 @@ final class FindingRecorder {
   boolean awaitsReview(Action action, Verdict verdict) {
     return context.environment().engineVersion() >= 5
         && (Revalidation.isConflict(verdict)
-            || (ReviewCollector.isUnknownPackage(verdict)
-                && authors.lostIntervals().findInterval(getIssueTime(action), context.systemTime())
-                    != null));
+            || (ReviewCollector.isUnknownPackage(verdict) && hasLostPackage(action)));
   }
 
   /** Applies an action that has passed revalidation, and returns its final verdict. */
@@ -105,29 +103,36 @@ final class FindingRecorder {
       return;
     }
     var retraction = new FindingRetraction(action, deviceId, findAuthor(action));
-    retraction.listCarriers(effective.listCandidates(action.getObservation())).stream()
+    List<Fact> carriers =
+        retraction.listCarriers(effective.listCandidates(action.getObservation()));
+    carriers.stream()
         .map(carrier ->
             FindingMarkers.markRetractable(
                 carrier, retraction.formatDisputeId(), context.systemTime()))
         .distinct()
         .forEach(this::addFact);
+    // A suspended member's chart is not read, and another device may resend the finding later.
+    if (carriers.isEmpty() && (context.isSuspended(memberId) || hasLostPackage(action))) {
+      markUnmatched(retraction);
+    }
   }
 
-  /** As {@link #markAction}, for a chart that is not read: a retraction flags its fact type. */
-  void markActionUnread(Action action) {
-    markAction(action);
-    if (action.getKind() == Action.Kind.RETRACT && context.isSuspended(memberId)) {
-      String disputeId =
-          new FindingRetraction(action, deviceId, findAuthor(action)).formatDisputeId();
-      Fact marker =
-          FindingMarkers.createMarker(disputeId, memberId, context.systemTime())
-              .setDisplay("The retraction of a visit finding awaits review")
-              .addPossibleTypes(action.getObservation().getType())
-              .build();
-      if (addedFacts.isEmpty() || !addedFacts.getLast().equals(marker)) {
-        addFact(marker);
-      }
+  private void markUnmatched(FindingRetraction retraction) {
+    Fact stated = retraction.action().getObservation();
+    Fact marker =
+        FindingMarkers.markUnmatched(
+            stated.getType(), retraction.formatDisputeId(), memberId, context.systemTime());
+    if (!addedFacts.isEmpty() && addedFacts.getLast().equals(marker)) {
+      return;
     }
+    if (!stated.getRecordId().isEmpty()) {
+      addFact(FindingMarkers.addDisputedId(marker.toBuilder(), stated.getRecordId()));
+    }
+    addFact(marker);
+  }
+
+  private boolean hasLostPackage(Action action) {
+    return authors.lostIntervals().findInterval(getIssueTime(action), context.systemTime()) != null;
   }
 
   private void addFact(Fact fact) {

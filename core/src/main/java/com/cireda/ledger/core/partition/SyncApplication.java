@@ -189,7 +189,7 @@ final class SyncApplication {
                       !isMerged && recorder.awaitsReview(decided.getAction(), decided.getVerdict()))
                   .map(DecidedAction::getAction))
           .sorted(Comparator.comparingLong(Action::getSequence))
-          .forEach(recorder::markActionUnread);
+          .forEach(recorder::markAction);
       evaluator.getCharts().appendMarkers(memberId, recorder.drainFacts(), head != null, context);
     }
     return recordOutcome(outcome);

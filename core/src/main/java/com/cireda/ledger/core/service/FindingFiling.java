@@ -255,7 +255,8 @@ final class FindingFiling {
           Code.NOT_FOUND,
           "the chart of fileUnder '"
               + targetId
-              + "' does not have the finding that this action retracts");
+              + "' does not have the finding that this action retracts"
+              + (hasLostPackage() ? "; its device may not have resent it yet" : ""));
     }
     if (candidateIds.contains(resolution.getRecordId())) {
       return resolution.getRecordId();
@@ -271,7 +272,8 @@ final class FindingFiling {
   private Set<String> listMarkedIds(String disputeId) {
     return charts
         .streamRevisions()
-        .filter(marker -> marker.getQuarantineId().equals(disputeId))
+        .filter(marker ->
+            marker.getQuarantineId().equals(disputeId) && !FindingMarkers.isUnmatched(marker))
         .flatMap(marker -> marker.getDisputedRecordIdsList().stream())
         .collect(Collectors.toCollection(TreeSet::new));
   }

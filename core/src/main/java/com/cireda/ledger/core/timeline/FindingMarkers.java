@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Fact;
  */
 public final class FindingMarkers {
   private static final String DISPUTE_ID_PREFIX = "cireda-finding:";
+  private static final String UNMATCHED_DISPLAY = "The retraction of a visit finding awaits review";
 
   private FindingMarkers() {}
 
@@ -48,12 +49,35 @@ public final class FindingMarkers {
    */
   public static Fact markRetractable(Fact carrier, String disputeId, long systemTime) {
     Fact finding = getFinding(carrier);
-    Fact.Builder marker = createMarker(disputeId, carrier.getPatientId(), systemTime);
+    return addDisputedId(
+        createMarker(disputeId, carrier.getPatientId(), systemTime)
+            .addPossibleTypes(finding.getType()),
+        finding.getRecordId());
+  }
+
+  /** Returns {@code marker} as a further record, which disputes the finding {@code findingId}. */
+  public static Fact addDisputedId(Fact.Builder marker, String findingId) {
     return marker
-        .setRecordId(marker.getRecordId() + '/' + finding.getRecordId())
-        .addDisputedRecordIds(finding.getRecordId())
-        .addPossibleTypes(finding.getType())
+        .setRecordId(marker.getRecordId() + '/' + findingId)
+        .addDisputedRecordIds(findingId)
         .build();
+  }
+
+  /**
+   * Says that the retraction with {@code disputeId} may withdraw a finding of {@code type} that the
+   * chart of {@code memberId} does not show.
+   */
+  public static Fact markUnmatched(
+      Fact.Type type, String disputeId, String memberId, long systemTime) {
+    return createMarker(disputeId, memberId, systemTime)
+        .setDisplay(UNMATCHED_DISPLAY)
+        .addPossibleTypes(type)
+        .build();
+  }
+
+  /** Whether {@code marker} comes from {@link #markUnmatched}. */
+  public static boolean isUnmatched(Fact marker) {
+    return marker.getDisplay().equals(UNMATCHED_DISPLAY);
   }
 
   /** Returns the finding that {@code fact} marks as possible, or else {@code fact}. */

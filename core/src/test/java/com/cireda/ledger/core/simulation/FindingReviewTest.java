@@ -401,8 +401,9 @@ class FindingReviewTest {
     assertThat(tablet.syncActions()).containsExactly("APPLIED");
   }
 
-  @Test
-  void anUploadReportsAHeldPackageThatARestoreLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUploadReportsAHeldPackageThatARestoreLost(boolean followsClinician) {
     visits.takeBackup();
     mergeAndDownload();
     var held = new HeldPackage("a", tablet.packages.get("a").issued().getPackageId());
@@ -410,7 +411,7 @@ class FindingReviewTest {
 
     var upload =
         new SyncService.Request(List.of(), List.of(held), false)
-            .withInbox(new SyncService.Inbox(true, List.of()));
+            .withInbox(new SyncService.Inbox(followsClinician, List.of()));
     assertThat(visits.scenario.ledger.getSync().syncDevice(tablet.principal, upload).recalls())
         .containsExactly(new Recall(held, Recall.Reason.PACKAGE_LOST));
   }
@@ -511,6 +512,57 @@ class FindingReviewTest {
         .containsExactly(issuedAt, issuedAt + FactNotation.DAY);
     tablet.retractFinding("a", taking.build());
     assertThat(tablet.syncActions()).containsExactly("APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"302, 298", "600, 1", "299, 0", "2, 1"})
+  void aSlowClockKeepsTheOrderOfFindings(int firstLagSeconds, int secondLagSeconds) {
+    long issuedAt = tablet.packages.get("a").getSystemTime();
+    for (int lagSeconds : List.of(firstLagSeconds, secondLagSeconds)) {
+      tablet.queueAction(
+          "a",
+          Action.newBuilder()
+              .setKind(Action.Kind.OBSERVE)
+              .setObservation(
+                  VisitScenario.parseFinding(WEIGHT + "kg").toBuilder().clearValidFrom())
+              .setOccurredAt(issuedAt - TimeUnit.SECONDS.toMicros(lagSeconds)));
+    }
+    var _ = tablet.syncActions();
+
+    assertThat(visits.listFindings("a"))
+        .map(Fact::getValidFrom)
+        .containsExactly(issuedAt, issuedAt);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aRetractionThatIsResentBeforeItsFindingFlagsIt(boolean namesFinding, boolean isPackageLost) {
+    Device second = visits.addDevice("second");
+    visits.takeBackup();
+    if (isPackageLost) {
+      var _ = tablet.syncActions();
+    }
+    Fact.Builder reference = tablet.recordFinding("a", ALLERGY).getObservation().toBuilder();
+    var _ = tablet.syncActions();
+    var _ = second.syncActions();
+    second.retractFinding("a", reference.setRecordId(namesFinding ? "tablet/1" : "").build());
+    assertThat(second.syncActions()).containsExactly("APPLIED");
+    visits.restoreBackup();
+
+    assertThat(second.syncActions()).containsExactly("UNKNOWN_PACKAGE");
+    ReviewView retraction = Iterables.getOnlyElement(visits.listFindingReviews());
+    assertThatThrownBy(() -> visits.fileReview(retraction, "a"))
+        .hasMessageContaining("does not have the finding");
+    var _ = tablet.syncActions();
+    if (isPackageLost) {
+      visits.fileReview(visits.listFindingReviews().getLast(), "a");
+      var _ = tablet.syncActions();
+    }
+    assertThat(tablet.listIncompleteSections("a")).containsExactly(ChartSection.ALLERGIES);
+
+    visits.fileReview(retraction, "a");
+    assertThat(listFindings()).isEmpty();
+    assertNoFlags();
   }
 
   @Test
