@@ -298,7 +298,7 @@ final class FixtureCoverage {
           CLOSED_REVIEW_ROWS,
           LIST_INDEXES ->
           List.of();
-      case MEMBER_INDEX, MATCH_TASKS -> List.of();
+      case MEMBER_INDEX, MATCH_TASKS, CORRECTION_SERIES -> List.of();
       case PATIENT_GRADES, GRADED_PATIENTS, ENDED_GRADES ->
           parseMessage(PatientGrade.parser(), value);
       case MATCH_COUNTS -> parseMessage(MatchCounts.parser(), value);

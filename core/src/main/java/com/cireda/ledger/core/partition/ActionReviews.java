@@ -3,6 +3,7 @@ package com.cireda.ledger.core.partition;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.ResolvedAction;
 import com.cireda.ledger.core.model.ReviewItem;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +43,18 @@ public final class ActionReviews {
 
   /** Returns the prefix of the action's keys in {@link Table#ACTION_REVIEWS}. */
   public static byte[] encodePrefix(String memberId, ReviewItem item) {
-    return Keys.append(
-        Keys.encode(memberId, item.getActionTime()), item.getAction().getAction().getSequence());
+    return encodePrefix(memberId, item.getActionTime(), item.getAction());
+  }
+
+  static byte[] encodePrefix(String memberId, long actionTime, DecidedAction action) {
+    return Keys.append(Keys.encode(memberId, actionTime), action.getAction().getSequence());
   }
 
   /** Adds {@code items} to {@code row}, as updates where their action has an open review. */
   static void addItems(
       ReviewItems.Builder row,
       Collection<ReviewItem> items,
+      RepeatedCorrections corrections,
       Catalog catalog,
       KeyValueReader reader,
       KeyValueWriter writer) {
@@ -84,6 +90,10 @@ public final class ActionReviews {
           // The reader lacks this entry's own resolution, and would find that review open.
           last = findOpenReview(unindexed.get().get(ByteString.copyFrom(prefix)), reader);
         }
+        if (last != null && corrections.isCovered(item, last)) {
+          continue;
+        }
+        var seriesIds = new TreeSet<>(corrections.listExhaustedSeriesIds(item));
         var reference = ReviewItem.newBuilder().setCause(item.getCause());
         if (last == null) {
           reference.setReviewId(ActionReviews.formatReviewId(row, row.getItemsCount()));
@@ -95,11 +105,12 @@ public final class ActionReviews {
               .setCause(
                   last.getCause() == ReviewItem.Cause.SPLIT ? last.getCause() : item.getCause());
           row.addUpdates(item.toBuilder().setReviewId(last.getReviewId()));
+          seriesIds.addAll(last.getSeriesIdsList());
         }
         writer.put(
             Table.ACTION_REVIEWS,
             Keys.append(prefix, row.getSystemTime()),
-            reference.build().toByteArray());
+            reference.addAllSeriesIds(seriesIds).build().toByteArray());
       }
     }
   }
@@ -112,13 +123,15 @@ public final class ActionReviews {
     String memberId = resolved.getMemberId();
     byte[] prefix = resolved.getKeyPrefix().toByteArray();
     var unseen = new ArrayList<ReviewItems>();
-    for (Row cause :
+    List<Row> causes =
         reader.scan(
             Table.ACTION_REVIEWS,
             Keys.getSuccessor(Keys.append(prefix, resolved.getSeenTime())),
             Keys.getPrefixEnd(prefix),
             Integer.MAX_VALUE,
-            false)) {
+            false);
+    boolean isRepeat = causes.isEmpty();
+    for (Row cause : isRepeat ? readRepeatedCause(resolved, reader) : causes) {
       byte[] key = Keys.append(Keys.encode(ReviewIndex.decodeTime(cause.key())), memberId);
       ReviewItems row = ReviewRows.parseRow(Objects.requireNonNull(reader.get(Table.REVIEWS, key)));
       for (ReviewItem item : Iterables.concat(row.getItemsList(), row.getUpdatesList())) {
@@ -126,12 +139,30 @@ public final class ActionReviews {
           unseen.add(
               ReviewItems.newBuilder()
                   .setMemberId(memberId)
-                  .addItems(item.toBuilder().clearReviewId())
+                  .addItems(
+                      item.toBuilder()
+                          .clearReviewId()
+                          .setCause(isRepeat ? ReviewItem.Cause.RETRACTION : item.getCause()))
                   .build());
         }
       }
     }
     return unseen;
+  }
+
+  /** Returns the action's last stored cause if one of its series has an unseen correction. */
+  private static List<Row> readRepeatedCause(ResolvedAction resolved, KeyValueReader reader) {
+    byte[] prefix = resolved.getKeyPrefix().toByteArray();
+    List<Row> last = reader.scan(Table.ACTION_REVIEWS, prefix, Keys.getPrefixEnd(prefix), 1, true);
+    boolean hasUnseen =
+        Messages.parseAll(ReviewItem.parser(), last).stream()
+            .flatMap(cause -> cause.getSeriesIdsList().stream())
+            .map(seriesId ->
+                RepeatedCorrections.planLastRead(
+                    0, resolved.getMemberId(), seriesId, resolved.getSeenTime(), Long.MAX_VALUE))
+            .flatMap(read -> read.execute(reader).stream())
+            .anyMatch(row -> ReviewIndex.decodeTime(row.key()) > resolved.getSeenTime());
+    return hasUnseen ? last : List.of();
   }
 
   private static @Nullable ReviewItem findOpenReview(

@@ -78,7 +78,7 @@ final class ActionScan {
    * Returns false if that limit ended the scan.
    */
   boolean visitActions(long beforeTime, Visitor visitor) {
-    long earliestTime = findEarliestTime();
+    long earliestTime = filter.startTime() > 0 ? filter.startTime() : findEarliestTime();
     if (earliestTime >= beforeTime) {
       return true;
     }

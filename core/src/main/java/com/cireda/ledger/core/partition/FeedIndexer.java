@@ -10,7 +10,6 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.storage.WireReader;
 import com.google.common.primitives.Bytes;
-import java.util.Arrays;
 
 /** Passes on an entry's writes, and indexes those that give events, so that none can be missed. */
 public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVersion)
@@ -33,7 +32,7 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
       case DEVICE_SYNCS -> {
         if (WireReader.findVarint(ByteSpan.of(value), DeviceSync.FIRST_SEQUENCE_FIELD_NUMBER)
             != 0) {
-          putKey(FeedKey.Kind.SYNC, decodeFirstId(key));
+          putKey(FeedKey.Kind.SYNC, Keys.decodeFirstId(key));
         }
       }
       case VERSIONS -> putVersion(FeedKey.decodeVersionId(key), ByteSpan.of(value));
@@ -45,7 +44,7 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
               NO_VALUE);
       case REVIEW_RESOLUTIONS -> putKey(FeedKey.Kind.RESOLUTION, Keys.decodeId(key));
       // The key starts with the member under which an action was undermined.
-      case ACTION_REVIEWS -> putKey(FeedKey.Kind.REVIEWS, decodeFirstId(key));
+      case ACTION_REVIEWS -> putKey(FeedKey.Kind.REVIEWS, Keys.decodeFirstId(key));
       default -> {}
     }
   }
@@ -98,9 +97,5 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
       writer.put(
           Table.WORKLIST, Bytes.concat(new byte[] {UNDELIVERED_CRITICAL_LIST}, key), NO_VALUE);
     }
-  }
-
-  private static String decodeFirstId(byte[] key) {
-    return Keys.decodeId(Arrays.copyOf(key, Bytes.indexOf(key, (byte) 0) + 1));
   }
 }

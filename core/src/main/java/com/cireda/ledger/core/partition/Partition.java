@@ -101,6 +101,9 @@ public final class Partition {
     }
     for (ResolvedAction resolved : slice.getResolvedActionsList()) {
       ActionReviews.readUnseenCauses(resolved, reader).forEach(context.reviews()::addItems);
+      if (context.environment().engineVersion() >= 5) {
+        RepeatedCorrections.recordResolution(resolved.getMemberId(), context.systemTime(), writer);
+      }
     }
     if (slice.hasAccessReview()) {
       context.reviews().addItems(slice.getAccessReview());

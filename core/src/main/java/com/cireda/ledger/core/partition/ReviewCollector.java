@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.Verdict;
@@ -43,6 +44,7 @@ final class ReviewCollector {
   private final Map<String, List<ReviewItem>> itemsByMember = new LinkedHashMap<>();
   private final Map<String, byte[]> flatConflictsByMember = new LinkedHashMap<>();
   private final Map<String, List<Identifier>> importedByMember = new HashMap<>();
+  private final Map<String, RepeatedCorrections> correctionsByMember = new LinkedHashMap<>();
 
   ReviewCollector(KeyValueReader reader, Environment environment) {
     this.reader = reader;
@@ -164,23 +166,31 @@ final class ReviewCollector {
               ? Boolean.valueOf(isEquivalent(restored, evaluatedAt))
               : isEquivalentByReplacedRecord.get(RecordKey.of(cited));
         };
+    List<String> withdrawnRuleIds =
+        before.state().getRecommendationsList().stream()
+            .filter(state -> !state.hasWithdrawal())
+            .map(RecommendationState::getRuleId)
+            .filter(ruleId -> Recommendations.findStanding(after, ruleId) == null)
+            .toList();
+    RepeatedCorrections corrections = getCorrections(before.member().getMemberId());
+    long startTime =
+        mayLackEvidence || environment.engineVersion() < 5
+            ? 0
+            : corrections.addCorrections(isEquivalentByReplacedRecord, withdrawnRuleIds);
     BiPredicate<String, List<Fact>> isUndermined =
         (ruleId, supporting) -> {
-          boolean withdrawnNow =
-              Recommendations.findStanding(before.state(), ruleId) != null
-                  && Recommendations.findStanding(after, ruleId) == null;
+          boolean withdrawnNow = withdrawnRuleIds.contains(ruleId);
           return supporting.stream()
               .map(compareReplacement)
               .anyMatch(isEquivalent -> isEquivalent != null && (withdrawnNow || !isEquivalent));
         };
-    addApplied(
-        before,
-        ReviewItem.Cause.RETRACTION,
+    AppliedActions own =
         findApplied(
             before,
             new ActionFilter(
                 version -> isUndermined.test(version.getRuleId(), version.getSupportingList()),
-                mayLackEvidence ? null : isEquivalentByReplacedRecord.keySet())));
+                mayLackEvidence ? null : isEquivalentByReplacedRecord.keySet(),
+                startTime));
     Supplier<Map<RecordKey, Fact>> streamedRevisions =
         Suppliers.memoize(() ->
             UnreadEvidence.readStreamedRevisions(
@@ -201,7 +211,14 @@ final class ReviewCollector {
                     isUndermined.test(
                         action.getRuleId(),
                         action.getSupportingList().stream().map(completeCitation).toList()));
-    addApplied(before, ReviewItem.Cause.RETRACTION, inherited);
+    for (AppliedActions actions : List.of(own, inherited)) {
+      actions.toList().forEach(corrections::addAction);
+      addApplied(before, ReviewItem.Cause.RETRACTION, actions);
+    }
+  }
+
+  private RepeatedCorrections getCorrections(String memberId) {
+    return correctionsByMember.computeIfAbsent(memberId, id -> new RepeatedCorrections(reader, id));
   }
 
   /** Adds items that a gateway raised. */
@@ -221,13 +238,16 @@ final class ReviewCollector {
   }
 
   boolean isEmpty() {
-    return itemsByMember.isEmpty() && flatConflictsByMember.isEmpty();
+    return itemsByMember.isEmpty()
+        && flatConflictsByMember.isEmpty()
+        && Iterables.all(correctionsByMember.values(), RepeatedCorrections::isEmpty);
   }
 
   void writeReviews(long systemTime, Catalog catalog, KeyValueWriter writer) {
     if (isEmpty()) {
       return;
     }
+    correctionsByMember.values().forEach(corrections -> corrections.writeRows(systemTime, writer));
     flatConflictsByMember.forEach((memberId, row) -> {
       if (itemsByMember.containsKey(memberId)) {
         addItems(ReviewRows.parseRow(row));
@@ -238,7 +258,8 @@ final class ReviewCollector {
     itemsByMember.forEach((memberId, items) -> {
       var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
       if (environment.engineVersion() >= 3) {
-        ActionReviews.addItems(row, removeDuplicates(items), catalog, reader, writer);
+        ActionReviews.addItems(
+            row, removeDuplicates(items), getCorrections(memberId), catalog, reader, writer);
       } else {
         row.addAllItems(removeDuplicates(items));
       }

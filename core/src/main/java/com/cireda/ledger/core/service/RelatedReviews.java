@@ -5,14 +5,17 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.partition.ActionReviews;
+import com.cireda.ledger.core.partition.RepeatedCorrections;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,13 +81,15 @@ final class RelatedReviews {
 
   /** Returns the view of each review of an action, with its latest cause. */
   List<ReviewView> readViews() {
-    Iterator<List<Row>> answers = readRows(this::planLatestCauseReads).iterator();
+    List<List<Row>> causes = readRows(this::planLatestCauseReads);
+    List<List<Row>> corrections =
+        readBatch(Streams.zip(reviews.stream(), causes.stream(), this::planSeriesReads).toList());
     var views = new ArrayList<ReviewView>();
-    for (StoredReview review : reviews) {
-      ReviewView view = review.toView();
+    for (int index = 0; index < reviews.size(); index++) {
+      ReviewView view = reviews.get(index).toView();
       ReviewItem.Cause cause = view.cause();
       long updatedAt = view.updatedAt();
-      for (Row row : answers.next()) {
+      for (Row row : Iterables.concat(causes.get(index), corrections.get(index))) {
         if (Messages.parse(ReviewItem.parser(), row.value()).getCause() == ReviewItem.Cause.SPLIT) {
           cause = ReviewItem.Cause.SPLIT;
         }
@@ -101,11 +106,33 @@ final class RelatedReviews {
   }
 
   private List<Read> planLatestCauseReads(StoredReview review) {
-    ReviewResolution resolution = review.resolution();
-    long lastTime = resolution == null ? snapshot.asOf() : resolution.getSystemTime() - 1;
+    long lastTime = getLastOpenTime(review);
     return listCauseHolders(review, lastTime).stream()
         .map(holder -> planCauseRead(holder, review, review.row().getSystemTime(), lastTime + 1))
         .toList();
+  }
+
+  /** Plans a read of the last correction of each series that one of {@code causes} names. */
+  private List<Read> planSeriesReads(StoredReview review, List<Row> causes) {
+    var reads = new ArrayList<Read>();
+    for (Row cause : causes) {
+      String holder = Keys.decodeFirstId(cause.key());
+      for (long seriesId : Messages.parse(ReviewItem.parser(), cause.value()).getSeriesIdsList()) {
+        reads.add(
+            RepeatedCorrections.planLastRead(
+                snapshot.catalog().getPartition(holder),
+                holder,
+                seriesId,
+                ReviewIndex.decodeTime(cause.key()),
+                getLastOpenTime(review) + 1));
+      }
+    }
+    return reads;
+  }
+
+  private long getLastOpenTime(StoredReview review) {
+    ReviewResolution resolution = review.resolution();
+    return resolution == null ? snapshot.asOf() : resolution.getSystemTime() - 1;
   }
 
   private List<Read> planEarlierCauseReads(StoredReview review) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Identifier;
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -70,6 +71,11 @@ public final class Keys {
   /** Decodes a key that {@link #encode(String)} wrote. */
   public static String decodeId(byte[] key) {
     return new String(key, 0, key.length - 1, UTF_8);
+  }
+
+  /** Decodes the id at the start of {@code key}. */
+  public static String decodeFirstId(byte[] key) {
+    return decodeId(Arrays.copyOf(key, Bytes.indexOf(key, (byte) 0) + 1));
   }
 
   /** Decodes the number at the start of {@code key}. */

@@ -69,6 +69,8 @@ public enum Table {
    * the id and cause of its review.
    */
   ACTION_REVIEWS(24),
+  /** The keys that {@code RepeatedCorrections} encodes, with no value. */
+  CORRECTION_SERIES(67),
   /** Source, system time and message id to {@code ArchivedMessage}. */
   ARCHIVED_MESSAGES(28),
   /** Source and id of each archived message, with no value. */

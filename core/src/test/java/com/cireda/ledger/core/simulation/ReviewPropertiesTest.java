@@ -9,10 +9,14 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
+import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,13 +36,32 @@ class ReviewPropertiesTest {
   private static final Identifier CITED_IDENTIFIER =
       Identifier.newBuilder().setSourceId("clinic").setPatientId("m").build();
 
-  private final ScenarioLedger scenario = new ScenarioLedger();
-  private final ReviewService reviews = scenario.ledger.getReviews();
+  private ScenarioLedger scenario;
 
-  /** An action is in the queue, once, exactly if its device has a notice after its resolution. */
+  /**
+   * An action is in the queue, once, exactly if its device has a notice after its resolution.
+   * Engine version 4 stores each cause with its notice, and so is the reference for the derived
+   * causes.
+   */
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, true", "6, true"})
-  void actionHasOneOpenReviewWithItsLatestCause(long seed, boolean correctsDuringResolutions) {
+  void actionHasOneOpenReviewWithItsLatestCause(long seed, boolean correctsDuringResolutions)
+      throws IOException {
+    scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
+    List<Map<Long, Integer>> expected =
+        runSteps(seed, correctsDuringResolutions, /* storesEachCause= */ true);
+    scenario = new ScenarioLedger();
+
+    assertThat(runSteps(seed, correctsDuringResolutions, /* storesEachCause= */ false))
+        .containsExactlyElementsOf(expected);
+  }
+
+  /** Returns for each step, by sequence, the step of the latest cause of each open review. */
+  private List<Map<Long, Integer>> runSteps(
+      long seed, boolean correctsDuringResolutions, boolean storesEachCause) {
+    ReviewService reviews = scenario.ledger.getReviews();
+    var stepsByStartTime = new TreeMap<Long, Integer>();
+    var causeSteps = new ArrayList<Map<Long, Integer>>();
     var random = new Random(seed);
     var indexer = new ReviewIndexer(scenario.cluster.connectGateway(_ -> {}));
     var noticesBySequence = new TreeMap<Long, ExplainedReview>();
@@ -46,6 +70,7 @@ class ReviewPropertiesTest {
     scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5");
     for (int step = 2; step < 90; step++) {
       long startTime = scenario.getTime();
+      stepsByStartTime.put(startTime, step);
       int choice = random.nextInt(10);
       if (choice < 3) {
         moveCitedFacts(random, "change" + step);
@@ -53,9 +78,10 @@ class ReviewPropertiesTest {
         Long sequence =
             List.copyOf(noticesBySequence.keySet()).get(random.nextInt(noticesBySequence.size()));
         int revision = step;
+        var isCorrectionDue = new AtomicBoolean(correctsDuringResolutions && random.nextBoolean());
         Runnable beforeSubmit =
             () -> {
-              if (correctsDuringResolutions && random.nextBoolean()) {
+              if (isCorrectionDue.getAndSet(false)) {
                 correctResult(revision);
                 scenario.syncDevice("tablet", List.of(), scenario.getTime());
               }
@@ -84,9 +110,17 @@ class ReviewPropertiesTest {
         noticesBySequence.put(getSequence(notice), notice);
       }
 
-      assertThat(collectUpdateTimes(scenario.listOpenReviews()))
-          .as("step %d", step)
-          .isEqualTo(collectUpdateTimes(noticesBySequence.values()));
+      Map<Long, Long> updateTimes = collectUpdateTimes(scenario.listOpenReviews());
+      assertThat(updateTimes).as("step %d", step).containsOnlyKeys(noticesBySequence.keySet());
+      if (storesEachCause) {
+        assertThat(updateTimes)
+            .as("step %d", step)
+            .isEqualTo(collectUpdateTimes(noticesBySequence.values()));
+      }
+      causeSteps.add(
+          Map.copyOf(
+              Maps.transformValues(
+                  updateTimes, time -> stepsByStartTime.lowerEntry(time).getValue())));
       assertThat(reviews.countOpenReviews(ROOT))
           .isEqualTo(unindexedCount)
           .isEqualTo(noticesBySequence.size());
@@ -96,6 +130,7 @@ class ReviewPropertiesTest {
     assertThat(scenario.cluster.getNodes().stream().map(SimulatedNode::dumpRows).distinct().count())
         .as("distinct replica contents")
         .isOne();
+    return causeSteps;
   }
 
   private void correctResult(int revision) {
@@ -105,8 +140,10 @@ class ReviewPropertiesTest {
 
   /** Merges their member into another, or splits them to a merged member or its survivor. */
   private void moveCitedFacts(Random random, String changeId) {
-    var members = new ArrayList<Member>();
-    MEMBER_IDS.forEach(memberId -> members.add(scenario.readAdvice(memberId).member()));
+    Snapshot snapshot =
+        new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+            .beginRead(ROOT, OptionalLong.empty());
+    var members = new ArrayList<>(MEMBER_IDS.stream().map(snapshot::getMember).toList());
     Collections.shuffle(members, random);
     Member holder =
         members.stream()
@@ -116,7 +153,7 @@ class ReviewPropertiesTest {
     members.remove(holder);
     Member survivor = members.getFirst();
     while (!survivor.getMergedInto().isEmpty()) {
-      survivor = scenario.readAdvice(survivor.getMergedInto()).member();
+      survivor = snapshot.getMember(survivor.getMergedInto());
     }
     var change =
         IdentityChange.newBuilder()
@@ -131,15 +168,17 @@ class ReviewPropertiesTest {
   }
 
   private Page<QueueItem> listReviews(long asOf) {
-    return reviews.listReviews(ROOT, "", false, new PageRequest(OptionalLong.of(asOf), "", 200));
+    return scenario
+        .ledger
+        .getReviews()
+        .listReviews(ROOT, "", false, new PageRequest(OptionalLong.of(asOf), "", 200));
   }
 
-  private static Map<Long, List<Long>> collectUpdateTimes(Collection<ExplainedReview> items) {
+  /** Throws if an action has two reviews. */
+  private static Map<Long, Long> collectUpdateTimes(Collection<ExplainedReview> items) {
     return items.stream()
         .collect(
-            Collectors.groupingBy(
-                ReviewPropertiesTest::getSequence,
-                Collectors.mapping(item -> item.review().updatedAt(), Collectors.toList())));
+            Collectors.toMap(ReviewPropertiesTest::getSequence, item -> item.review().updatedAt()));
   }
 
   private static long getSequence(ExplainedReview item) {

@@ -45,6 +45,10 @@ final class SimulatedNode {
     return catalogStore.getReadCount();
   }
 
+  long getPartitionReadCount() {
+    return replicas.stream().mapToLong(replica -> replica.getStore().getReadCount()).sum();
+  }
+
   SimulatedReplica getReplica(int partition) {
     return replicas.get(partition);
   }

@@ -1,0 +1,175 @@
+package com.cireda.ledger.core.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.model.AppliedAction;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Makes the cost of a correction independent of the actions that its predecessors undermined, for
+ * one member and one entry, from engine version 5.
+ *
+ * <p>A <i>series</i> is the corrections of one record that change its value, or that withdraw one
+ * rule's recommendation. Each of them undermines every earlier action that cites the record, and
+ * has one row in {@link Table#CORRECTION_SERIES}. An action stores only the first {@link
+ * #MAX_STORED_CAUSE_COUNT} of them. The last of those names the series, from which readers take the
+ * later causes of its open review.
+ */
+public final class RepeatedCorrections {
+  private static final int MAX_STORED_CAUSE_COUNT = 3;
+
+  /** The series id of the rows that record the member's resolutions. */
+  private static final long RESOLUTIONS_ID = 0;
+
+  private final KeyValueReader reader;
+  private final String memberId;
+
+  /** For each series that the entry continues, the times of its last rows, newest first. */
+  private final Map<Long, List<Long>> earlierTimesBySeries = new HashMap<>();
+
+  private final SortedSet<Long> writtenSeriesIds = new TreeSet<>();
+  private final SetMultimap<ByteString, Long> seriesIdsByAction = LinkedHashMultimap.create();
+
+  RepeatedCorrections(KeyValueReader reader, String memberId) {
+    this.reader = reader;
+    this.memberId = memberId;
+  }
+
+  /** Plans a read of the last row of a series in {@code [fromTime, toTime)}. */
+  public static Read planLastRead(
+      int partition, String memberId, long seriesId, long fromTime, long toTime) {
+    return planRead(partition, memberId, seriesId, fromTime, toTime, 1);
+  }
+
+  /** Makes the member's next corrections examine every action, of which one has no open review. */
+  static void recordResolution(String memberId, long systemTime, KeyValueWriter writer) {
+    putRow(memberId, RESOLUTIONS_ID, systemTime, writer);
+  }
+
+  /**
+   * Continues the series of the replaced records. Returns the time before which every action that
+   * they undermine has an open review that names them.
+   */
+  long addCorrections(Map<RecordKey, Boolean> isEquivalentByRecord, List<String> withdrawnRuleIds) {
+    isEquivalentByRecord.forEach((record, isEquivalent) -> {
+      if (!isEquivalent) {
+        continueSeries(computeSeriesId(record, ""));
+      }
+      withdrawnRuleIds.forEach(ruleId -> continueSeries(computeSeriesId(record, ruleId)));
+    });
+    long resolvedAt = getTime(readLastTimes(RESOLUTIONS_ID), 0);
+    return earlierTimesBySeries.values().stream()
+        .mapToLong(times ->
+            getTime(times, 0) <= resolvedAt ? 0 : getTime(times, MAX_STORED_CAUSE_COUNT - 1))
+        .min()
+        .orElse(0);
+  }
+
+  /** Notes which of the entry's series undermine {@code action}. */
+  void addAction(AppliedAction action) {
+    var actionKey =
+        ByteString.copyFrom(
+            ActionReviews.encodePrefix(memberId, action.getActionTime(), action.getAction()));
+    for (RecordKey record : Lists.transform(action.getSupportingList(), RecordKey::of)) {
+      for (String ruleId : List.of("", action.getRuleId())) {
+        long seriesId = computeSeriesId(record, ruleId);
+        if (earlierTimesBySeries.containsKey(seriesId)) {
+          seriesIdsByAction.put(actionKey, seriesId);
+          writtenSeriesIds.add(seriesId);
+        }
+      }
+    }
+  }
+
+  /** Whether the open review with {@code lastCause} shows {@code item} through its series. */
+  boolean isCovered(ReviewItem item, ReviewItem lastCause) {
+    Set<Long> seriesIds = getSeriesIds(item);
+    return item.getCause() == ReviewItem.Cause.RETRACTION
+        && item.getOmittedCount() == 0
+        && !seriesIds.isEmpty()
+        && lastCause.getSeriesIdsList().containsAll(seriesIds);
+  }
+
+  /** Lists the series of which the action of {@code item} stores no cause after this one. */
+  List<Long> listExhaustedSeriesIds(ReviewItem item) {
+    return getSeriesIds(item).stream()
+        .filter(seriesId ->
+            item.getActionTime()
+                < getTime(
+                    earlierTimesBySeries.getOrDefault(seriesId, List.of()),
+                    MAX_STORED_CAUSE_COUNT - 2))
+        .toList();
+  }
+
+  boolean isEmpty() {
+    return writtenSeriesIds.isEmpty();
+  }
+
+  void writeRows(long systemTime, KeyValueWriter writer) {
+    writtenSeriesIds.forEach(seriesId -> putRow(memberId, seriesId, systemTime, writer));
+  }
+
+  private Set<Long> getSeriesIds(ReviewItem item) {
+    return seriesIdsByAction.get(ByteString.copyFrom(ActionReviews.encodePrefix(memberId, item)));
+  }
+
+  private void continueSeries(long seriesId) {
+    if (!earlierTimesBySeries.computeIfAbsent(seriesId, this::readLastTimes).isEmpty()) {
+      writtenSeriesIds.add(seriesId);
+    }
+  }
+
+  private List<Long> readLastTimes(long seriesId) {
+    List<Row> rows =
+        planRead(0, memberId, seriesId, 0, Long.MAX_VALUE, MAX_STORED_CAUSE_COUNT).execute(reader);
+    return rows.stream().map(row -> ReviewIndex.decodeTime(row.key())).toList();
+  }
+
+  private static long getTime(List<Long> times, int index) {
+    return index < times.size() ? times.get(index) : 0;
+  }
+
+  private static Read planRead(
+      int partition, String memberId, long seriesId, long fromTime, long toTime, int rowCount) {
+    byte[] prefix = Keys.encode(memberId, seriesId);
+    return new Read.Scan(
+        partition,
+        Table.CORRECTION_SERIES,
+        Keys.append(prefix, fromTime),
+        Keys.append(prefix, toTime),
+        rowCount,
+        true);
+  }
+
+  private static void putRow(
+      String memberId, long seriesId, long systemTime, KeyValueWriter writer) {
+    byte[] key = Keys.append(Keys.encode(memberId, seriesId), systemTime);
+    writer.put(Table.CORRECTION_SERIES, key, new byte[0]);
+  }
+
+  /** {@code ruleId} is empty for changes of the value. The id is odd. Part of the format. */
+  private static long computeSeriesId(RecordKey record, String ruleId) {
+    String name =
+        String.join("\0", record.sourceId(), record.patientId(), record.recordId(), ruleId);
+    return Hashing.sha256().hashString(name, UTF_8).asLong() | 1;
+  }
+}
