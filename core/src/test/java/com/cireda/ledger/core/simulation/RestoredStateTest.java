@@ -14,12 +14,15 @@ import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LockedTablets;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.TabletService.AuthoredAction;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.ProviderGrants;
 import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.Recall;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -73,6 +76,21 @@ class RestoredStateTest {
 
     assertThat(scenario.syncDevice("tablet", List.of(), backupTime).notices()).isEmpty();
     assertThat(scenario.syncDevice("tablet", List.of(), backupTime + 1).notices()).hasSize(1);
+  }
+
+  @Test
+  void anUploadWithoutClinicianNoticesReportsAHeldPackageThatARestoreLost() {
+    scenario.enrollMember("m");
+    Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    scenario.ingestFacts("m", "d order rx:860975 30; e lab loinc:33914-3 5 value=24");
+    long backupTime = scenario.getTime();
+    var held = new HeldPackage("m", scenario.createAcceptances("tablet").getFirst().getPackageId());
+    scenario.ledger.getSetup().recordRestore(backupTime, Credential.Hold.NOT_HELD);
+
+    var upload = new SyncService.Request(List.of(), List.of(held), false);
+
+    assertThat(scenario.ledger.getSync().syncDevice(device, upload).recalls())
+        .containsExactly(new Recall(held, Recall.Reason.PACKAGE_LOST));
   }
 
   /** A restore keeps a later registration, which is in the catalog, without its grant. */

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.cluster.CheckpointReader;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
@@ -80,8 +81,9 @@ public final class ArchiveService implements AutoCloseable {
       ReplicatedLog log,
       CheckpointReader checkpoints,
       StoreDirectory stores,
+      DiskReserve.CopyGuard copyGuard,
       ArchiveCluster cluster) {
-    this(archive, config, log, checkpoints, stores, cluster, ArchiveClock.SYSTEM);
+    this(archive, config, log, checkpoints, stores, copyGuard, cluster, ArchiveClock.SYSTEM);
   }
 
   ArchiveService(
@@ -90,6 +92,7 @@ public final class ArchiveService implements AutoCloseable {
       ReplicatedLog log,
       CheckpointReader checkpoints,
       StoreDirectory stores,
+      DiskReserve.CopyGuard copyGuard,
       ArchiveCluster cluster,
       ArchiveClock clock) {
     this.clock = clock;
@@ -109,7 +112,7 @@ public final class ArchiveService implements AutoCloseable {
             Objects.requireNonNullElse(config.archiveRetentionWeeks(), DEFAULT_RETENTION_WEEKS));
     predecessorEntries = new PredecessorEntries(config);
     hasPredecessorEntries = predecessorEntries.isPresent();
-    uploader = new CheckpointUploader(archive, config, log, checkpoints, stores);
+    uploader = new CheckpointUploader(archive, config, log, checkpoints, stores, copyGuard);
   }
 
   /** Every node runs this, so that the writer is one whose store has the archive. */

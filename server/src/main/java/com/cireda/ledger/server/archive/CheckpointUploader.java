@@ -7,6 +7,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.cluster.CheckpointReader;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.store.CheckpointFiles;
@@ -60,13 +61,16 @@ final class CheckpointUploader {
   private final ReplicatedLog log;
   private final CheckpointReader checkpoints;
   private final StoreDirectory stores;
+  private final DiskReserve.CopyGuard copyGuard;
 
   CheckpointUploader(
       Archive archive,
       NodeConfig config,
       ReplicatedLog log,
       CheckpointReader checkpoints,
-      StoreDirectory stores) {
+      StoreDirectory stores,
+      DiskReserve.CopyGuard copyGuard) {
+    this.copyGuard = copyGuard;
     this.stores = stores;
     this.archive = archive;
     this.config = config;
@@ -216,6 +220,7 @@ final class CheckpointUploader {
       Path file = directory.resolve(fileName);
       try (OutputStream output = Files.newOutputStream(file)) {
         for (long offset = 0; offset < size; offset += PART_BYTES) {
+          copyGuard.requireSpace(size - offset);
           output.write(readRange(fileName, offset, Math.min(size, offset + PART_BYTES)));
         }
       }

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.archive;
 
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,8 +11,9 @@ public final class WriterSelection {
   private WriterSelection() {}
 
   /**
-   * Prefers the last of {@code readyNodes}, since the first ones are the voters. A new archive
-   * starts only once no node may still have the earlier one.
+   * Prefers a node with disk space for a checkpoint's files, and then the last of {@code
+   * readyNodes}, since the first ones are the voters. A new archive starts only once no node may
+   * still have the earlier one.
    *
    * @param hasArchive whether the log records an archive
    */
@@ -22,7 +24,10 @@ public final class WriterSelection {
             || states.contains(ArchiveState.UNCHECKED)
             || states.contains(ArchiveState.LOST)
             || (hasArchive && states.contains(ArchiveState.FAILED));
-    int index = states.lastIndexOf(mayHaveEarlier ? ArchiveState.CURRENT : ArchiveState.NEW);
-    return index < 0 ? Optional.empty() : Optional.of(readyNodes.get(index).getNodeId());
+    ArchiveState required = mayHaveEarlier ? ArchiveState.CURRENT : ArchiveState.NEW;
+    return readyNodes.reversed().stream()
+        .filter(node -> node.getArchiveState() == required)
+        .min(Comparator.comparing(NodeReport::getLacksStorage))
+        .map(NodeReport::getNodeId);
   }
 }

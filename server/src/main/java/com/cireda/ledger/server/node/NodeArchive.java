@@ -13,6 +13,7 @@ import com.cireda.ledger.server.archive.WriterSelection;
 import com.cireda.ledger.server.cluster.RemoteCheckpoints;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.transport.wire.NodeReport;
@@ -54,6 +55,7 @@ final class NodeArchive implements ArchiveCluster {
       Reports reports,
       RemoteCheckpoints checkpoints,
       StoreDirectory stores,
+      DiskReserve.CopyGuard copyGuard,
       Resources resources)
       throws IOException {
     this.log = log;
@@ -72,6 +74,7 @@ final class NodeArchive implements ArchiveCluster {
                     log,
                     checkpoints,
                     stores,
+                    copyGuard,
                     this));
   }
 

@@ -225,6 +225,7 @@ final class NodeServices implements NodeRuntime {
             reports,
             new RemoteCheckpoints(config, replicas, transport, reports, budget),
             directory,
+            byteCount -> disks.createCopyGuard(data.getStoresPath()).requireSpace(byteCount),
             resources);
     archive.startTasks(resources);
     // A write to a hung backupDir ignores interrupts.

@@ -9,6 +9,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.cluster.CheckpointReader;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.transport.wire.CheckpointListing;
 import com.cireda.ledger.server.transport.wire.NodeReport;
@@ -82,6 +83,7 @@ final class ArchiveSimulation {
   private ArchiveProgress progress = ArchiveProgress.getDefaultInstance();
   private boolean injectsFaults;
   private int depth;
+  private volatile DiskReserve.CopyGuard copyGuard = _ -> {};
 
   /** Until an audit has found it. */
   private boolean hasUnauditedDamage;
@@ -117,6 +119,10 @@ final class ArchiveSimulation {
       throw new AssertionError(
           String.join("\n", trace.subList(Math.max(0, trace.size() - 80), trace.size())), e);
     }
+  }
+
+  void setCopyGuard(DiskReserve.CopyGuard guard) {
+    copyGuard = guard;
   }
 
   void restartNodes() {
@@ -315,6 +321,7 @@ final class ArchiveSimulation {
               log.createView(),
               this,
               fixture.stores(),
+              byteCount -> copyGuard.requireSpace(byteCount),
               this,
               log);
     }

@@ -1,17 +1,21 @@
 package com.cireda.ledger.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
 import com.cireda.ledger.testing.S3Server;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -66,6 +70,29 @@ class ArchiveSimulationTest {
   @MethodSource("listSeeds")
   void anArchiveRestoresWhatItsStatusClaims(long seed) throws Exception {
     var _ = new ArchiveSimulation(seed, fixture, new MemoryObjectStore()).runSteps(STEP_COUNT);
+  }
+
+  @Test
+  void aCheckpointWaitsForSpaceAboveTheDiskReserve() throws Exception {
+    var simulation = new ArchiveSimulation(0, fixture, new MemoryObjectStore());
+    simulation.setCopyGuard(_ -> {
+      throw new IOException("disk space");
+    });
+    assertThatThrownBy(simulation::recoverArchive).hasMessageContaining("disk space");
+
+    simulation.setCopyGuard(_ -> {});
+
+    simulation.recoverArchive();
+  }
+
+  @Test
+  void aNodeWithoutDiskSpaceWritesOnlyIfNoOtherCan() {
+    var report = NodeReport.newBuilder().setArchiveState(NodeReport.ArchiveState.CURRENT);
+    NodeReport healthy = report.setNodeId("healthy").build();
+    NodeReport full = report.setNodeId("full").setLacksStorage(true).build();
+
+    assertThat(WriterSelection.selectWriter(List.of(healthy, full), true)).contains("healthy");
+    assertThat(WriterSelection.selectWriter(List.of(full), true)).contains("full");
   }
 
   @Test
