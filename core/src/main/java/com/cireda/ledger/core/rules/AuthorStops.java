@@ -3,14 +3,19 @@ package com.cireda.ledger.core.rules;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A clinician's "not taking" ends their own earlier "taking" of the same code. */
 final class AuthorStops {
-  private record Key(String author, Code code) {}
+  /** {@code display} is empty unless {@code code} is a placeholder. */
+  private record Key(String author, Code code, String display) {}
 
   private AuthorStops() {}
 
@@ -23,11 +28,13 @@ final class AuthorStops {
     Supplier<Map<Key, IndexedFact>> lastStops =
         Suppliers.memoize(() -> {
           var stops = new HashMap<Key, IndexedFact>();
-          for (IndexedFact fact : codes.facts()) {
+          for (IndexedFact fact :
+              Iterables.concat(
+                  codes.facts(), Lists.transform(codes.candidates(), Candidate::fact))) {
             if (isStatedByClinician(fact)
                 && fact.fact().getNegated()
                 && !context.isBefore(FactTime.ofStart(fact).plus(shift))) {
-              stops.put(createKey(fact), fact);
+              stops.merge(createKey(fact), fact, Comparators::max);
             }
           }
           return stops;
@@ -35,6 +42,8 @@ final class AuthorStops {
     return fact ->
         context.getEngineVersion() >= 5
             && isStatedByClinician(fact)
+            // A standing recommendation keeps its support, which the stop then contradicts.
+            && !context.isNonExpiring(fact)
             && lastStops.get().getOrDefault(createKey(fact), fact).compareTo(fact) > 0;
   }
 
@@ -45,6 +54,10 @@ final class AuthorStops {
   }
 
   private static Key createKey(IndexedFact fact) {
-    return new Key(fact.fact().getAuthor(), fact.getCode());
+    Code code = fact.getCode();
+    return new Key(
+        fact.fact().getAuthor(),
+        code,
+        Code.isPlaceholder(code.code()) ? fact.fact().getDisplay().toLowerCase(Locale.ROOT) : "");
   }
 }

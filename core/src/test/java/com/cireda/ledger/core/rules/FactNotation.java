@@ -150,6 +150,7 @@ public final class FactNotation {
       case "arrived" -> fact.setSystemTime(parseTime(parts[1]));
       case "unit" -> fact.setUnit(parts[1]);
       case "text" -> fact.setValueText(parts[1]);
+      case "author" -> fact.setAuthor(parts[1]).getOriginBuilder();
       case "qualifier" -> fact.addQualifiers(parts[1]);
       case "value" ->
           fact.setComparator(parts[1].replaceAll("[0-9.]", ""))
