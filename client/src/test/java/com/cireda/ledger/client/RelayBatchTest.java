@@ -2,6 +2,7 @@ package com.cireda.ledger.client;
 
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
@@ -17,8 +18,10 @@ import com.cireda.ledger.client.tablet.TabletStorage;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -144,6 +147,51 @@ class RelayBatchTest {
       }
     }
     assertThat(savedCount).hasValue(30);
+  }
+
+  @Test
+  void aCarrierWithTheSameDeviceIdUsesItsOwnGrant(@TempDir Path directory) throws Exception {
+    var current = new DeviceKeys("d-0", "nurse", KEY, KEY, "current");
+    try (var stubs = new StubGateways(directory)) {
+      URI gateway =
+          stubs.startGateway((request, body) -> {
+            if (!request.path().endsWith("/relay")) {
+              sendJson(request, 200, current);
+              return;
+            }
+            JsonNode relay = Json.decode(body, JsonNode.class);
+            if (relay.path("relayGrant").asText().equals(current.relayGrant())) {
+              sendJson(request, 200, saveActions(relay.path("actions")));
+            } else {
+              sendJson(request, 403, Map.of("code", "forbidden"));
+            }
+          });
+      try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
+        var carrier =
+            new Tablet(
+                new DeviceClient(transport, "d-0", "token"),
+                new MemoryTabletStorage(),
+                InstantSource.system());
+        assertThat(carrier.relayActions(createStorage()).failure()).isNull();
+      }
+    }
+    assertThat(savedCount).hasValue(40);
+  }
+
+  /** An undeletable temporary file stops the save before it deletes the action files. */
+  @Test
+  void anInterruptedRenumberingRepeatsNoAction(@TempDir Path directory) throws Exception {
+    List<OutboxEntry> entries = createStorage().loadState().outbox();
+    var storage = new FileTabletStorage(directory);
+    var _ = storage.loadState();
+    entries.subList(2, 5).forEach(entry -> storage.appendAction(entry.action()));
+    Path obstacle = Files.createDirectories(directory.resolve(".obstacle.tmp/child"));
+
+    assertThatThrownBy(() -> storage.saveState(createStorage(entries.subList(0, 3)).loadState()))
+        .isInstanceOf(UncheckedIOException.class);
+    Files.delete(obstacle);
+
+    assertThat(new FileTabletStorage(directory).loadState().outbox()).hasSize(3);
   }
 
   private Map<String, Object> saveActions(JsonNode actions) {

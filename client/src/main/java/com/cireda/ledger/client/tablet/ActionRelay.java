@@ -41,16 +41,9 @@ final class ActionRelay {
     if (outbox.getEntries().isEmpty()) {
       return;
     }
-    if (state.deviceKeys().isEmpty()
-        || !state
-            .deviceKeys()
-            .getLast()
-            .sealingKey()
-            .equals(carrier.fetchDeviceKeys().sealingKey())) {
-      throw createMissingKeyException();
-    }
+    DeviceKeys origin = fetchOriginKeys();
     for (boolean isDone = false; !isDone; ) {
-      isDone = sendBatch();
+      isDone = sendBatch(origin);
       // Sealed copies are stored without encryption, and a verdict can quote its action.
       List<OutboxEntry> retained =
           outbox.getEntries().stream()
@@ -60,13 +53,25 @@ final class ActionRelay {
     }
   }
 
+  /** A change of {@code adminToken} ends the stored grant, which only its own device id renews. */
+  private DeviceKeys fetchOriginKeys() {
+    if (state.deviceKeys().isEmpty()) {
+      throw createMissingKeyException();
+    }
+    DeviceKeys stored = state.deviceKeys().getLast();
+    DeviceKeys current = carrier.fetchDeviceKeys();
+    if (!stored.sealingKey().equals(current.sealingKey())) {
+      throw createMissingKeyException();
+    }
+    return current.deviceId().equals(stored.deviceId()) ? current : stored;
+  }
+
   /** Returns whether the cluster has every action. */
-  private boolean sendBatch() {
+  private boolean sendBatch(DeviceKeys origin) {
     List<Action> pending = outbox.getPendingActions();
     BatchLimit.Batch batch =
         batchLimit.selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending);
     List<Action> actions = batch.actions();
-    DeviceKeys origin = state.deviceKeys().getLast();
     Optional<SyncReply.Result> lastVerdict = outbox.findLastVerdict();
     SyncReply reply;
     try {

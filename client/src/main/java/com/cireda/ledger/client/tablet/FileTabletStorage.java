@@ -65,13 +65,7 @@ public final class FileTabletStorage implements TabletStorage {
       for (Path file : listFiles("{," + COPY_PREFIX + "}{state,action-*}.json")) {
         cipher.encryptFile(file);
       }
-      TabletState saved =
-          Files.exists(stateFile) ? readFile(stateFile, TabletState.class) : TabletState.EMPTY;
-      List<Action> appended = new ArrayList<>();
-      for (Path file : listFiles("action-*")) {
-        appended.add(readFile(file, Action.class));
-      }
-      TabletState state = saved.withActions(appended);
+      TabletState state = readState();
       sealedCopies.setState(state);
       if (sealedStorage != null && !Files.exists(sealedStorage.stateFile)) {
         writeSealedState(sealedStorage);
@@ -104,18 +98,39 @@ public final class FileTabletStorage implements TabletStorage {
     });
   }
 
+  private TabletState readState() throws IOException {
+    TabletState saved =
+        Files.exists(stateFile) ? readFile(stateFile, TabletState.class) : TabletState.EMPTY;
+    List<Action> appended = new ArrayList<>();
+    for (Path file : listFiles("action-*")) {
+      appended.add(readFile(file, Action.class));
+    }
+    return saved.withActions(appended);
+  }
+
   private void writeSealedState(FileTabletStorage target) throws IOException {
     Files.createDirectories(target.directory);
     target.writeState(sealedCopies.sealState());
   }
 
   private void writeAction(Action action) throws IOException {
-    Path file =
-        directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence()));
-    writeFile(file, action, action);
+    writeFile(getActionFile(action.sequence()), action, action);
+  }
+
+  private Path getActionFile(long sequence) {
+    return directory.resolve(String.format(Locale.ROOT, "action-%019d.json", sequence));
   }
 
   private void writeState(TabletState state) throws IOException {
+    Path lastFile = getActionFile(state.lastSequence());
+    // After a renumbering, such files would be loaded as further actions.
+    if (listFiles("action-*").stream().anyMatch(file -> file.compareTo(lastFile) > 0)) {
+      replaceFiles(readState());
+    }
+    replaceFiles(state);
+  }
+
+  private void replaceFiles(TabletState state) throws IOException {
     writeFile(stateFile, state, state.withoutPackages());
     // Action files that survive a crash here are ignored on loading, by lastSequence.
     deleteFiles("{action-*," + COPY_PREFIX + "action-*,.*.tmp}");
