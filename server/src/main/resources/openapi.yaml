@@ -2653,13 +2653,18 @@ components:
           type: object
           required: [kind, action]
           properties:
-            kind: {enum: [visit, order, list]}
+            kind:
+              description: >-
+                A measurement is an undated value that messages repeat, and `instance.label` identifies the value. It is a new record if its action is start,
+                or if another value was reported since it last was. One with role correction disputes the earlier values.
+              enum: [visit, order, list, measurement]
             action:
               description: >-
                 End stops an order at validTo, and has status retracted if it states no content. Cancel and clear (a whole list, except items with one of the row's qualifiers) require status
                 retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
                 A mention of an order changes it, but does not undo its end. A mention of a visit changes only one that exists. A change with role correction that makes an ended visit inpatient, without validTo, is disputed.
-              enum: [start, change, end, reopen, cancel, snapshot, mention, clear]
+                Plan and dispute require status retracted. After a plan, an update without validTo changes only a visit that exists. Dispute disputes a list's items until they are stated again.
+              enum: [start, change, end, reopen, cancel, snapshot, mention, clear, plan, dispute]
             listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}
             sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}
             inheritsQualifiers: {type: boolean, description: Whether a visit keeps the qualifiers of its earlier end.}

@@ -458,6 +458,7 @@ class Hl7ReaderTest {
           ORU^R01 # OBR|1||o||||20260304>OBX|1|NM|2823-3^^LN||6.8||3.5-5.1|HH|||P # Preliminary; Critical high; Reference 3.5-5.1
           ORU^R01 # OBR|1||o||||20260304>NTE|1||Drawn above>NTE|2||an IV>OBX|1|NM|2823-3^^LN||6.8||||||F>PRT|1>NTE|1||Repeated. # Repeated.; Drawn above an IV
           ORU^R01 # OBR|1||o||||20260304>OBX|1|TX|1^^L||See note||||||F>NTE|1||Over 10^5 colonies # Over 10^5 colonies
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|NM|2823-3^^LN||6.8||||||F>NTE|1||Critical^called # Critical^called
           ORU^R01 # OBR|1||o||||20260304|||||||||||||||||||630-4^1^E. coli>OBX|1|ST|18864-9^^LN|||||R|||F # Resistant; For E. coli
           ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|630-4^Bacteria identified^LN|1|^E. coli||||||F>OBX|2|CE|630-4^Bacteria identified^LN|2|^Proteus||||||F>OBX|3|ST|18864-9^^LN|1||||S|||F # Susceptible; For E. coli
           ORU^R01 # OBR|1||o||||20260304>OBX|1|ST|1^Culture^L|1|Growth||||||F>OBX|2|CE|2^Organism^L|1|^E. coli||||||F>OBX|3|ST|18864-9^^LN|1||||R|||F # Resistant; For Growth / E. coli

@@ -49,6 +49,9 @@ final class ListReducer extends Reducer {
     if (event.getAction() == RecordEvent.Action.CLEAR) {
       selectRecords(reachable, item -> isCleared(item, event))
           .forEach(item -> withdrawItem(item, event));
+    } else if (event.getAction() == RecordEvent.Action.DISPUTE) {
+      selectRecords(reachable, item -> isOpen(item) && item.doubt == null)
+          .forEach(item -> item.addDoubt(Dispute.Cause.CANCELLED_VISIT, event));
     } else if (isWithdrawal) {
       applyEnding(event, reachable);
     } else {

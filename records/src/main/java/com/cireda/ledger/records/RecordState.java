@@ -102,14 +102,9 @@ final class RecordState {
     }
   }
 
-  /** Keeps the first of the {@code candidates} that have equal content. */
+  /** Keeps the first of the {@code candidates} that differ at most in their details. */
   void setVersions(Stream<Fact> candidates) {
-    versions = candidates.toList();
-    if (versions.size() > 1) {
-      var byContent = new LinkedHashMap<Fact, Fact>();
-      versions.forEach(version -> byContent.putIfAbsent(getContent(version), version));
-      versions = List.copyOf(byContent.values());
-    }
+    versions = DetailVariants.mergeVariants(candidates.toList(), this::getContent);
   }
 
   /**

@@ -41,6 +41,11 @@ abstract class Reducer {
   /** Adds the disputes that only the final state shows. */
   void finishFold() {}
 
+  /** Whether {@code seed}, which has the id of {@code record}, may be a revision of it. */
+  boolean mayBeReplacedBy(RecordState record, RowEvent seed) {
+    return true;
+  }
+
   final Reduction reduceEvents(List<RowEvent> events) {
     EventOrder.groupEvents(events).forEach(this::foldGroup);
     finishFold();
@@ -137,7 +142,8 @@ abstract class Reducer {
                     && record.origin.getRecordId().equals(seed.getRecordId())
                     && mayBeEqual(record.seedId, seedId)
                     && mayBeEqual(record.itemId, seed.getItemId())
-                    && mayBeEqual(record.label, seed.getLabel()));
+                    && mayBeEqual(record.label, seed.getLabel())
+                    && mayBeReplacedBy(record, seed));
     RecordState record =
         findRevised(seed)
             .orElseGet(() -> candidates.isEmpty() ? addRecord(seed) : candidates.getLast());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.records;
 
+import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.SentRow;
 import java.util.List;
 
@@ -18,12 +19,16 @@ public record Reduction(List<Reading> readings, List<Dispute> disputes) {
     }
     Reducer reducer =
         switch (events.getFirst().getDetails().getKind()) {
-          case VISIT -> new VisitReducer(context);
+          case VISIT -> new VisitReducer(context, events);
           case ORDER -> new OrderReducer(context);
           case LIST -> new ListReducer(context, events);
+          case MEASUREMENT -> new MeasurementReducer(context, events);
           case KIND_UNSPECIFIED, UNRECOGNIZED ->
               throw new IllegalArgumentException("rows must have an event kind");
         };
-    return reducer.reduceEvents(OrderReducer.removeReplacedSeeds(events));
+    return reducer.reduceEvents(
+        OrderReducer.removeReplacedSeeds(events).stream()
+            .filter(event -> event.getAction() != RecordEvent.Action.PLAN)
+            .toList());
   }
 }

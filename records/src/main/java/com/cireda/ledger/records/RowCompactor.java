@@ -46,6 +46,11 @@ public final class RowCompactor {
                 row.getSendingsList().stream().map(sending -> new Repeat(row.getFact(), sending)))
             .sorted(Comparator.comparingLong(repeat -> repeat.sending().getRecordedSecond()))
             .toList();
+    // A value that recurs is mostly a measurement, which no attempt would remove.
+    if (all.size() < SentRows.MAX_SENDING_COUNT
+        && all.stream().anyMatch(RowCompactor::isMeasurement)) {
+      return;
+    }
     List<Repeat> removable =
         all.stream()
             .collect(
@@ -59,6 +64,10 @@ public final class RowCompactor {
     if (removable.size() >= Math.max(MIN_REMOVAL_COUNT, all.size() / 3)) {
       removeRepeats(removable, reducer.get());
     }
+  }
+
+  private static boolean isMeasurement(Repeat repeat) {
+    return repeat.content().getFiling().getEvent().getKind() == RecordEvent.Kind.MEASUREMENT;
   }
 
   /** Mentioned items accumulate for life, so only their first and last repeats stay. */

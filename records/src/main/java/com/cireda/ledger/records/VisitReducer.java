@@ -3,6 +3,7 @@ package com.cireda.ledger.records;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -16,17 +17,32 @@ final class VisitReducer extends NumberedRecordReducer {
   private static final String UNKNOWN_CLASS = "U";
   private static final Set<String> OUTPATIENT_CLASSES = Set.of("AMB", "PRENC");
 
-  VisitReducer(ReductionContext context) {
+  private final List<RowEvent> plans;
+
+  VisitReducer(ReductionContext context, List<RowEvent> events) {
     super(context);
+    plans = events.stream().filter(event -> event.getAction() == RecordEvent.Action.PLAN).toList();
   }
 
   /** Most updates of a patient repeat the number of a visit that was never sent. */
   @Override
   boolean needsRecord(RowEvent event) {
     return isMention(event)
+        || mayUpdatePlan(event)
         || (event.getAction() == RecordEvent.Action.REOPEN
             && event.inheritsStart()
             && OUTPATIENT_CLASSES.contains(event.fact().getCode()));
+  }
+
+  /** The updates of a pre-admission already have the planned class and start. */
+  private boolean mayUpdatePlan(RowEvent event) {
+    return event.getAction() == RecordEvent.Action.CHANGE
+        && event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.UPDATE
+        && !event.fact().hasValidTo()
+        && plans.stream()
+            .anyMatch(plan ->
+                context.isSameMember(plan.getPatientId(), event.getPatientId())
+                    && !event.key().precedes(plan.key()));
   }
 
   private static boolean isMention(RowEvent event) {

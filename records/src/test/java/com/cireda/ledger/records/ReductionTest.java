@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.SentRow;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -188,6 +192,39 @@ class ReductionTest {
           """)
   void onlyItsOwnRowOrALaterOneReplacesASeed(String history, String expected) {
     assertReduction(RecordEvent.Kind.ORDER, history, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 CHANGE W label=80; 2 CANCEL label=80; 3 CHANGE W label=80 | a W 3 RESEND
+          1 CHANGE W label=80; 2 CHANGE W label=83; 3 CANCEL label=83; 4 CANCEL label=83 | a W 1
+          1 CHANGE W label=80; 2 CANCEL label=83 | a W 1 AMBIGUOUS_TARGET
+          1 CHANGE W label=8; 2 CHANGE W label=80 role=CORRECTION; 3 CANCEL label=8 | a W 2
+          1 CHANGE W label=80; 2 CHANGE W; 3 CHANGE W label=80 | a W 1; a W 2
+          1 CHANGE W label=80; 2 CHANGE W label=80 patient=A merged=a | a W 1
+          1 CHANGE W label=80; 2 CANCEL label=80 patient=A | a W 1
+          """)
+  void reducesMeasurements(String history, String expected) {
+    assertReduction(RecordEvent.Kind.MEASUREMENT, history, expected);
+  }
+
+  @Test
+  void eachRunOfEqualValuesIsOneMeasurement() {
+    for (List<Integer> values :
+        Lists.cartesianProduct(Collections.nCopies(4, List.of(80, 81, 83)))) {
+      var history = new StringJoiner("; ");
+      var expected = new StringJoiner("; ");
+      for (int index = 0; index < values.size(); index++) {
+        history.add((index + 1) + " CHANGE W label=" + values.get(index));
+        if (index == 0 || !values.get(index).equals(values.get(index - 1))) {
+          expected.add("a W " + (index + 1));
+        }
+      }
+      assertReduction(RecordEvent.Kind.MEASUREMENT, history.toString(), expected.toString());
+    }
   }
 
   private static void assertReduction(RecordEvent.Kind kind, String history, String expected) {

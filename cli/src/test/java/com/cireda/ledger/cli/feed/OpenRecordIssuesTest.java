@@ -90,21 +90,6 @@ class OpenRecordIssuesTest {
   }
 
   @Test
-  @KnownIssue(value = "YF4", failure = "weights of the visit")
-  void anUndatedWeightThatReturnsToAnEarlierValueIsANewMeasurement() throws IOException {
-    String message = "%s ADT^A08 a PV1 2=O 19=%% / OBX 2=NM 3=W 5=%d 6=kg 11=F";
-    importRecords(feed, message.formatted("01", 83), message.formatted("08", 80));
-    assertThat(feed.readFactField("@a", "value")).contains("83", "80");
-
-    importRecords(feed, message.formatted("09", 83));
-
-    assertThat(feed.readFactField("@a", "value"))
-        .as("weights of the visit")
-        .filteredOn("83"::equals)
-        .hasSize(2);
-  }
-
-  @Test
   @KnownIssue(value = "RD44", failure = "start of the gap")
   void aGapBetweenDosagesStartsWithItsDayInTheSourcesZone() throws IOException {
     String dosage =

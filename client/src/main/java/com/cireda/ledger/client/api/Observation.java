@@ -435,8 +435,8 @@ public record Observation(
   /**
    * What happened to a visit, an order or a list at the time of the row's {@code clock}.
    *
-   * @param kind visit, order or list
-   * @param action start, change, end, reopen, cancel, snapshot, mention or clear
+   * @param kind visit, order, list or measurement
+   * @param action start, change, end, reopen, cancel, snapshot, mention, clear, plan or dispute
    * @param listId for a list, the prefix that the record ids of its items share
    * @param sender the facility that sent the row
    * @param inheritsQualifiers whether a visit keeps the qualifiers of its earlier end

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +34,10 @@ final class StandingEvidence {
    */
   static RuleOutcome.Fires resolveVariants(RecommendationVersion version, Timeline timeline) {
     List<Fact> supporting =
-        version.getSupportingList().stream().map(fact -> resolveVariant(fact, timeline)).toList();
+        version.getSupportingList().stream()
+            .map(fact -> resolveVariant(fact, timeline))
+            .distinct()
+            .toList();
     var contradicting = new LinkedHashSet<Fact>();
     for (Fact cited : version.getContradictingList()) {
       Fact resolved = resolveVariant(cited, timeline);
@@ -55,19 +59,34 @@ final class StandingEvidence {
         .toList();
   }
 
-  /** A variant of a supporting record contradicts it even if no rule reads its code. */
+  /**
+   * A variant of a supporting record contradicts it even if no rule reads its code. One that
+   * differs only in its details supports too.
+   */
   static RuleOutcome.Fires addUnreadVariants(
       RuleOutcome.Fires finding, Timeline timeline, RuleBundle rules) {
     var contradicting = new ArrayList<>(finding.contradicting());
+    var copies = new LinkedHashSet<Fact>();
+    var visited = new HashSet<RecordHistory>();
     for (Fact fact : finding.supporting()) {
       RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
-      if (history != null && history.isContradicted(fact)) {
-        history.listEffective().stream()
-            .filter(variant -> !rules.isRelevant(variant))
-            .forEach(contradicting::add);
+      if (history == null || history.getRevisions().size() == 1 || !visited.add(history)) {
+        continue;
+      }
+      for (Fact variant : history.listEffective()) {
+        if (history.differsOnlyInDetails(fact, variant)) {
+          copies.add(variant);
+        } else if (history.isContradicted(fact) && !rules.isRelevant(variant)) {
+          contradicting.add(variant);
+        }
       }
     }
-    return finding.withEvidence(finding.supporting(), contradicting);
+    contradicting.removeAll(copies);
+    return finding.withEvidence(
+        copies.isEmpty()
+            ? finding.supporting()
+            : Stream.concat(finding.supporting().stream(), copies.stream()).distinct().toList(),
+        contradicting);
   }
 
   /**

@@ -155,7 +155,10 @@ final class Candidate {
         flags |= DISPUTED_FLAG;
       }
       Fact abridged = abridgeFact(fact, rules);
-      plainBytes = Math.min(abridged.getSerializedSize(), Character.MAX_VALUE);
+      // An order's comment is in each of its results, and must not displace any.
+      Fact counted =
+          abridged.getDetails().isEmpty() ? abridged : abridged.toBuilder().clearDetails().build();
+      plainBytes = Math.min(counted.getSerializedSize(), Character.MAX_VALUE);
       content = ByteSpan.of(encoder.encodeItem(abridged));
       fact = null;
     }

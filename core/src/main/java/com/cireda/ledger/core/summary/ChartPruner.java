@@ -80,9 +80,8 @@ final class ChartPruner {
                   other.getRevisions().getFirst().getRecordId().startsWith(fact.getRecordId()))) {
         kept.add(record);
       }
-      if (!record.isEffective(fact)) {
-        continue;
-      }
+    }
+    for (Fact fact : record.listMergedEffective()) {
       if (!Timeline.isObservation(fact)) {
         kept.add(record);
         continue;

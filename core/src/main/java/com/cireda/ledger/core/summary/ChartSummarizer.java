@@ -165,10 +165,7 @@ public final class ChartSummarizer {
       filter.addRecord(record.getRevisions());
     }
     int variantIndex = 0;
-    for (Fact fact : record.getRevisions()) {
-      if (!record.isEffective(fact)) {
-        continue;
-      }
+    for (Fact fact : record.listMergedEffective()) {
       if (Timeline.isObservation(fact)) {
         addObservation(fact, variantIndex++, record.isContradicted(fact));
       } else if (fact.getDisputedRecordIdsCount() > 0) {

@@ -12,7 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Finds the variants of one record that another variant repeats with further codings or details.
+ * Finds the variants of one record that another variant repeats with further codings or details, or
+ * with a fill's directions.
  */
 final class Recodings {
   /** Bounds the comparisons per fact. Further variants of one statement contradict each other. */
@@ -20,6 +21,19 @@ final class Recodings {
 
   private final Map<ByteString, List<Fact>> unreplacedByStatement =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  private final int engineVersion;
+
+  Recodings(int engineVersion) {
+    this.engineVersion = engineVersion;
+  }
+
+  /** A fill's directions are those of its order, which a resend may omit. */
+  static boolean hasOptionalDirections(Fact fact, int engineVersion) {
+    return engineVersion >= 5
+        && fact.getType() == Fact.Type.MEDICATION_DISPENSE
+        && !fact.getDirections().isEmpty();
+  }
 
   /**
    * Returns the variants that {@code fact} replaces, or {@code fact} if an earlier one replaces it.
@@ -32,6 +46,7 @@ final class Recodings {
             .clearDisplay()
             .clearOtherCodings()
             .clearDetails()
+            .setDirections(hasOptionalDirections(fact, engineVersion) ? "" : fact.getDirections())
             .clearFormerReading()
             .build()
             .toByteString();
@@ -50,10 +65,12 @@ final class Recodings {
 
   private static boolean isExtension(Fact extended, Fact original) {
     int addedCodingCount = extended.getOtherCodingsCount() - original.getOtherCodingsCount();
-    boolean addsDetails =
-        extended.getDetails().length() > original.getDetails().length()
+    boolean hasSameDirections = extended.getDirections().equals(original.getDirections());
+    boolean addsText =
+        (extended.getDetails().length() > original.getDetails().length() || !hasSameDirections)
             && extended.getDisplay().equals(original.getDisplay());
-    return (addedCodingCount > 0 || (addedCodingCount == 0 && addsDetails))
+    return (addedCodingCount > 0 || (addedCodingCount == 0 && addsText))
+        && (hasSameDirections || original.getDirections().isEmpty())
         && collectCodes(extended).containsAll(collectCodes(original))
         && Splitter.on("; ")
             .splitToStream(original.getDetails())

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
+import com.cireda.ledger.records.DetailVariants;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,7 +96,10 @@ public final class RecordHistory {
       return false;
     }
     revisions.add(fact);
-    hasExtensions |= fact.getOtherCodingsCount() > 0 || !fact.getDetails().isEmpty();
+    hasExtensions |=
+        fact.getOtherCodingsCount() > 0
+            || !fact.getDetails().isEmpty()
+            || Recodings.hasOptionalDirections(fact, engineVersion);
     if (contents != null && hasExtensions) {
       detectRecoding(fact);
     }
@@ -135,7 +139,7 @@ public final class RecordHistory {
       return;
     }
     List<Fact> unseen = recodings == null ? revisions : List.of(added);
-    recodings = Objects.requireNonNullElseGet(recodings, Recodings::new);
+    recodings = Objects.requireNonNullElseGet(recodings, () -> new Recodings(engineVersion));
     for (Fact fact : unseen) {
       recodings.addFact(fact).forEach(this::markRecoded);
     }
@@ -210,6 +214,27 @@ public final class RecordHistory {
     return revisions.stream().filter(this::isEffective).toList();
   }
 
+  /** As {@link #listEffective}, with one fact for the variants that differ only in details. */
+  public List<Fact> listMergedEffective() {
+    if (revisions.size() == 1) {
+      return isEffective(revisions.getFirst()) ? revisions : List.of();
+    }
+    return mergeVariants(listEffective());
+  }
+
+  /** Whether two different facts of this record differ only in their details. */
+  public boolean differsOnlyInDetails(Fact first, Fact second) {
+    return !first.getDetails().equals(second.getDetails())
+        && mergeVariants(List.of(first, second)).size() == 1;
+  }
+
+  private List<Fact> mergeVariants(List<Fact> variants) {
+    return engineVersion < 5
+        ? variants
+        : DetailVariants.mergeVariants(
+            variants, fact -> normalizeContent(fact).clearFormerReading().build());
+  }
+
   /** Whether another fact of the same revision replaces or withdraws {@code fact}. */
   private boolean isReplacedVariant(Fact fact) {
     return (recodedContents != null && recodedContents.contains(getContent(fact)))
@@ -239,8 +264,11 @@ public final class RecordHistory {
     }
     if (variantCounts == null) {
       variantCounts =
-          revisions.stream()
-              .filter(variant -> isStatement(variant) && !isReplacedVariant(variant))
+          mergeVariants(
+                  revisions.stream()
+                      .filter(variant -> isStatement(variant) && !isReplacedVariant(variant))
+                      .toList())
+              .stream()
               .collect(Collectors.toMap(Fact::getRevision, _ -> 1, Integer::sum));
     }
     return variantCounts.getOrDefault(fact.getRevision(), 0) > 1;

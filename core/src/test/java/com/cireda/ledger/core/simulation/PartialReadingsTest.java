@@ -13,7 +13,6 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.view.FactView;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -115,7 +114,6 @@ class PartialReadingsTest {
   }
 
   @Test
-  @KnownIssue(value = "YC1", failure = "a changed comment contradicts no result")
   void aRevisionWithAnotherCommentDoesNotContradictItself() {
     upgradeEngine();
 
@@ -126,6 +124,29 @@ class PartialReadingsTest {
     assertThat(listFactViews())
         .as("a changed comment contradicts no result")
         .noneMatch(FactView::contradicted);
+  }
+
+  @Test
+  void aResultWithAnotherCommentSupportsItsAlert() {
+    upgradeEngine();
+    scenario.ingestFacts("patient", "d order rx:314076 9");
+
+    sendRows(createRow(POTASSIUM).setDetails("Call pending"));
+    sendRows(createRow(POTASSIUM).setDetails("Called"));
+
+    assertThat(scenario.formatStanding("patient", "hyperkalemia-raas"))
+        .endsWith("critical +k +d +k");
+  }
+
+  @Test
+  void completesTheSupplyOfAFill() {
+    String fill = "RXD/1 fill rx:860975 9";
+    sendRows(createRow(fill));
+    upgradeEngine();
+
+    sendRows(createRow(fill).setDaysSupply(90));
+
+    assertThat(listFacts()).map(Fact::getDaysSupply).containsExactly(90);
   }
 
   private static Fact.Builder createRow(String notation) {

@@ -206,6 +206,35 @@ class ChartCompletenessTest {
         .containsExactly("b", "a");
   }
 
+  @Test
+  void showsARevisionOnceWithTheDetailsOfEachCopy() {
+    Fact result = FactNotation.parseFact("k lab loinc:2823-3 1 value=6.8");
+    ChartSummary chart =
+        summarizeFacts(
+            Stream.of("High; Pending", "High; Called")
+                .map(details -> result.toBuilder().setDetails(details).build())
+                .toList());
+
+    assertThat(chart.sections().get(ChartSection.RESULTS).items())
+        .singleElement()
+        .matches(item -> !item.isDisputed())
+        .extracting(item -> parseItem(item).getDetails())
+        .isEqualTo("High; Called; Pending");
+  }
+
+  @Test
+  void commentsDisplaceNoResult() {
+    ChartSummary chart =
+        summarizeFacts(
+            IntStream.range(0, 90)
+                .mapToObj(index -> "r%d lab local:T%1$d 1 value=1".formatted(index))
+                .map(FactNotation::parseFact)
+                .map(result -> result.toBuilder().setDetails("x".repeat(500)).build())
+                .toList());
+
+    assertThat(listFacts(chart, ChartSection.RESULTS)).hasSize(90);
+  }
+
   private static boolean mayBeCurrent(Fact fact, Concept concept) {
     long age =
         NOW - (fact.getValidFromDate().length() == 10 ? fact.getValidFrom() : getLastStart(fact));

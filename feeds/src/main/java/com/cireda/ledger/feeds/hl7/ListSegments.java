@@ -61,6 +61,17 @@ final class ListSegments {
             + (segment.name().equals("DG1") ? VisitSegments.getVisitId(context) + "/" : "");
   }
 
+  /** A cancelled admission may be an error, or leave the visit and its diagnoses as they were. */
+  static void disputeDiagnoses(MessageContext context) {
+    if (!VisitSegments.getVisitId(context).isEmpty()) {
+      var list = new ListSegments(context.getSegment("DG1"), context);
+      list.addEvent(
+          Observation.builder(context.getPatientId(), list.listId, context.getEventRevision())
+              .status("retracted"),
+          "dispute");
+    }
+  }
+
   static void translateItem(
       Hl7Segment segment, List<Hl7Segment> following, MessageContext context) {
     new ListSegments(segment, context).addItem(following);
@@ -130,7 +141,7 @@ final class ListSegments {
     // Procedures, and diagnoses without a visit, are not one list. An order or a result repeats
     // only the items that concern it.
     boolean mayBeComplete =
-        isAdtMessage()
+        mayHaveWholeList()
             && (isAllergy
                 || (segment.name().equals("DG1") && !VisitSegments.getVisitId(context).isEmpty()));
     return switch (actionCode.isEmpty() && segment.name().equals("IAM") ? "A" : actionCode) {
@@ -173,8 +184,10 @@ final class ListSegments {
         : Objects.equals(first.label(), second.label());
   }
 
-  private boolean isAdtMessage() {
-    return context.getSegment("MSH").getCode(9).equals("ADT");
+  /** The list in a merge or a link may be that of only one of its patient ids. */
+  private boolean mayHaveWholeList() {
+    return context.getSegment("MSH").getCode(9).equals("ADT")
+        && !IdentitySegments.isIdentityEvent(context.getEvent());
   }
 
   private boolean hasAllergen(Pattern pattern) {
@@ -188,7 +201,7 @@ final class ListSegments {
    */
   private void addNoKnownAllergy() {
     if (!segment.name().equals("AL1")
-        || !isAdtMessage()
+        || !mayHaveWholeList()
         || !Set.of("", "DA", "DRUG").contains(segment.getCode(2))
         || segment.getText(3, 2).matches("(?i).*(food|environment|latex).*")) {
       context.translation.addUnsupported("no known allergy that does not replace the list");

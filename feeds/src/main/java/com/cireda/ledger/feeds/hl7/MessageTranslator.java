@@ -194,8 +194,11 @@ final class MessageTranslator {
     }
     if (IdentitySegments.isIdentityEvent(event)) {
       IdentitySegments.translateEvent(segments, context);
-    } else {
-      translateSegments(type, segments, context);
+    }
+    translateSegments(type, segments, context);
+    if (type.equals("ADT") && event.equals("A11")) {
+      context.translation.setPartTypes(listTypes(context.getSegment("DG1")));
+      context.translation.translatePart("PV1", () -> ListSegments.disputeDiagnoses(context));
     }
   }
 
@@ -207,7 +210,7 @@ final class MessageTranslator {
       Hl7Segment segment = segments.get(index);
       List<Hl7Segment> following = segments.subList(index + 1, segments.size());
       context.enterSegment(segment);
-      if (segment.name().equals("PID")) {
+      if (segment.name().equals("PID") && !IdentitySegments.isIdentityEvent(context.getEvent())) {
         // Nothing may be loaded for a patient who cannot be checked.
         IdentitySegments.translatePatient(segment, context);
       }

@@ -28,6 +28,12 @@ enum OrderControl {
     return List.of("NA", "OK", "RE", "SN").contains(order.getCode(1)) && order.getCode(5).isEmpty();
   }
 
+  /** Whether ORC-1 or ORC-5 cancels {@code order}, whatever the other has. */
+  static boolean isCancellation(Hl7Segment order) {
+    return List.of(CANCELLED.controlCodes.split(" ")).contains(order.getCode(1))
+        || order.getCode(5).equals("CA");
+  }
+
   /** Of the two fields, the one that ends the order more firmly decides. */
   static OrderControl readControl(Hl7Segment order) {
     String code = order.getCode(1);

@@ -7,7 +7,11 @@ import com.cireda.ledger.feeds.Directions;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
+import com.cireda.ledger.feeds.Times;
+import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,6 +115,7 @@ final class PharmacySegments {
                   .toList(),
               refillCount,
               control,
+              order.getCode(1).equals("AF") && control == OrderControl.ACTIVE,
               effectiveAt,
               context);
       supplyDays = ended && statesEnd ? null : supplyDays;
@@ -151,6 +156,7 @@ final class PharmacySegments {
       List<Course> courses,
       int refillCount,
       OrderControl control,
+      boolean approvesRefill,
       String effectiveAt,
       MessageContext context) {
     Optional<String> statedStart = findStart(courses);
@@ -190,6 +196,9 @@ final class PharmacySegments {
     boolean startsWithChange =
         control != OrderControl.NEW
             && context.toSecond(start) > changedAt - TimeUnit.DAYS.toSeconds(1);
+    if (approvesRefill && end != null && statedStart.isPresent() && !startsWithChange) {
+      end = extendByRefills(courses.getFirst(), start, end, refillCount, context);
+    }
     courses.stream()
         .limit(1)
         .forEach(course -> course.listGapQualifiers(durationStart).forEach(fact::qualifier));
@@ -197,6 +206,28 @@ final class PharmacySegments {
         .validTo(end)
         .inherits(statedStart.isEmpty() || startsWithChange ? "start" : null);
     return statedEnd != null && statedEnd.equals(end);
+  }
+
+  /**
+   * Returns the end of an order whose refill approval repeats the first timing. The approved fills
+   * follow the approval and the first fill. A stated end that has not passed covers them.
+   */
+  private static String extendByRefills(
+      Course course, String start, String end, int refillCount, MessageContext context) {
+    Instant approvedAt = Times.toInstant(context.getRecordedTime(), course.zone());
+    Instant orderEnd = Times.toEndInstant(end, course.zone());
+    boolean hasStatedEnd = course.hasStatedEnd() || course.findEnd(start).isEmpty();
+    if (hasStatedEnd && orderEnd.isAfter(approvedAt)) {
+      return end;
+    }
+    Instant firstEnd = Times.toEndInstant(course.findEnd(start).orElse(end), course.zone());
+    Duration supply =
+        hasStatedEnd
+            ? Course.DEFAULT_SUPPLY
+            : Duration.between(Times.toEndInstant(start, course.zone()), firstEnd);
+    Instant refillEnd =
+        Comparators.max(approvedAt, firstEnd).plus(supply.multipliedBy(Math.max(1, refillCount)));
+    return refillEnd.isAfter(orderEnd) ? refillEnd.toString() : end;
   }
 
   /** Refuses a drug segment that no order or fill reads. */
@@ -369,34 +400,36 @@ final class PharmacySegments {
   }
 
   /**
-   * RXD has no days' supply: it is the amount over the daily dose, or else the order's duration.
+   * RXD has no days' supply: it is the amount over the daily dose, else the order's duration, else
+   * the amount over the order's daily dose.
    */
   private static @Nullable Integer findDaysSupply(
       Hl7Segment dispense, String filledAt, Hl7Segment order, List<Hl7Segment> ordered) {
-    double amount = parseQuantity(dispense.getText(4));
-    double dailyDose = parseQuantity(dispense.getText(12));
-    // RXD-12 is defined in the dispensed units.
-    String doseUnit = dispense.getText(12, 2);
-    if (amount > 0
-        && dailyDose > 0
-        && (doseUnit.isEmpty() || doseUnit.equalsIgnoreCase(dispense.getText(5)))) {
-      return (int) Math.ceil(amount / dailyDose);
-    }
     // The end of an order with refills is that of its last fill.
     boolean hasRefills =
-        parseQuantity(dispense.getText(8)) > 0 || Refills.readRefillsOrNone(ordered).hasAny();
-    return Timings.readCourses(order, ordered).stream()
-        .flatMap(course ->
-            course
-                .removeEnds()
-                .findDaysSupply(filledAt)
-                .or(() -> hasRefills ? Optional.empty() : course.findDaysSupply(filledAt))
-                .stream())
-        .findFirst()
+        DailyDoses.parseQuantity(dispense.getText(8)) > 0
+            || Refills.readRefillsOrNone(ordered).hasAny();
+    Hl7Segment encoded = findLast(ordered, "RXE");
+    return DailyDoses.findDaysSupply(dispense, dispense, 12)
+        .or(() ->
+            Timings.readCourses(order, ordered).stream()
+                .flatMap(course ->
+                    course
+                        .removeEnds()
+                        .findDaysSupply(filledAt)
+                        .or(() -> hasRefills ? Optional.empty() : course.findDaysSupply(filledAt))
+                        .stream())
+                .findFirst())
+        .or(() ->
+            DailyDoses.findDaysSupply(dispense, encoded, 19)
+                .filter(_ -> namesDrug(encoded, dispense.getCoding(2))))
         .orElse(null);
   }
 
-  private static double parseQuantity(String text) {
-    return ResultValue.parse(text).value() instanceof BigDecimal number ? number.doubleValue() : 0;
+  /** Another product may have another strength, and so another number of units a day. */
+  private static boolean namesDrug(Hl7Segment encoded, Coding drug) {
+    return Stream.concat(Stream.of(drug), drug.others().stream())
+        .map(Coding::code)
+        .anyMatch(code -> code.equals(encoded.getText(2)) || code.equals(encoded.getText(2, 4)));
   }
 }

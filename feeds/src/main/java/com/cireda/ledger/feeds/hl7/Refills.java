@@ -11,6 +11,8 @@ import java.util.Set;
 record Refills(int count, boolean unlimited) {
   private static final Refills NONE = new Refills(0, false);
   private static final int COUNT_MAX = 999;
+  private static final List<String> NUMBER_WORDS =
+      List.of("ZERO ONE TWO THREE FOUR FIVE SIX SEVEN EIGHT NINE TEN ELEVEN TWELVE".split(" "));
 
   /** Takes the first that {@code segments} state of RXE-12, RXE-16 with RXE-17, and RXO-13. */
   static Refills readRefills(List<Hl7Segment> segments) {
@@ -43,13 +45,17 @@ record Refills(int count, boolean unlimited) {
 
   private static Refills parseField(Hl7Segment segment, int field) {
     String text = segment.getText(field).toUpperCase(Locale.ROOT);
-    if (Set.of("", "NO", "NONE", "NR").contains(text)) {
+    String count = text.replaceFirst("(?<=\\w) ?REFILLS?$", "");
+    if (NUMBER_WORDS.contains(count)) {
+      return new Refills(NUMBER_WORDS.indexOf(count), false);
+    }
+    if (Set.of("", "NO", "NONE", "NR").contains(count)) {
       return NONE;
     }
-    if (text.equals("PRN")) {
+    if (count.equals("PRN") || count.equals("AS NEEDED")) {
       return new Refills(0, true);
     }
-    if (ResultValue.parse(text).value() instanceof BigDecimal number && number.signum() >= 0) {
+    if (ResultValue.parse(count).value() instanceof BigDecimal number && number.signum() >= 0) {
       return new Refills((int) Math.min(COUNT_MAX, Math.ceil(number.doubleValue())), false);
     }
     throw new InvalidRecordException(

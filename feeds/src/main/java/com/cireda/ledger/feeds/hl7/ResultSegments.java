@@ -33,9 +33,18 @@ import org.jspecify.annotations.Nullable;
 /** Translates the OBR and OBX segments of one message. */
 final class ResultSegments {
   private static final Set<String> FINAL_STATUSES = Set.of("F", "U", "V", "B");
+  private static final Set<String> WITHDRAWAL_STATUSES = Set.of("D", "W", "X");
 
   /** The segments that may separate an OBX from its NTE. */
   private static final Set<String> PARTS_BEFORE_COMMENTS = Set.of("PRT", "TCD", "SID");
+
+  /** The values of OBR-25 that report no result: none, received, in process and scheduled. */
+  private static final Set<String> STATUSES_WITHOUT_RESULTS = Set.of("", "O", "I", "S");
+
+  /** Codes that name no test: null flavors, and model-selected fillers. */
+  private static final Pattern PLACEHOLDER_CODE =
+      Pattern.compile(
+          "(?i)UNK(NOWN)?|OTH(ER)?|NI|N/A|NONE|MISC|UN(CODED|MAPPED)|0+|9{4,}|X{2,}|[-?]+");
 
   private static final Pattern EXPONENT = Pattern.compile("\\d(/.*)?");
 
@@ -71,7 +80,7 @@ final class ResultSegments {
   private final Map<List<String>, Multiset<String>> timesByCode = new HashMap<>();
 
   /** The comments on the current order. */
-  private List<String> orderComments = List.of();
+  private List<Hl7Segment> orderComments = List.of();
 
   /** The values that may name an organism of the current order, by their OBX-4. */
   private final SetMultimap<String, String> isolates = LinkedHashMultimap.create();
@@ -85,14 +94,22 @@ final class ResultSegments {
   void translateOrder(Hl7Segment order, List<Hl7Segment> following) {
     timesByCode.clear();
     isolates.clear();
-    orderComments =
-        SegmentDetails.listComments(
-            following.stream().takeWhile(segment -> segment.name().equals("NTE")));
-    following.stream()
-        .takeWhile(segment -> !segment.name().equals("OBR") && !segment.name().equals("PID"))
-        .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
-        .forEach(result -> getTimes(result).add(result.getText(14)));
-    if (order.getCode(25).equals("X")) {
+    orderComments = following.stream().takeWhile(segment -> segment.name().equals("NTE")).toList();
+    List<Hl7Segment> results =
+        following.stream()
+            .takeWhile(segment -> !segment.name().equals("OBR") && !segment.name().equals("PID"))
+            .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
+            .toList();
+    results.forEach(result -> getTimes(result).add(result.getText(14)));
+    boolean isCancelledByControl =
+        STATUSES_WITHOUT_RESULTS.contains(order.getCode(25))
+            && findOrderControl(following).filter(OrderControl::isCancellation).isPresent();
+    if (isCancelledByControl
+        && results.stream().anyMatch(result -> !result.getCode(11).matches("[DINOWX]"))) {
+      throw new InvalidRecordException(
+          "ORC cancels the order, but an OBX reports a result; state which holds in OBR-25");
+    }
+    if (order.getCode(25).equals("X") || isCancelledByControl) {
       context.addFact(
           Observation.builder(context.getPatientId(), getOrderPrefix(), getRevision("X"))
               .status("retracted")
@@ -118,6 +135,18 @@ final class ResultSegments {
     }
   }
 
+  /** Returns the ORC of the current OBR. A further OBR without one does not share it. */
+  private Optional<Hl7Segment> findOrderControl(List<Hl7Segment> following) {
+    Stream<Hl7Segment> neighbours =
+        context.isSpecimenOriented()
+            ? following.stream()
+            : context.listOrderSegments().reversed().stream().skip(1);
+    return neighbours
+        .takeWhile(segment -> !Set.of("OBR", "PID").contains(segment.name()))
+        .filter(segment -> segment.name().equals("ORC"))
+        .findFirst();
+  }
+
   void translateResult(Hl7Segment result, List<Hl7Segment> following) {
     String valueType = result.getCode(2);
     if (valueType.equals("ED") || valueType.equals("RP")) {
@@ -137,13 +166,15 @@ final class ResultSegments {
     int occurrence = occurrenceCounts.merge(key, 1, Integer::sum);
     String recordId = occurrence == 1 ? key : key + "#" + occurrence;
     if (mayBeRepeated(result)) {
-      recordId = key + "/" + computeValueDigest(result, valueType);
+      recordId = key;
     }
-    String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
+    String status = readStatus(result);
+    boolean hasValue = !result.getText(5).isEmpty() || !result.getText(5, 2).isEmpty();
     if (status.equals("N")
         || status.equals("O")
-        || (status.equals("U") && result.getText(5).isEmpty() && result.getText(5, 2).isEmpty())) {
+        || (!hasValue && (status.equals("U") || (status.equals("X") && mayBeRepeated(result))))) {
       // N and O carry no result, and U confirms the preliminary value, which already stands.
+      // An attribute that cannot be obtained now says nothing about its earlier values.
       context.translation.addUnsupported("OBX with status " + status);
       return;
     }
@@ -151,10 +182,10 @@ final class ResultSegments {
       context.translation.addCorrectedRecord(recordId, getOrderNumber().namespace());
     }
     long revision = getRevision(status);
-    if (Set.of("D", "W", "X").contains(status)) {
+    if (WITHDRAWAL_STATUSES.contains(status)) {
       addResult(
           Observation.builder(context.getPatientId(), recordId, revision)
-              .status(status.equals("W") ? "reassigned" : "retracted"),
+              .status(status.equals("W") && !mayBeRepeated(result) ? "reassigned" : "retracted"),
           result,
           following,
           key);
@@ -191,6 +222,27 @@ final class ResultSegments {
     addResult(fact, result, following, key);
   }
 
+  /** In a corrected report, a test that was not sought has no result, whatever was sent before. */
+  private String readStatus(Hl7Segment result) {
+    String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
+    return status.equals("N") && context.getSegment("OBR").getCode(25).equals("C") ? "X" : status;
+  }
+
+  /** Without a visit number, only its registration or admission shows that a visit is another. */
+  private void addMeasurement(Observation.Builder fact, Hl7Segment result, String status) {
+    boolean startsVisit =
+        Set.of("A01", "A04").contains(context.getEvent())
+            && VisitSegments.getVisitId(context).isEmpty();
+    String action =
+        WITHDRAWAL_STATUSES.contains(status) ? "cancel" : startsVisit ? "start" : "change";
+    String label = status.equals("I") ? "" : computeValueDigest(result, result.getCode(2));
+    context.addEvent(
+        fact.instance(
+            Observation.Instance.of(
+                getRole(status).equals("correction") ? "correction" : "update", "", label)),
+        new Observation.Event("measurement", action, null, null, null));
+  }
+
   private Optional<String> findObservationTime(Hl7Segment result, List<Hl7Segment> following) {
     return findTimeField(result, following).map(TimeField::readTime);
   }
@@ -207,7 +259,11 @@ final class ResultSegments {
   private void addResult(
       Observation.Builder fact, Hl7Segment result, List<Hl7Segment> following, String key) {
     Hl7Segment order = context.getSegment("OBR");
-    String status = result.getCode(11);
+    String status = readStatus(result);
+    if (mayBeRepeated(result)) {
+      addMeasurement(fact, result, status);
+      return;
+    }
     if (context.hasSegment("OBR")) {
       String role = getRole(status);
       Multiset<String> counts = getTimes(result);
@@ -248,15 +304,10 @@ final class ResultSegments {
       }
     }
     Observation.Clock clock = context.createClock(order, 22);
-    if (mayBeRepeated(result)) {
-      fact.relation(
-          Observation.Relation.of(
-              getRole(status).equals("correction") ? "change" : "sibling", key + "/"));
-    }
     String localTime =
         context.hasSegment("OBR") || !result.getText(14).isEmpty()
             ? findTimeField(result, following).map(this::findLocalTime).orElse(null)
-            : (clock.isLocal() && !mayBeRepeated(result)) ? context.getRecordedTime() : null;
+            : clock.isLocal() ? context.getRecordedTime() : null;
     context.addFact(
         fact.clock(clock.withLocalRecordTime(localTime)),
         getRevision(status),
@@ -286,7 +337,7 @@ final class ResultSegments {
 
   private Multiset<String> getTimes(Hl7Segment result) {
     return timesByCode.computeIfAbsent(
-        List.of(result.getText(3), result.getText(3, 4), result.getText(4)),
+        List.of(formatTestCode(result), result.getText(3, 4), result.getText(4)),
         _ -> HashMultiset.create());
   }
 
@@ -322,12 +373,27 @@ final class ResultSegments {
 
   /** Tells apart the panels that share a prefix because OBR-4 has no first component. */
   private static @Nullable String findPanelLabel(Hl7Segment order) {
-    String name =
-        MessageContext.getFirstNonEmpty(
-            order.getText(4, 4), order.getText(4, 2), order.getText(4, 5));
-    return (order.getText(4).isEmpty() && !name.isEmpty())
-        ? Hashing.murmur3_32_fixed().hashUnencodedChars(name.toUpperCase(Locale.ROOT)).toString()
-        : null;
+    return order.getText(4).isEmpty() ? hashName(order, 4).orElse(null) : null;
+  }
+
+  /** Returns OBX-3.1, with what names the test if that is a placeholder. */
+  private static String formatTestCode(Hl7Segment result) {
+    String code = result.getText(3);
+    return PLACEHOLDER_CODE.matcher(code).matches()
+        ? hashName(result, 3).map(hash -> code + ":" + hash).orElse(code)
+        : code;
+  }
+
+  /** Hashes the alternate code of a coded field, or else its text. */
+  private static Optional<String> hashName(Hl7Segment segment, int field) {
+    return Optional.of(
+            MessageContext.getFirstNonEmpty(
+                segment.getText(field, 4), segment.getText(field, 2), segment.getText(field, 5)))
+        .filter(name -> !name.isEmpty())
+        .map(name ->
+            Hashing.murmur3_32_fixed()
+                .hashUnencodedChars(name.toUpperCase(Locale.ROOT))
+                .toString());
   }
 
   private OrderNumber getOrderNumber() {
@@ -360,34 +426,40 @@ final class ResultSegments {
                 + context.getPatientId()
                 + "/"
                 + (mayBeRepeated(result)
-                    ? "PV1-" + context.getSegment("PV1").getText(19)
+                    ? formatVisitKey()
                     : result.findTime(14).orElseGet(context::getRecordedTime))
                 + "/";
     return prefix
-        + MessageContext.getFirstNonEmpty(result.getText(3), coding.code())
+        + MessageContext.getFirstNonEmpty(formatTestCode(result), coding.code())
         + "/"
         + result.getText(4);
   }
 
+  /** Without a visit, each facility repeats values of its own. */
+  private String formatVisitKey() {
+    String visitNumber = VisitSegments.getVisitNumber(context);
+    return visitNumber.isEmpty() ? "MSH-" + context.getSender() : "PV1-" + visitNumber;
+  }
+
   /**
    * Whether {@code result} is an undated attribute of the patient, such as the weight that each
-   * message of a visit repeats. Its value identifies it, and its first message dates it.
+   * message of a visit repeats. The first message of each run of equal values dates it.
    */
   private boolean mayBeRepeated(Hl7Segment result) {
     return factType.equals("vital") && !context.hasSegment("OBR") && result.getText(14).isEmpty();
   }
 
+  /** Returns empty text for a result without a value. */
   private String computeValueDigest(Hl7Segment result, String valueType) {
-    String text =
-        readValue(result, valueType)
-            .map(value ->
-                Objects.toString(value.comparator(), "")
-                    + (value.value() instanceof BigDecimal number
-                        ? number.stripTrailingZeros().toPlainString()
-                        : value.value()))
-            .orElse("");
-    return Long.toHexString(
-        Hashing.murmur3_128().hashUnencodedChars(text + '\n' + readUnit(result)).asLong());
+    return readValue(result, valueType)
+        .map(value ->
+            Objects.toString(value.comparator(), "")
+                + (value.value() instanceof BigDecimal number
+                    ? number.stripTrailingZeros().toPlainString()
+                    : value.value()))
+        .map(text -> Hashing.murmur3_128().hashUnencodedChars(text + '\n' + readUnit(result)))
+        .map(hash -> Long.toHexString(hash.asLong()))
+        .orElse("");
   }
 
   private static boolean isMeasurement(Hl7Segment result, String valueType) {
@@ -430,18 +502,18 @@ final class ResultSegments {
 
   /** Reads the flags and comments of this result, and those of its order and specimen. */
   private void addDetails(Observation.Builder fact, Hl7Segment result, List<Hl7Segment> following) {
-    List<String> comments =
-        SegmentDetails.listComments(
-            following.stream()
-                .filter(segment -> !PARTS_BEFORE_COMMENTS.contains(segment.name()))
-                .takeWhile(segment ->
-                    segment.name().equals("NTE")
-                        || (segment.name().equals("OBX")
-                            && segment.getText(11).isEmpty()
-                            && segment.getText(3).equals(result.getText(3)))));
-    List<String> sharedComments = context.hasSegment("OBR") ? orderComments : List.of();
-    if (Hemolysis.isReported(comments)
-        || Hemolysis.isReported(sharedComments)
+    List<Hl7Segment> comments =
+        following.stream()
+            .filter(segment -> !PARTS_BEFORE_COMMENTS.contains(segment.name()))
+            .takeWhile(segment ->
+                segment.name().equals("NTE")
+                    || (segment.name().equals("OBX")
+                        && segment.getText(11).isEmpty()
+                        && segment.getText(3).equals(result.getText(3))))
+            .toList();
+    List<Hl7Segment> sharedComments = context.hasSegment("OBR") ? orderComments : List.of();
+    if (Hemolysis.isReported(SegmentDetails.listCommentsWithoutCodes(comments))
+        || Hemolysis.isReported(SegmentDetails.listCommentsWithoutCodes(sharedComments))
         || streamSpecimens(following)
             .flatMap(specimen -> specimen.streamRepetitions(24))
             .anyMatch("HEM"::equalsIgnoreCase)) {
@@ -461,7 +533,9 @@ final class ResultSegments {
                 streamSpecimens(following)
                     .flatMap(specimen -> specimen.streamCodedTexts(24))
                     .map(condition -> addLabel("Specimen", condition))),
-            List.of(comments, sharedComments)));
+            List.of(
+                SegmentDetails.listComments(comments.stream()),
+                SegmentDetails.listComments(sharedComments.stream()))));
   }
 
   /**

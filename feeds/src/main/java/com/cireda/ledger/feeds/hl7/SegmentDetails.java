@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,23 +70,40 @@ final class SegmentDetails {
                 .filter(segment -> segment.name().equals("NTE"))));
   }
 
-  /** Reads NTE segments, and OBX segments that continue a result. */
+  /** Reads NTE segments, and OBX segments that continue a result. A caret in a text is kept. */
   static List<String> listComments(Stream<Hl7Segment> segments) {
+    return readComments(
+        segments,
+        (segment, _) ->
+            segment.name().equals("OBX")
+                && Set.of("CE", "CWE", "CNE").contains(segment.getCode(2)));
+  }
+
+  /** As {@link #listComments}, without a first component that may be the code of the second. */
+  static List<String> listCommentsWithoutCodes(List<Hl7Segment> segments) {
+    return readComments(
+        segments.stream(),
+        (segment, repetition) ->
+            !segment.getText(getCommentField(segment), repetition, 1).contains(" ")
+                && !segment.getText(getCommentField(segment), repetition, 2).matches("\\d.*"));
+  }
+
+  private static List<String> readComments(
+      Stream<Hl7Segment> segments, BiPredicate<Hl7Segment, Integer> isCoded) {
     return segments
         .flatMap(segment -> {
-          int field = segment.name().equals("NTE") ? 3 : 5;
+          int field = getCommentField(segment);
           return IntStream.range(0, segment.countRepetitions(field))
-              .mapToObj(repetition -> readComment(segment, field, repetition));
+              .mapToObj(repetition ->
+                  isCoded.test(segment, repetition)
+                      ? segment.getCodedText(field, repetition)
+                      : segment.getFreeText(field, repetition));
         })
         .map(text -> text.replace("\\.br\\", "\n"))
         .toList();
   }
 
-  /** A coded comment has its text in the second component. In a text, a caret is a character. */
-  private static String readComment(Hl7Segment segment, int field, int repetition) {
-    String code = segment.getText(field, repetition, 1);
-    return code.contains(" ") || segment.getText(field, repetition, 2).matches("\\d.*")
-        ? segment.getFreeText(field, repetition)
-        : segment.getCodedText(field, repetition);
+  private static int getCommentField(Hl7Segment segment) {
+    return segment.name().equals("NTE") ? 3 : 5;
   }
 }

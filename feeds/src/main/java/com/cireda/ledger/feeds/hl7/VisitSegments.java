@@ -4,6 +4,8 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
+import com.cireda.ledger.feeds.Times;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -17,14 +19,21 @@ final class VisitSegments {
   private static final Map<String, String> ENCOUNTER_CLASSES =
       Map.of("I", "IMP", "E", "EMER", "O", "AMB", "R", "AMB", "P", "PRENC");
 
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
   private static final String UNKNOWN_CLASS = "U";
   private static final Pattern VISIT_EVENTS = Pattern.compile("A(0[1-46-8]|11|13)");
+
+  /** A pre-admission and a pending admission. */
+  private static final Set<String> PLAN_EVENTS = Set.of("A05", "A14");
 
   private VisitSegments() {}
 
   /** A blank PV1-44, PV1-45 or PV1-36 means "unchanged". */
   static void translateVisit(Hl7Segment visit, MessageContext context) {
     String event = context.getEvent();
+    if (PLAN_EVENTS.contains(event) && !getVisitId(context).isEmpty()) {
+      addPlan(visit, context);
+    }
     if (!VISIT_EVENTS.matcher(event).matches() || visit.getCode(2).equals("N")) {
       return; // The others describe the person, a plan or a move within a stay.
     }
@@ -35,7 +44,11 @@ final class VisitSegments {
         event.equals("A03") || event.equals("A13") || !visit.getText(45).isEmpty() || deletesEnd;
     boolean isOutpatient = Set.of("O", "R", "P").contains(visit.getCode(2));
     // Such a message may change a visit, but is no evidence of one.
-    boolean isMention = !event.equals("A11") && !hasStart && (isOutpatient || !changesEnd);
+    boolean isMention =
+        !event.equals("A11")
+            && (hasStart
+                ? event.equals("A08") && !changesEnd && startsAfterMessage(visit, context)
+                : isOutpatient || !changesEnd);
     boolean statesNothing = visit.getText(2).isEmpty() && visit.getText(36).isEmpty();
     if (isMention
         ? visitId.isEmpty() || statesNothing
@@ -96,6 +109,26 @@ final class VisitSegments {
     context.addEvent(fact, new Observation.Event("visit", action, null, null, !statesDisposition));
   }
 
+  private static void addPlan(Hl7Segment visit, MessageContext context) {
+    context.addEvent(
+        Observation.builder(
+                context.getPatientId(), "PV1/" + getVisitId(context), context.getEventRevision())
+            .status("retracted")
+            .namespace(context.getNamespace(visit.getAuthority(19, 0))),
+        new Observation.Event("visit", "plan", null, null, null));
+  }
+
+  /** Some senders state the expected time of an admission in PV1-44. */
+  private static boolean startsAfterMessage(Hl7Segment visit, MessageContext context) {
+    String sentAt = context.findSentTime().orElseGet(context::getRecordedTime);
+    return visit
+        .findTime(44)
+        .filter(start ->
+            Times.toInstant(start, visit.zone())
+                .isAfter(Times.toEndInstant(sentAt, visit.zone()).plus(MAX_CLOCK_SKEW)))
+        .isPresent();
+  }
+
   /** PV1-36 is a code, or from version 2.7 on a coded value with an alternate code. */
   private static Optional<String> findDisposition(Hl7Segment visit) {
     return Stream.of(1, 2, 4, 5)
@@ -105,11 +138,17 @@ final class VisitSegments {
 
   /** Returns the id of the current visit, or empty text. */
   static String getVisitId(MessageContext context) {
-    Hl7Segment visit = context.getSegment("PV1");
+    String number = getVisitNumber(context);
     // An account number or an admit time is unique only within the patient.
-    String fallback =
-        MessageContext.getFirstNonEmpty(context.getSegment("PID").getText(18), visit.getText(44));
+    return number.isEmpty() || !context.getSegment("PV1").getText(19).isEmpty()
+        ? number
+        : context.getPatientId() + "/" + number;
+  }
+
+  /** Returns what identifies the current visit among those of its patient, or empty text. */
+  static String getVisitNumber(MessageContext context) {
+    Hl7Segment visit = context.getSegment("PV1");
     return MessageContext.getFirstNonEmpty(
-        visit.getText(19), fallback.isEmpty() ? "" : context.getPatientId() + "/" + fallback);
+        visit.getText(19), context.getSegment("PID").getText(18), visit.getText(44));
   }
 }

@@ -43,9 +43,15 @@ final class FilingJson {
   private static final EnumNames<RevisionClock.Zone> CLOCK_ZONES =
       new EnumNames<>(EnumSet.range(RevisionClock.Zone.SOURCE, RevisionClock.Zone.OWN));
   private static final EnumNames<RecordEvent.Kind> EVENT_KINDS =
-      new EnumNames<>(EnumSet.range(RecordEvent.Kind.VISIT, RecordEvent.Kind.LIST));
+      new EnumNames<>(EnumSet.range(RecordEvent.Kind.VISIT, RecordEvent.Kind.MEASUREMENT));
   private static final EnumNames<RecordEvent.Action> EVENT_ACTIONS =
-      new EnumNames<>(EnumSet.range(RecordEvent.Action.START, RecordEvent.Action.CLEAR));
+      new EnumNames<>(
+          EnumSet.complementOf(
+              EnumSet.of(
+                  RecordEvent.Action.ACTION_UNSPECIFIED,
+                  RecordEvent.Action.SEED,
+                  RecordEvent.Action.REJECT,
+                  RecordEvent.Action.UNRECOGNIZED)));
   private static final long MAX_CLOCK_SECOND =
       Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
 
@@ -256,26 +262,25 @@ final class FilingJson {
     boolean isActionOfKind =
         switch (event.getAction()) {
           case END -> event.getKind() == RecordEvent.Kind.ORDER;
-          case REOPEN -> event.getKind() == RecordEvent.Kind.VISIT;
-
-          case SNAPSHOT, CLEAR -> isList;
+          case REOPEN, PLAN -> event.getKind() == RecordEvent.Kind.VISIT;
+          case SNAPSHOT, CLEAR, DISPUTE -> isList;
           default -> true;
         };
     if (!isActionOfKind) {
       reader.failField(
           "event",
-          "action end requires kind order, reopen kind visit, and snapshot and clear kind list");
+          "action end requires kind order, reopen and plan kind visit, and snapshot, clear and dispute kind list");
     }
     boolean hasExpectedStatus =
         switch (event.getAction()) {
           case END -> fact.getStatus() != Fact.Status.REASSIGNED && fact.hasValidTo();
-          case CANCEL, CLEAR -> fact.getStatus() == Fact.Status.RETRACTED;
+          case CANCEL, CLEAR, PLAN, DISPUTE -> fact.getStatus() == Fact.Status.RETRACTED;
           default -> fact.getStatus() == Fact.Status.ACTIVE;
         };
     if (!hasExpectedStatus) {
       reader.failField(
           "event",
-          "actions cancel and clear require status retracted, end validTo, and the others status active");
+          "actions cancel, clear, plan and dispute require status retracted, end validTo, and the others status active");
     }
   }
 

@@ -26,6 +26,7 @@ public final class LateMerges {
   private static final Set<Fact.Type> EVENT_TYPES =
       EnumSet.of(
           Fact.Type.TYPE_UNSPECIFIED,
+          Fact.Type.VITAL,
           Fact.Type.ENCOUNTER,
           Fact.Type.MEDICATION_ORDER,
           Fact.Type.ALLERGY,

@@ -345,11 +345,12 @@ public final class RowLogs {
     return revisions;
   }
 
-  /** Lists omit items all the time, so only one that a rule reads is worth an item. */
+  /** Omissions and cancelled visits are frequent, so only what a rule reads is worth an item. */
   private boolean needsSteward(Dispute dispute) {
     return dispute.readings().stream()
         .anyMatch(reading ->
-            dispute.cause() != Dispute.Cause.OMITTED
+            (dispute.cause() != Dispute.Cause.OMITTED
+                    && dispute.cause() != Dispute.Cause.CANCELLED_VISIT)
                 || snapshot.getEnvironment().rules().isRelevant(reading.fact()));
   }
 }
