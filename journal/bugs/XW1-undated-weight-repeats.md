@@ -10,6 +10,6 @@
 
 **Test:** `RecordHistoriesTest` with `withdrawal-histories.txt`.
 
-**Cost:** A weight that returns to an earlier value within one visit counts as its repeat ([YF4](YF4-returning-undated-weight-is-dropped.md)).
+**Cost:** A weight that returned to an earlier value within one visit counted as its repeat, until a row log replaced this key ([YF4](YF4-returning-undated-weight-is-dropped.md)).
 
 **Stored by 0.4.0:** Its repeats look like dated results, and stay. The first message of a visit after the upgrade adds one more.

@@ -6,8 +6,8 @@
 
 **Cause.** `details` and a fill's `directions` are part of a revision's content, and `Recodings` replaces a variant only by one that has all of its parts. `ResultSegments` joined the comments of a result and of its order into one part, so even an added comment changed that part.
 
-**Fix, in part.** The two texts are separate parts, so an added comment replaces the first copy.
+**Fix.** The two texts are separate parts, so an added comment replaces the first copy. Variants that differ only in `details` all stay effective, because their order is unknown and one may have the worse reaction. They are not `contradicted`, all support an alert, and a chart shows one item with the parts of all (`DetailVariants`). The reducers merge such versions of an order or an allergy in the same way. A fill with directions replaces its copy without them.
 
-**Open.** A changed comment still contradicts. Neither variant may simply win: their order is unknown, and one may have the worse reaction. Both should stay effective without `contradicted`, which concerns `RecordHistory`, the rules' evidence and the order reducer.
+**Cost.** `GET …/facts` still lists each copy of a result or a fill. A changed comment gives a citing alert a new version. A fill that loses its directions and also gains a comment still contradicts itself.
 
-**Test.** `Hl7ReaderTest#keepsWhatQualifiesAFact`, and the known issue `PartialReadingsTest#aRevisionWithAnotherCommentDoesNotContradictItself`.
+**Test.** `PartialReadingsTest`, `ChartCompletenessTest#showsARevisionOnceWithTheDetailsOfEachCopy` and `withdrawal-histories.txt`, which were seen to fail; the case of an order was not run before the fix.
