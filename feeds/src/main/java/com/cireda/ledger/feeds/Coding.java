@@ -136,6 +136,11 @@ public record Coding(String system, String code, @Nullable String display, List<
         : this;
   }
 
+  /** Whether the CPT {@code modifier} reports that a measure's action was not performed. */
+  public static boolean isExclusionModifier(String modifier) {
+    return modifier.matches("(?i)[1238]P");
+  }
+
   public boolean isStandardDrug() {
     return system.equals(RXNORM) || system.equals(NDC);
   }

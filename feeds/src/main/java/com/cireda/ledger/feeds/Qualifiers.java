@@ -43,6 +43,14 @@ public final class Qualifiers {
   private static final Pattern DEATH_DISPOSITION =
       Pattern.compile("(?i)20|4[0-2]|exp|371828006|expired|died|deceased");
 
+  /** The names of HL7 table 0112 and of the UB-04 patient status, also in CMS's files. */
+  private static final Pattern DISPOSITION_SYSTEM =
+      Pattern.compile(
+          "(?i)0112$|nubc|\\bUB|2\\.16\\.840\\.1\\.113883\\.(6\\.301\\.5|12\\.112)|dschrg_stus");
+
+  private static final Pattern DEATH_WORD = Pattern.compile("(?i)expir|died|deceased|dea(d|th)");
+  private static final Pattern STAY_WORD = Pattern.compile("(?i)still|remain");
+
   /** HL7 table 0162, SNOMED CT, NCI and plain words. A transdermal drug is systemic. */
   private static final Pattern TOPICAL_ROUTE =
       Pattern.compile(
@@ -66,5 +74,20 @@ public final class Qualifiers {
       return Optional.of(DIED);
     }
     return code.equals("30") ? Optional.of(NOT_DISCHARGED) : Optional.empty();
+  }
+
+  /**
+   * As {@link #findDisposition(String)}, for a coding whose parts may be empty. Outside the
+   * standard systems a number may mean anything, so its {@code text} must confirm it.
+   */
+  public static Optional<String> findDisposition(String system, String code, String text) {
+    boolean needsText =
+        code.matches("\\d\\d")
+            && !DISPOSITION_SYSTEM.matcher(system).find()
+            && !(system.isEmpty() && text.isEmpty());
+    return findDisposition(code)
+        .filter(qualifier ->
+            !needsText || (qualifier.equals(DIED) ? DEATH_WORD : STAY_WORD).matcher(text).find())
+        .or(() -> findDisposition(text).filter(_ -> code.isEmpty() || !text.matches("\\d+")));
   }
 }

@@ -14,6 +14,9 @@ public record ResultValue(Object value, @Nullable String comparator) {
   private static final Pattern LOCALIZED_NUMBER =
       Pattern.compile("[<>]?=?\\s*[+\\-\u2212(]?\\d[\\d.,' \u00a0\u202f]*[-)]?");
 
+  /** Normalization would turn an exponent or a footnote's mark into a further digit. */
+  private static final Pattern RAISED_DIGIT = Pattern.compile("\\p{No}");
+
   private static final Pattern FAILED_CALCULATION =
       Pattern.compile("(?i)#[A-Z/0]+[!?]?|NaN|[+-]?inf(inity)?");
 
@@ -22,7 +25,7 @@ public record ResultValue(Object value, @Nullable String comparator) {
     Matcher number =
         NUMBER.matcher(
             Normalizer.normalize(text, Normalizer.Form.NFKC).replace("≤", "<=").replace("≥", ">="));
-    if (number.matches()) {
+    if (number.matches() && !RAISED_DIGIT.matcher(text).find()) {
       return new ResultValue(
           new BigDecimal(number.group(2)), "=".equals(number.group(1)) ? null : number.group(1));
     }

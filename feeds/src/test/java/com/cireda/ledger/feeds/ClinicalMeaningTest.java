@@ -53,6 +53,45 @@ class ClinicalMeaningTest {
 
   @ParameterizedTest
   @CsvSource({
+    "https://hospital.example/dispositions,30,Home health,",
+    "https://hospital.example/dispositions,20,Expired at home,died",
+    "https://www.nubc.org/CodeSystem/PatDischargeStatus,30,Interim,notDischarged"
+  })
+  void aDispositionNumberNeedsItsSystemOrItsText(
+      String system, String code, String display, @Nullable String expected) throws IOException {
+    Translated encounter =
+        translateResource(
+            "Encounter",
+            "'status': 'finished', 'class': {'code': 'IMP'}, 'period': {'start': '2026-03-01', 'end': '2026-03-05'}, 'hospitalization': {'dischargeDisposition': {'coding': [{'system': '%s', 'code': '%s', 'display': '%s'}]}}"
+                .formatted(system, code, display));
+
+    assertThat(encounter.getSingleEffective().qualifiers())
+        .isEqualTo(expected == null ? null : List.of(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8P,true", "1P,true", "25,false"})
+  void anExclusionModifierNegatesAClaimLine(String modifier, boolean isNegated) throws IOException {
+    Translated claim =
+        translateResource(
+            "ExplanationOfBenefit",
+            "'status': 'active', 'item': [{'servicedDate': '2026-03-01', 'productOrService': {'coding': [{'system': 'http://www.ama-assn.org/go/cpt', 'code': '1111F'}]}, 'modifier': [{'coding': [{'code': '%s'}]}]}]"
+                .formatted(modifier));
+    Translated row =
+        translateRows(
+            """
+            BENE_ID|CLM_ID|LINE_NUM|NCH_WKLY_PROC_DT|CLM_FROM_DT|PRNCPAL_DGNS_CD|PRNCPAL_DGNS_VRSN_CD|ICD_DGNS_CD1|ICD_DGNS_VRSN_CD1|HCPCS_CD|HCPCS_2ND_MDFR_CD|LINE_1ST_EXPNS_DT
+            b|c|1|20260310|20260301|||||1111F|%s|20260301
+            """
+                .formatted(modifier));
+
+    assertThat(List.of(claim, row))
+        .map(line -> Boolean.TRUE.equals(line.getSingleEffective().negated()))
+        .containsExactly(isNegated, isNegated);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "2020-03-01,gap:2020-01-10T00:00:00Z/2020-03-01T00:00:00Z",
     "2020-01-11,",
     "2020-01-05,"

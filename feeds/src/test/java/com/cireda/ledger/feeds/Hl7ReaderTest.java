@@ -458,6 +458,8 @@ class Hl7ReaderTest {
           ORU^R01 # OBR|1||o||||20260304>OBX|1|NM|2823-3^^LN||6.8||3.5-5.1|HH|||P # Preliminary; Critical high; Reference 3.5-5.1
           ORU^R01 # OBR|1||o||||20260304>NTE|1||Drawn above>NTE|2||an IV>OBX|1|NM|2823-3^^LN||6.8||||||F>PRT|1>NTE|1||Repeated. # Repeated.; Drawn above an IV
           ORU^R01 # OBR|1||o||||20260304>OBX|1|TX|1^^L||See note||||||F>NTE|1||Over 10^5 colonies # Over 10^5 colonies
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|630-4^Bacteria Ur Cult^LN|1|^E. coli||||||F>OBX|2|ST|28-1^^LN|1||||R|||F # Resistant; For E. coli
+          ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|1^Organism^L|1|^E. coli||||||F>OBX|2|ST|28-1^Ampicillin:Susc:Pt:Isolate^LN|1|32||||||F>OBX|3|ST|185-9^^LN|1||||R|||F # Resistant; For E. coli
           ORU^R01 # OBR|1||o||||20260304>OBX|1|NM|2823-3^^LN||6.8||||||F>NTE|1||Critical^called # Critical^called
           ORU^R01 # OBR|1||o||||20260304|||||||||||||||||||630-4^1^E. coli>OBX|1|ST|18864-9^^LN|||||R|||F # Resistant; For E. coli
           ORU^R01 # OBR|1||o||||20260304>OBX|1|CE|630-4^Bacteria identified^LN|1|^E. coli||||||F>OBX|2|CE|630-4^Bacteria identified^LN|2|^Proteus||||||F>OBX|3|ST|18864-9^^LN|1||||S|||F # Susceptible; For E. coli
@@ -474,11 +476,45 @@ class Hl7ReaderTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          TQ1|1|2^tablets>RXO|1^Warfarin 2.5 mg>RXE||2^Warfarin # Warfarin 2.5 mg
+          RXE||2^Warfarin|||||^2 tablets||||||||||||||||||2.5|mg # Warfarin 2.5 mg
+          """)
+  void namesTheStrengthThatADoseWasOrderedFor(String ordered, String expectedName)
+      throws IOException {
+    String fill =
+        "ORC|RE|p1\r%s\rRXD|1|2^Warfarin|20260304|30|||rx1|||||||||5|mg"
+            .formatted(ordered.replace('>', '\r'));
+    assertThat(
+            translateMessages(createMessage("RDS^O13", 1, fill)).getSingleEffective().directions())
+        .containsSubsequence(expectedName, "2 tablets");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ST, >10⁵, >10⁵",
+    "NM, 10^5, 10^5",
+    "NM, 120^80, 120^80",
+    "SN, ^10^^5, 10^5",
+    "SN, ^1^:^80, 1:80"
+  })
+  void joinsNoTwoNumbersIntoOne(String valueType, String sent, String expected) throws IOException {
+    String result = "OBR|1||o||||20260304\rOBX|1|%s|1^^L||%s||||||F".formatted(valueType, sent);
+    assertThat(translateMessages(createMessage("ORU^R01", 1, result)).getSingleEffective().value())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "RXO|855332^^RXNORM|, Half a tablet",
     "RXO|855288^^RXNORM|, Ordered as 855288; Half a tablet",
     "RXE||855332^^RXNORM, Half a tablet",
     "RXE||855288^^RXNORM, Ordered as 855288; Half a tablet",
+    "RXE||^^^855288^^RXNORM, Ordered as 855288; Half a tablet",
+    "RXE||^^^855332^^RXNORM, Half a tablet",
     "RXE||, Half a tablet"
   })
   void namesTheDrugOfAFillsDirectionsIfAnotherWasOrdered(String drug, String expectedDirections)

@@ -245,6 +245,6 @@ final class OrderReducer extends NumberedRecordReducer {
     return !time.isEmpty()
         && (earlierTime.isEmpty()
             ? earlier.fact().getValidFrom() == endedAt
-            : earlierTime.equals(time));
+            : List.of(earlierTime.split(" ", -1)).contains(time));
   }
 }

@@ -88,6 +88,23 @@ class RecordHistoriesTest {
     assertThat(feed.readFactField("@a", "code")).containsExactly("IMP");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"R", "F"})
+  void eachReadingOfAHomeDeviceIsARecord(String status) throws IOException {
+    feed.createSource("home");
+    String reading = "%s ORU a OBR 3=%% 7=202603010000 / OBX 2=NM 3=W 5=%d 11=%s 14=202603%1$s";
+
+    RecordHistories.importRecords(
+        feed,
+        reading.formatted("010800", 70, status),
+        reading.formatted("011800", 71, status),
+        reading.formatted("020800", 70, status),
+        reading.formatted("030800", 74, status));
+
+    assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("70", "71", "70", "74");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
   @Test
   void differingListsOfOneSecondAfterADeletionAreFlagged() throws IOException {
     RecordHistories.importRecords(

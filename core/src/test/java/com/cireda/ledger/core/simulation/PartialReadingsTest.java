@@ -149,6 +149,17 @@ class PartialReadingsTest {
     assertThat(listFacts()).map(Fact::getDaysSupply).containsExactly(90);
   }
 
+  @Test
+  void negatesAMeasureWhoseModifierWasUnread() {
+    String line = "c claim cpt:1111F 9";
+    sendRows(createRow(line));
+    upgradeEngine();
+
+    sendRows(createRow(line).setNegated(true));
+
+    assertThat(listFacts()).map(Fact::getNegated).containsExactly(true);
+  }
+
   private static Fact.Builder createRow(String notation) {
     Fact.Builder row =
         FactNotation.parseFact(notation + " source=clinic revision=1").toBuilder()

@@ -11,6 +11,7 @@ import com.cireda.ledger.feeds.ResultValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -61,6 +62,7 @@ final class FactBinding {
   private final Cell directions;
   private final Cell prescriber;
   private final Cell details;
+  private final List<Cell> modifiers;
 
   /** {@code number} replaces {@code #} in column names. */
   FactBinding(
@@ -93,6 +95,10 @@ final class FactBinding {
     directions = binder.apply(columns.directions());
     prescriber = binder.apply(columns.prescriber());
     details = binder.apply(columns.details());
+    modifiers =
+        Objects.requireNonNullElse(columns.modifiers(), List.<String>of()).stream()
+            .map(binder)
+            .toList();
     perLine = columns.perLine();
     slot = code.name();
   }
@@ -104,25 +110,27 @@ final class FactBinding {
 
   /** Returns the texts from which the fact of {@code row} is read. */
   List<String> readCells(List<String> row) {
-    return Stream.of(
-            code,
-            type,
-            system,
-            validFrom,
-            validTo,
-            display,
-            value,
-            unit,
-            comparator,
-            daysSupply,
-            quantity,
-            route,
-            negated,
-            qualifiers,
-            disposition,
-            directions,
-            prescriber,
-            details)
+    return Stream.concat(
+            modifiers.stream(),
+            Stream.of(
+                code,
+                type,
+                system,
+                validFrom,
+                validTo,
+                display,
+                value,
+                unit,
+                comparator,
+                daysSupply,
+                quantity,
+                route,
+                negated,
+                qualifiers,
+                disposition,
+                directions,
+                prescriber,
+                details))
         .map(cell -> cell.readValue(row))
         .toList();
   }
@@ -176,12 +184,16 @@ final class FactBinding {
       disposition.requireNoDecimalPoint(row);
       Qualifiers.findDisposition(disposition.readValue(row)).ifPresent(fact::qualifier);
     }
-    fact.negated(
+    boolean isNegated =
         switch (negated.readValue(row).toLowerCase(Locale.ROOT)) {
           case "true", "yes", "y", "1" -> true;
           case "false", "no", "n", "0", "" -> false;
           default -> throw negated.createError(row, "true or false");
-        });
+        };
+    fact.negated(
+        isNegated
+            || modifiers.stream()
+                .anyMatch(cell -> Coding.isExclusionModifier(cell.readValue(row))));
     if (!qualifiers.readValue(row).isEmpty()) {
       Pattern.compile("[\\s,;]+")
           .splitAsStream(qualifiers.readValue(row).toLowerCase(Locale.ROOT))

@@ -63,7 +63,8 @@ public record Mapping(
                 .toList())
         .toString()
         // Earlier releases stored digests of this text, which had no such settings.
-        .replaceAll(", (disposition|directions|prescriber|details)=(null|\\$\\w+\\?)", "");
+        .replaceAll(", (disposition|directions|prescriber|details)=(null|\\$\\w+\\?)", "")
+        .replaceAll(", modifiers=(null|\\[(\\$\\w+\\?(, )?)*])", "");
   }
 
   /** What a row does to its record, in ascending precedence. */
@@ -130,6 +131,7 @@ public record Mapping(
       @Nullable String directions,
       @Nullable String prescriber,
       @Nullable String details,
+      @Nullable List<String> modifiers,
       boolean perLine) {
     public FactColumns {
       requireField(type, "type");

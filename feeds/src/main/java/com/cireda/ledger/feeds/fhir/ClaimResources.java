@@ -116,6 +116,7 @@ final class ClaimResources {
                         findChild(line, "date"),
                         period,
                         firstService))
+                .negated(hasExclusionModifier(line))
                 .daysSupply(fill ? findDaysSupply(claim, line) : null)
                 .tie(facts.createArrivalTie())
                 .groupPrefix(facts.recordId + "/"));
@@ -140,6 +141,12 @@ final class ClaimResources {
       }
     }
     retractEarlierVersions(facts, stage, relation);
+  }
+
+  private static boolean hasExclusionModifier(Base line) {
+    return listChildren(line, "modifier").stream()
+        .flatMap(modifier -> ResourceFacts.streamTexts((CodeableConcept) modifier))
+        .anyMatch(Coding::isExclusionModifier);
   }
 
   /** Dates the lines without a time of their own, since {@code billablePeriod} is optional. */

@@ -294,9 +294,16 @@ final class ClinicalResources {
 
   static Observation.Builder addDisposition(Observation.Builder stay, @Nullable Type disposition) {
     if (disposition instanceof CodeableConcept concept) {
-      ResourceFacts.streamTexts(concept)
-          .flatMap(text -> Qualifiers.findDisposition(text).stream())
+      String text = Strings.nullToEmpty(concept.getText());
+      concept.getCoding().stream()
+          .flatMap(coding ->
+              Qualifiers.findDisposition(
+                  Strings.nullToEmpty(coding.getSystem()),
+                  Strings.nullToEmpty(coding.getCode()),
+                  Objects.requireNonNullElse(coding.getDisplay(), text))
+                  .stream())
           .findFirst()
+          .or(() -> Qualifiers.findDisposition(text))
           .ifPresent(stay::qualifier);
     }
     return stay;

@@ -131,6 +131,9 @@ final class ListSegments {
     if (isAllergy && Set.of("FA", "EA", "AA", "PA", "LA").contains(segment.getCode(2))) {
       fact.qualifier(Qualifiers.NON_DRUG);
     }
+    if (segment.name().equals("PR1")) {
+      fact.negated(segment.streamRepetitions(16).anyMatch(Coding::isExclusionModifier));
+    }
     if (segment.name().equals("DG1") && segment.getCode(6).equals("A")) {
       fact.qualifier(Qualifiers.ADMITTING);
     }

@@ -39,11 +39,7 @@ final class OrderDirections {
       parts.add(joinWords("at", drug.getText(rateField), drug.getCodedText(rateField + 1, 0)));
     }
     parts.add(formatRoutes(drug, group));
-    parts.add(
-        listSteps(order, drug, group).stream()
-            .map(step -> step.format(text))
-            .filter(step -> !step.isEmpty())
-            .collect(Collectors.joining("; ")));
+    parts.add(formatSteps(order, drug, group, text));
     if (!isRequest) {
       drug.streamCodedTexts(21).forEach(parts::add);
     }
@@ -83,15 +79,34 @@ final class OrderDirections {
     }
   }
 
-  /** The pharmacy's timings replace the prescriber's. */
-  private static List<Step> listSteps(Hl7Segment order, Hl7Segment drug, List<Hl7Segment> group) {
+  /** The pharmacy's timings replace the prescriber's, whose quantity may be of another product. */
+  private static String formatSteps(
+      Hl7Segment order, Hl7Segment drug, List<Hl7Segment> group, String text) {
     List<Hl7Segment> requested =
         group.stream().takeWhile(segment -> !segment.name().equals("RXE")).toList();
-    return Stream.of(
+    List<Step> encodedSteps =
+        selectSteps(
             readSegments(group.subList(requested.size(), group.size())),
-            drug.name().equals("RXE") ? readField(drug, 1) : List.<Step>of(),
-            readSegments(requested),
-            readField(order, 7))
+            drug.name().equals("RXE") ? readField(drug, 1) : List.of());
+    List<Step> steps =
+        selectSteps(encodedSteps, selectSteps(readSegments(requested), readField(order, 7)));
+    String label =
+        requested.stream()
+            .filter(segment -> segment.name().equals("RXO") && encodedSteps.isEmpty())
+            .filter(_ -> steps.stream().anyMatch(step -> !step.quantity().isEmpty()))
+            .map(DrugProduct::readProduct)
+            .filter(product -> product.differsFrom(DrugProduct.readProduct(drug)))
+            .map(DrugProduct::formatOrderedAs)
+            .findFirst()
+            .orElse("");
+    return Stream.concat(Stream.of(label), steps.stream().map(step -> step.format(text)))
+        .filter(step -> !step.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
+  /** Returns the first of the two that states something, or no steps. */
+  private static List<Step> selectSteps(List<Step> preferred, List<Step> fallback) {
+    return Stream.of(preferred, fallback)
         .filter(steps -> steps.stream().anyMatch(step -> !step.format("").isEmpty()))
         .findFirst()
         .orElse(List.of());

@@ -123,8 +123,11 @@ final class PharmacySegments {
     if (control == OrderControl.STOPPED) {
       fact.qualifier(Qualifiers.STOPPED);
     }
-    boolean usesTransactionTime =
-        !order.getText(9).isEmpty() && !(ended && order.findTime(15).isPresent());
+    // An ending has only the time that it takes effect at. It may repeat either of an earlier row.
+    String transactionTime =
+        ended
+            ? MessageContext.getFirstNonEmpty(order.getText(15), order.getText(9))
+            : (order.getText(9) + " " + order.getText(15)).strip();
     context.addEvent(
         fact.namespace(namespace).instance(instance),
         new Observation.Event(
@@ -133,7 +136,7 @@ final class PharmacySegments {
             null,
             null,
             null,
-            usesTransactionTime ? order.getText(9) : null,
+            transactionTime.isEmpty() ? null : transactionTime,
             supplyDays));
   }
 
@@ -336,7 +339,7 @@ final class PharmacySegments {
             .namespace(namespace)
             .relation(Observation.Relation.of(rank == 0 ? "sibling" : "change", prefix))
             .validFrom(filledAt)
-            .directions(formatFillDirections(drug, order, ordered))
+            .directions(formatFillDirections(dispense, order, ordered))
             .details(
                 SegmentDetails.formatDrug(
                     Stream.concat(dispense.streamCodedTexts(9), dispense.streamCodedTexts(15)),
@@ -346,19 +349,18 @@ final class PharmacySegments {
     context.addFact(fact.clock(context.createClock(order, 9)), revision, isTimeRepeated);
   }
 
-  /** The RXE or RXO may be for another strength than the dispensed {@code drug}. */
+  /** The RXE or RXO may be for another strength than that of {@code dispense}. */
   private static @Nullable String formatFillDirections(
-      Coding drug, Hl7Segment order, List<Hl7Segment> ordered) {
+      Hl7Segment dispense, Hl7Segment order, List<Hl7Segment> ordered) {
     Hl7Segment encoded = findLast(ordered, "RXE");
     Hl7Segment requested = findLast(ordered, "RXO");
     boolean isEncoded = encoded.segment() != null || requested.segment() == null;
     Hl7Segment orderedDrug = isEncoded ? encoded : requested;
-    int codeField = isEncoded ? 2 : 1;
-    String name = orderedDrug.getCodedText(codeField, 0);
+    DrugProduct product = DrugProduct.readProduct(orderedDrug);
     String directions = OrderDirections.formatDirections(order, orderedDrug, ordered);
-    return directions == null || orderedDrug.getText(codeField).equals(drug.code())
+    return directions == null || !product.differsFrom(DrugProduct.readProduct(dispense))
         ? directions
-        : Directions.joinSteps(Stream.of(Directions.addLabel("Ordered as", name), directions));
+        : Directions.joinSteps(Stream.of(product.formatOrderedAs(), directions));
   }
 
   private static void addRoute(
@@ -422,14 +424,9 @@ final class PharmacySegments {
                 .findFirst())
         .or(() ->
             DailyDoses.findDaysSupply(dispense, encoded, 19)
-                .filter(_ -> namesDrug(encoded, dispense.getCoding(2))))
+                .filter(_ ->
+                    !DrugProduct.readProduct(encoded)
+                        .differsFrom(DrugProduct.readProduct(dispense))))
         .orElse(null);
-  }
-
-  /** Another product may have another strength, and so another number of units a day. */
-  private static boolean namesDrug(Hl7Segment encoded, Coding drug) {
-    return Stream.concat(Stream.of(drug), drug.others().stream())
-        .map(Coding::code)
-        .anyMatch(code -> code.equals(encoded.getText(2)) || code.equals(encoded.getText(2, 4)));
   }
 }

@@ -54,7 +54,15 @@ final class ResultSegments {
 
   /** Matches the name of a test whose value is an organism. */
   private static final Pattern ISOLATE_TEST =
-      Pattern.compile("(?i)organism|isolate|culture|(?:bacteri|fung)\\w* identif");
+      Pattern.compile(
+          "(?i)organism|isolate|culture|\\b(?:cult|cx)\\b|(?:bacteri|fung)\\w* identif");
+
+  /** Matches the name of a test of an organism that another result names. */
+  private static final Pattern SUSCEPTIBILITY_TEST =
+      Pattern.compile("(?i)\\b(?:susc|sensitiv)|\\b(?:MIC|KB)\\b");
+
+  private static final Pattern SUSCEPTIBILITY_VALUE =
+      Pattern.compile("(?i)[<>=≤≥ ]*[\\d.].*|[SIR]?|susceptible|sensitive|intermediate|resistant");
 
   /** Bounds the work per result in an order whose results all share one OBX-4. */
   private static final int MAX_ISOLATE_COUNT = 8;
@@ -475,17 +483,12 @@ final class ResultSegments {
         IntStream.range(0, result.countRepetitions(5))
             .mapToObj(repetition ->
                 switch (valueType) {
-                  case "SN" ->
-                      IntStream.rangeClosed(1, 4)
-                          .mapToObj(component -> result.getText(5, repetition, component))
-                          .collect(Collectors.joining());
+                  case "SN" -> joinComponents(result, repetition, 4);
                   case "CE", "CWE", "CNE" -> result.getCodedText(5, repetition);
                   case "ST", "TX", "FT" -> result.getFreeText(5, repetition);
                   case "NR" ->
                       result.getText(5, repetition, 1) + " to " + result.getText(5, repetition, 2);
-                  default ->
-                      result.getText(5, repetition, 1)
-                          + (valueType.equals("NM") ? result.getText(5, repetition, 2) : "");
+                  default -> joinComponents(result, repetition, valueType.equals("NM") ? 2 : 1);
                 })
             .filter(value -> !value.isEmpty())
             .toList();
@@ -498,6 +501,17 @@ final class ResultSegments {
     }
     Matcher suffixed = NUMBER_WITH_SUFFIX.matcher(text);
     return Optional.of(ResultValue.parse(suffixed.matches() ? suffixed.group(1) : text));
+  }
+
+  /** Joins the first {@code count} components of OBX-5, with a caret between two numbers. */
+  private static String joinComponents(Hl7Segment result, int repetition, int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(component -> result.getText(5, repetition, component))
+        .filter(text -> !text.isEmpty())
+        .reduce(
+            "",
+            (joined, next) ->
+                joined + (joined.matches(".*\\d") && next.matches("\\d.*") ? "^" : "") + next);
   }
 
   /** Reads the flags and comments of this result, and those of its order and specimen. */
@@ -548,7 +562,7 @@ final class ResultSegments {
         isolates.get(subId).stream().limit(MAX_ISOLATE_COUNT).collect(Collectors.joining(" / "));
     if (!subId.isEmpty()
         && Set.of("CE", "CWE", "CNE", "ST").contains(result.getCode(2))
-        && ISOLATE_TEST.matcher(result.getFreeText(3, 0)).find()) {
+        && namesIsolate(result)) {
       isolates.put(subId, result.getCodedText(5, 0));
       if (earlierValues.isEmpty()) {
         return "";
@@ -556,6 +570,14 @@ final class ResultSegments {
     }
     return MessageContext.getFirstNonEmpty(
         context.getSegment("OBR").getFreeText(26, 0, 3), earlierValues);
+  }
+
+  /** A "culture and sensitivity" names an organism, unless its value is a number or a grade. */
+  private static boolean namesIsolate(Hl7Segment result) {
+    String name = result.getFreeText(3, 0);
+    return ISOLATE_TEST.matcher(name).find()
+        && !(SUSCEPTIBILITY_TEST.matcher(name).find()
+            && SUSCEPTIBILITY_VALUE.matcher(result.getCodedText(5, 0)).matches());
   }
 
   private Stream<Hl7Segment> streamSpecimens(List<Hl7Segment> following) {

@@ -131,8 +131,13 @@ final class VisitSegments {
 
   /** PV1-36 is a code, or from version 2.7 on a coded value with an alternate code. */
   private static Optional<String> findDisposition(Hl7Segment visit) {
-    return Stream.of(1, 2, 4, 5)
-        .flatMap(component -> Qualifiers.findDisposition(visit.getText(36, component)).stream())
+    return Stream.of(1, 4)
+        .flatMap(first ->
+            Qualifiers.findDisposition(
+                visit.getText(36, first + 2),
+                visit.getText(36, first),
+                visit.getText(36, first + 1))
+                .stream())
         .findFirst();
   }
 

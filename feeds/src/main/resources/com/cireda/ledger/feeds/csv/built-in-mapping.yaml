@@ -65,7 +65,8 @@ layouts:
       - {type: claim, code: "$ICD_DGNS_CD#", system: "$ICD_DGNS_VRSN_CD#", validFrom: $CLM_FROM_DT}
       - {type: claim, code: "$ICD_DGNS_E_CD#", system: "$ICD_DGNS_E_VRSN_CD#", validFrom: $CLM_FROM_DT}
       - {type: claim, code: "$FST_DGNS_E_CD?", system: "$FST_DGNS_E_VRSN_CD?", validFrom: $CLM_FROM_DT}
-      - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $CLM_FROM_DT, perLine: true}
+      - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $CLM_FROM_DT, perLine: true,
+         modifiers: ["$HCPCS_1ST_MDFR_CD?", "$HCPCS_2ND_MDFR_CD?", "$HCPCS_3RD_MDFR_CD?", "$HCPCS_4TH_MDFR_CD?"]}
       - {type: encounter, code: IMP, system: ActCode, validFrom: $CLM_ADMSN_DT, validTo: $NCH_BENE_DSCHRG_DT,
          disposition: "$PTNT_DSCHRG_STUS_CD?"}
 
@@ -83,7 +84,8 @@ layouts:
       - {type: claim, code: "$ICD_DGNS_CD#", system: "$ICD_DGNS_VRSN_CD#", validFrom: $CLM_FROM_DT}
       - {type: claim, code: "$ICD_DGNS_E_CD#", system: "$ICD_DGNS_E_VRSN_CD#", validFrom: $CLM_FROM_DT}
       - {type: claim, code: "$FST_DGNS_E_CD?", system: "$FST_DGNS_E_VRSN_CD?", validFrom: $CLM_FROM_DT}
-      - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $CLM_FROM_DT, perLine: true}
+      - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $CLM_FROM_DT, perLine: true,
+         modifiers: ["$HCPCS_1ST_MDFR_CD?", "$HCPCS_2ND_MDFR_CD?", "$HCPCS_3RD_MDFR_CD?", "$HCPCS_4TH_MDFR_CD?"]}
 
   - name: rif-carrier
     patientId: $BENE_ID
@@ -96,4 +98,5 @@ layouts:
     facts:
       - {type: claim, code: "$PRNCPAL_DGNS_CD", system: "$PRNCPAL_DGNS_VRSN_CD", validFrom: $CLM_FROM_DT}
       - {type: claim, code: "$ICD_DGNS_CD#", system: "$ICD_DGNS_VRSN_CD#", validFrom: $CLM_FROM_DT}
-      - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $LINE_1ST_EXPNS_DT, perLine: true}
+      - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $LINE_1ST_EXPNS_DT, perLine: true,
+         modifiers: ["$HCPCS_1ST_MDFR_CD?", "$HCPCS_2ND_MDFR_CD?", "$HCPCS_3RD_MDFR_CD?", "$HCPCS_4TH_MDFR_CD?"]}

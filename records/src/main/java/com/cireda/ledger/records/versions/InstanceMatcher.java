@@ -1,7 +1,9 @@
 package com.cireda.ledger.records.versions;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.records.FactContents;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -119,6 +121,45 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
         && instances.stream()
             .filter(other -> other.getStoredSuffix().equals(known.getStoredSuffix()))
             .allMatch(isInOrder);
+  }
+
+  /**
+   * Whether {@code fact}, the row, and the {@code record} are the provisional values of two
+   * observations. No final need ever follow, so neither may replace the other.
+   */
+  public boolean isOtherProvisionalResult(Fact fact, List<RecordInstance> record) {
+    Fact pending = fact.toBuilder().clearValue().clearValueText().build();
+    if (row.getRole() != Role.PROVISIONAL || row.getContentDigest() == 0 || fact.equals(pending)) {
+      return false;
+    }
+    List<RecordInstance> values =
+        select(
+            record,
+            known ->
+                known.getRole() == Role.PROVISIONAL
+                    && known.getContentDigest() != 0
+                    && known.getSentAt() != 0
+                    && !hasContent(known, pending));
+    // The readings of a device may share the time of their order.
+    boolean isReading = isRecurring && fact.hasValue();
+    return !values.isEmpty()
+        && record.stream().noneMatch(this::hasSameTime)
+        && (isReading
+            || values.stream()
+                .noneMatch(known ->
+                    getGroupTime(known) == getGroupTime(row)
+                        || (isNear(known) && hasContent(known, fact))));
+  }
+
+  /** Whether {@code known} describes {@code fact}, at its own time. */
+  public static boolean hasContent(RecordInstance known, Fact fact) {
+    return known.getContentDigest()
+        == FactContents.hashEssentials(fact.toBuilder().setValidFrom(known.getTime()).build())
+            .asInt();
+  }
+
+  private static long getGroupTime(RecordInstance instance) {
+    return instance.hasGroupTime() ? instance.getGroupTime() : instance.getTime();
   }
 
   /** Keeps the records with the row's value of {@code field}, or else those that have no value. */

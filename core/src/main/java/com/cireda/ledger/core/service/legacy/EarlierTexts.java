@@ -39,6 +39,10 @@ public final class EarlierTexts {
   /** Whether such an importer may have read {@code stored} from the input of {@code row}. */
   public static boolean mayHaveSameInput(Fact storedFact, Fact row) {
     Fact stored = hasUnreadEnd(storedFact, row) ? copyEnd(row, storedFact) : storedFact;
+    // They read no modifier of a CPT Category II code.
+    if (row.getNegated() && row.getCode().matches("\\d{4}F")) {
+      stored = stored.toBuilder().setNegated(true).build();
+    }
     // They missed the daily dose of some HL7 fills.
     if (stored.getRecordId().contains("RXD/") && !stored.hasDaysSupply() && row.hasDaysSupply()) {
       stored = stored.toBuilder().setDaysSupply(row.getDaysSupply()).build();

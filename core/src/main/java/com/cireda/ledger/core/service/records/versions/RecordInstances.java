@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
@@ -52,6 +53,7 @@ public final class RecordInstances {
   private final Proposal proposal;
   private final InstanceDirectory directory;
   private final EqualDraws equalDraws;
+  private final Snapshot snapshot;
 
   private final GroupCancellations cancellations;
 
@@ -62,6 +64,7 @@ public final class RecordInstances {
 
   public RecordInstances(
       Snapshot snapshot, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+    this.snapshot = snapshot;
     this.entries = entries;
     this.proposal = proposal;
     directory = new InstanceDirectory(snapshot, entries, releases);
@@ -126,7 +129,7 @@ public final class RecordInstances {
     for (String suffix :
         known.isEmpty()
             ? List.of(instance.getSentSuffix())
-            : chooseSuffixes(row, new InstanceMatcher(instance, stated.getRecurring()), known)) {
+            : chooseSuffixes(row, new InstanceMatcher(instance, isRecurring(row)), known)) {
       select(known, other -> other.getStoredSuffix().equals(suffix))
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
@@ -150,6 +153,13 @@ public final class RecordInstances {
       // The stored cancellations arrived first, so their retractions precede the row.
       Collections.rotate(result.subList(rowIndex, result.size()), -rowCount);
     }
+  }
+
+  /** A gateway of home devices has no specimens, and may send every reading under one number. */
+  private boolean isRecurring(Fact row) {
+    return row.getFiling().getInstance().getRecurring()
+        || (row.getFiling().getInstance().hasTime()
+            && snapshot.getSource(row.getSourceId()).getKind() == Source.Kind.HOME);
   }
 
   private void fileRetraction(Fact retraction, String baseId, RecordInstance instance) {
@@ -265,10 +275,7 @@ public final class RecordInstances {
                 || known.getRole() != Role.PROVISIONAL)
         .anyMatch(known ->
             ((!isCorrected || known.getRole() == Role.CORRECTION)
-                    && known.getContentDigest()
-                        == FactContents.hashEssentials(
-                                row.toBuilder().setValidFrom(known.getTime()).build())
-                            .asInt())
+                    && InstanceMatcher.hasContent(known, row))
                 || Decision.WITHDRAW
                     == WithdrawalPolicy.decide(
                         new Evidence(
@@ -337,7 +344,9 @@ public final class RecordInstances {
         listSuffixes(candidates).stream()
             .filter(candidate -> {
               List<RecordInstance> record = ownBySuffix.getOrDefault(candidate, List.of());
-              return mayReplace(row, matcher, record) && fitsWithdrawal(matcher, record);
+              return mayReplace(row, matcher, record)
+                  && !matcher.isOtherProvisionalResult(row, record)
+                  && fitsWithdrawal(matcher, record);
             })
             .collect(Collectors.toSet());
     List<RecordInstance> matches =
