@@ -10,4 +10,4 @@
 
 **Cost.** `GET …/facts` still lists each copy of a result or a fill. A changed comment gives a citing alert a new version. A fill that loses its directions and also gains a comment still contradicts itself.
 
-**Test.** `PartialReadingsTest`, `ChartCompletenessTest#showsARevisionOnceWithTheDetailsOfEachCopy` and `withdrawal-histories.txt`, which were seen to fail; the case of an order was not run before the fix.
+**Test.** `PartialReadingsTest`, `ChartCompletenessTest#showsARevisionOnceWithTheDetailsOfEachCopy` and `withdrawal-histories.txt`, which were seen to fail.

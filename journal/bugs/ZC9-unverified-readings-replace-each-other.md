@@ -6,8 +6,8 @@
 
 **Cause:** `InstanceMatcher` took any provisional row within 7 days for a later stage of a provisional record.
 
-**Fix:** Two provisional values with different times are one record only if they have one OBR-7, or one value within 14 hours. Otherwise both stay, disputed as two finals would be. In a `home` source, which has no specimens, each time is a record of its own and opens no item.
+**Fix:** Two provisional values with different times are one record only if they are texts with one OBR-7, or have one value within 14 hours. Otherwise both stay, disputed as two finals would be. In a `home` source, which has no specimens, each time is a record of its own and opens no item.
 
-**Cost:** A preliminary result that changes both its collection time and its value needs a steward. Readings that 0.4.0 replaced are not restored by the upgrade. Outside a `home` source, readings that share OBR-3 and OBR-7 still replace each other while they are provisional.
+**Cost:** A preliminary result that changes both its time and its number needs a steward. Readings that 0.4.0 replaced are not restored by the upgrade.
 
 **Test:** `RecordHistoriesTest#eachReadingOfAHomeDeviceIsARecord` and `withdrawal-histories.txt`, seen to fail.

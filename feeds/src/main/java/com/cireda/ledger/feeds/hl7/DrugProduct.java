@@ -38,7 +38,7 @@ record DrugProduct(Set<String> codes, String name, String strength, String stren
       return false;
     }
     boolean hasOtherCode =
-        codes.isEmpty() || other.codes.isEmpty()
+        (codes.isEmpty() || other.codes.isEmpty())
             ? !name.equalsIgnoreCase(other.name)
             : Collections.disjoint(codes, other.codes);
     return hasOtherCode

@@ -140,15 +140,14 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
                     && known.getContentDigest() != 0
                     && known.getSentAt() != 0
                     && !hasContent(known, pending));
-    // The readings of a device may share the time of their order.
-    boolean isReading = isRecurring && fact.hasValue();
+    // The readings of a device may share the time of their order, as a culture's reports do.
+    Predicate<RecordInstance> isSameObservation =
+        known ->
+            (!fact.hasValue() && getGroupTime(known) == getGroupTime(row))
+                || (!(isRecurring && fact.hasValue()) && isNear(known) && hasContent(known, fact));
     return !values.isEmpty()
         && record.stream().noneMatch(this::hasSameTime)
-        && (isReading
-            || values.stream()
-                .noneMatch(known ->
-                    getGroupTime(known) == getGroupTime(row)
-                        || (isNear(known) && hasContent(known, fact))));
+        && values.stream().noneMatch(isSameObservation);
   }
 
   /** Whether {@code known} describes {@code fact}, at its own time. */
