@@ -17,7 +17,7 @@ import com.cireda.ledger.server.gateway.http.Cancellation;
 import com.cireda.ledger.server.gateway.http.CommitScope;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
-import com.cireda.ledger.server.scheduling.IdleExecutor;
+import com.cireda.ledger.server.scheduling.LowPriorityExecutor;
 import com.cireda.ledger.server.sync.SyncSubmitter;
 import java.util.List;
 import java.util.OptionalLong;
@@ -33,7 +33,7 @@ public final class NodeCluster implements Cluster {
   private final LocalReplicas replicas;
   private final SyncSubmitter syncs;
   private final ReadRouter router;
-  private final IdleExecutor bulkExecutor = new IdleExecutor("gateway-idle-");
+  private final LowPriorityExecutor bulkExecutor = new LowPriorityExecutor("gateway-bulk-");
   private final LongConsumer rulePreparationWaiter;
 
   public NodeCluster(

@@ -18,9 +18,10 @@ import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 
 /**
- * Makes a thread yield to those that serve requests, without the starvation of {@link IdleThreads}.
- * Since Linux 6.12, a waking thread preempts one with a longer time slice (journal/compaction.md).
- * Older kernels apply only the nice value, and other systems nothing.
+ * Makes a thread yield to those that serve requests. {@code SCHED_IDLE} would starve it beside
+ * other processes, and every safepoint would wait for it. Since Linux 6.12, a waking thread
+ * preempts one with a longer time slice (journal/compaction.md). Older kernels apply only the nice
+ * value, and other systems nothing.
  */
 public final class PreemptibleThreads {
   private static final Duration TIME_SLICE = Duration.ofMillis(20);
@@ -69,7 +70,7 @@ public final class PreemptibleThreads {
     return createFactory(namePrefix, PreemptibleThreads::lowerPriority);
   }
 
-  static ThreadFactory createFactory(String namePrefix, Runnable initializer) {
+  private static ThreadFactory createFactory(String namePrefix, Runnable initializer) {
     ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     return task ->
         factory.newThread(() -> {

@@ -9,37 +9,38 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Runs short computations on {@link IdleThreads}, whose rules they must follow. A machine without
- * idle time would starve them, and a starved thread delays every safepoint. So after a task that
+ * Runs short computations on threads with {@link PreemptibleThreads#lowerPriority}, whose rule they
+ * must follow. Such a thread delays every safepoint while it waits for a CPU. So after a task that
  * took n times the tolerated duration, tasks run on their caller's thread until n squared times its
  * duration has passed.
  */
-public final class IdleExecutor {
+public final class LowPriorityExecutor {
   static final Duration TOLERATED_DURATION = Duration.ofMillis(250);
 
-  /** A longer task has met a pause of the process, not a lack of idle time. */
+  /** A longer task has met a pause of the process, not a lack of CPU time. */
   private static final int MAX_SLOWDOWN = 5;
 
-  private final Executor idleThreads;
+  private final Executor lowPriorityThreads;
   private final LongSupplier nanoClock;
   private final AtomicLong bypassedUntilNanos;
 
   /** Threads exist only while they are in use, so nothing needs closing. */
-  public IdleExecutor(String threadNamePrefix) {
+  public LowPriorityExecutor(String threadNamePrefix) {
     this(
-        Executors.newCachedThreadPool(IdleThreads.createFactory(threadNamePrefix)),
+        Executors.newCachedThreadPool(
+            PreemptibleThreads.createLowPriorityFactory(threadNamePrefix)),
         System::nanoTime);
   }
 
-  IdleExecutor(Executor idleThreads, LongSupplier nanoClock) {
-    this.idleThreads = idleThreads;
+  LowPriorityExecutor(Executor lowPriorityThreads, LongSupplier nanoClock) {
+    this.lowPriorityThreads = lowPriorityThreads;
     this.nanoClock = nanoClock;
     bypassedUntilNanos = new AtomicLong(nanoClock.getAsLong());
   }
 
   /**
    * Returns the result of {@code task}, or throws what it threw. A virtual thread runs it itself,
-   * because an idle thread must not wake one.
+   * because a thread of low priority must not wake one.
    */
   public <T> T runTask(Supplier<T> task) {
     long startNanos = nanoClock.getAsLong();
@@ -47,7 +48,7 @@ public final class IdleExecutor {
       return task.get();
     }
     try {
-      return PreemptibleThreads.joinTask(CompletableFuture.supplyAsync(task, idleThreads));
+      return PreemptibleThreads.joinTask(CompletableFuture.supplyAsync(task, lowPriorityThreads));
     } finally {
       long elapsedNanos = nanoClock.getAsLong() - startNanos;
       long slowdown = Math.min(elapsedNanos / TOLERATED_DURATION.toNanos(), MAX_SLOWDOWN);

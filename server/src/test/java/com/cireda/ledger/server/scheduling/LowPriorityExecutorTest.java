@@ -12,16 +12,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class IdleExecutorTest {
+class LowPriorityExecutorTest {
   private final AtomicLong nanos = new AtomicLong();
-  private final IdleExecutor executor =
-      new IdleExecutor(task -> new Thread(task, "idle").start(), nanos::get);
+  private final LowPriorityExecutor executor =
+      new LowPriorityExecutor(task -> new Thread(task, "low").start(), nanos::get);
 
   @Test
   void runsTasksOnTheCallerForLongerTheSlowerATaskWas() {
-    long toleratedNanos = IdleExecutor.TOLERATED_DURATION.toNanos();
+    long toleratedNanos = LowPriorityExecutor.TOLERATED_DURATION.toNanos();
     executor.runTask(() -> nanos.addAndGet(toleratedNanos));
-    assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
+    assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("low");
 
     executor.runTask(() -> nanos.addAndGet(2 * toleratedNanos));
     assertBypassedFor(6 * toleratedNanos);
@@ -34,7 +34,7 @@ class IdleExecutorTest {
     nanos.addAndGet(expectedNanos - 1);
     assertThat(executor.runTask(Thread::currentThread)).isSameAs(Thread.currentThread());
     nanos.incrementAndGet();
-    assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
+    assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("low");
   }
 
   @Test
@@ -49,8 +49,10 @@ class IdleExecutorTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void threadsHaveTheIdlePolicy() {
-    assertThat(new IdleExecutor("idle-").runTask(IdleExecutorTest::readPolicy)).isEqualTo("5");
+  void threadsKeepAShareOfABusyCpu() {
+    assertThat(new LowPriorityExecutor("low-").runTask(LowPriorityExecutorTest::readPolicy))
+        .as("the scheduling policy, which must not be SCHED_IDLE")
+        .isEqualTo(readPolicy());
   }
 
   private static String readPolicy() {
