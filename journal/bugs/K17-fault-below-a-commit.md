@@ -18,7 +18,10 @@ and would not close it, because a compaction can go wrong right after a scrub. O
 The first ends the promise that one replica suffices; the second is a new storage format, and was not attempted. No crash or disk fault causes it, since files have checksums.
 
 **Tried.** Each merge hashed its column family at one snapshot, before and after. Every run spans all keys, so the cost grows with the square of the store:
-after 100, 300 and 1,000 flushes of 50 kB it had read 7, 11 and 40 times the merged bytes. The expected failure, whose loss is outside a merge, still failed. Hashing only a merge's input files was not tried.
+after 100, 300 and 1,000 flushes of 50 kB it had read 7, 11 and 40 times the merged bytes. The expected failure, whose loss is outside a merge, still failed.
+
+A second prototype hashed only the rows whose keys are in a merge's input files, before and after. In 200 flushes of 0.5 MB, with a compaction filter that dropped rows, it reported 15 merges, and none without the filter.
+The checks took 9.5 s beside 0.95 s of merging. RocksDB installs a merge's output before the check can read it, so the store answered from it for up to 1.4 s, and a loss outside a merge stays unseen. It was not kept.
 
 RD18 follows from this bug: a chart's checkpoint that was derived from such an answer outlasts the store's repair. It has no test of its own.
 

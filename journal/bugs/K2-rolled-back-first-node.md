@@ -20,6 +20,9 @@ ends the promise that a one-node cluster restarts by itself.
 **Tried, for old disks of several voters.** Restarted voters waited for every configured node, dead or not. An ordinary restart beside a dead node then never ended, which is [LOG1](LOG1-added-node-never-counts-as-dead.md) for every node;
 the set-up of the expected failure hung in the same way.
 
+**Tried, with a tablet's evidence.** A prototype stopped a node when a sync's `lastVerdictTime` was not a time of that device's syncs. On an old disk it stopped at that tablet's first sync, but had acknowledged a feed's write before.
+One sync with an invented time stopped a node on its current disk, because verdicts are not signed. It was not kept.
+
 **With an archive.** The head lies outside the nodes' volumes and has the latest topology. A starting node reads its version, and is not ready while its catalog has an earlier one.
 That is never so in one history, once the catalog has caught up. Comparing the last entry instead would also stop every cluster whose vouch lost a few entries.
 The cost: a hung store delays a start by up to 10 s, and a vouch for disks from before a change of the topology also needs a new `archiveUrl`.

@@ -1,4 +1,4 @@
-# RC29: No recovery within 150 s of a power loss on starved CPUs (open)
+# RC29: No recovery within 150 s of a power loss on starved CPUs
 
 **Who found it.** A model tester, once, at a load average of 290 on 32 CPUs.
 
@@ -8,7 +8,15 @@
 Leadership was lost 10 times, and the nodes stopped being ready 27 times.
 
 **Cause.** The processes paused for up to 8.3 s, of which 0.1 s was collection, and one leader sent nothing for 35 s. The election timeout is 450 ms.
-The likely reason is that a safepoint or a lock waits for a `SCHED_IDLE` or niced thread, which gets almost no CPU beside other processes. That was not tested; a run without those priorities would show it.
+A gateway decoded bulk batches on `SCHED_IDLE` threads, which get almost no CPU beside other processes, and a safepoint waits for every thread.
+Three nodes shared two CPUs with 15 busy loops, were killed, and took small and bulk batches for 60 s after they were healthy again, which took 66 to 92 s in every run:
+
+| Bulk threads | Small batches acknowledged | Longest wait for a safepoint | Losses of readiness |
+|---|---|---|---|
+| `SCHED_IDLE`, two runs | 0 of 12; 0 of 16 | 5.1 s; 7.9 s | 4; 12 |
+| Nice +7, three runs | 129 of 130; 115 of 116; 107 of 109 | 0.8 s; 0.05 s; 0.15 s | 1; 0; 1 |
+| None, two runs | 132 of 133; 137 of 137 | 0.16 s; 0.2 s | 1; 0 |
+| None, and no other thread has a lower priority | 140 of 140 | 0.09 s | 0 |
 
 These other recorded runs shared four CPUs, and dropped unsynced writes at each power loss:
 
@@ -23,6 +31,8 @@ These other recorded runs shared four CPUs, and dropped unsynced writes at each 
 Each recovered by itself. The run on nine nodes had no violation. The earlier ones on three and six differed from the checker's model of 0.4.0 in deaths, advice and disputes, which was not traced.
 A run without faults differed in deaths and advice too. No run lost or repeated a write, or changed an as-of answer.
 
-**Fix.** None.
+**Fix.** Those threads have nice +7, like the other background threads.
 
-**Test.** None, because the failure needs minutes of starved CPUs.
+**Cost.** A backfill takes more CPU from the syncs. That was not measured; [without any lower priority](../storm-tail.md#result), the median of a storm rose from 10 to 15 ms.
+
+**Test.** `LowPriorityExecutorTest.threadsKeepAShareOfABusyCpu`, which failed without the fix. It checks the policy, because the failure needs minutes of starved CPUs.

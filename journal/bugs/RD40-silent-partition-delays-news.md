@@ -10,6 +10,9 @@
 
 **Cost:** One read per partition and tick instead of one per node.
 
-**Still open:** A poll on a paused node gets no answer until its timeout. Expected to fail: `NewsPollTest.aPausedGatewayDelaysNoNews`.
+**A slow scan:** Its news was reported only once system time advanced. A poll now compares a count of the news instead. `RepeatedSyncTest.newsOfASlowScanIsReportedWithoutALaterEntry` failed without that; it was not shown on a cluster.
+
+**Still open:** A poll on a paused node gets no answer until its timeout. Only a second poll on another node, or a heartbeat each second, could meet the promise. The first doubles the connections, of which a node keeps 16,384,
+and a browser cannot choose a node. The second keeps every tablet's radio on. Neither was built. Expected to fail: `NewsPollTest.aPausedGatewayDelaysNoNews`.
 
 **Test:** `RepeatedSyncTest.aPartitionThatIsNotYetHaltedDelaysNoOtherNews` and `aScanThatNeverEndsDelaysNoOtherNews`.
