@@ -24,6 +24,7 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,9 +33,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the review items that one slice raises. */
@@ -172,15 +176,21 @@ final class ReviewCollector {
             .map(RecommendationState::getRuleId)
             .filter(ruleId -> Recommendations.findStanding(after, ruleId) == null)
             .toList();
+    Set<Fact> retained =
+        withdrawnRuleIds.isEmpty() || environment.engineVersion() < 5
+            ? Set.of()
+            : collectRetainedVariants(timeline, isEquivalentByReplacedRecord, evaluatedAt);
     RepeatedCorrections corrections = getCorrections(before.member().getMemberId());
+    // A series requires that the cited record's key alone selects the actions.
     long startTime =
-        mayLackEvidence || environment.engineVersion() < 5
+        mayLackEvidence || !retained.isEmpty() || environment.engineVersion() < 5
             ? 0
             : corrections.addCorrections(isEquivalentByReplacedRecord, withdrawnRuleIds);
     BiPredicate<String, List<Fact>> isUndermined =
         (ruleId, supporting) -> {
           boolean withdrawnNow = withdrawnRuleIds.contains(ruleId);
           return supporting.stream()
+              .filter(cited -> !retained.contains(cited))
               .map(compareReplacement)
               .anyMatch(isEquivalent -> isEquivalent != null && (withdrawnNow || !isEquivalent));
         };
@@ -215,6 +225,16 @@ final class ReviewCollector {
       actions.toList().forEach(corrections::addAction);
       addApplied(before, ReviewItem.Cause.RETRACTION, actions);
     }
+  }
+
+  /** Returns the earlier facts that stay effective beside an equivalent change of their record. */
+  private static Set<Fact> collectRetainedVariants(
+      Timeline timeline, Map<RecordKey, Boolean> isEquivalentByRecord, long evaluatedAt) {
+    return Maps.filterValues(isEquivalentByRecord, Boolean::booleanValue).keySet().stream()
+        .flatMap(
+            key -> Objects.requireNonNull(timeline.getRecords().get(key)).listEffective().stream())
+        .filter(fact -> fact.getSystemTime() <= evaluatedAt)
+        .collect(Collectors.toSet());
   }
 
   private RepeatedCorrections getCorrections(String memberId) {

@@ -84,6 +84,15 @@ class SimulationTest {
     assertThat(coverage.getCounts()).containsKey("restored record");
   }
 
+  /** An uncited variant of a cited record gains a coding in the evaluation of a withdrawal. */
+  @Test
+  void aChangeOfAnUncitedVariantOpensNoReview() {
+    var coverage = new Coverage();
+    var _ = runSimulation(323, coverage);
+
+    assertThat(coverage.getCounts()).containsKey("contradicted revision");
+  }
+
   /** Some planted bugs show in only one seed of 100. */
   @Test
   @Tag("slow")
