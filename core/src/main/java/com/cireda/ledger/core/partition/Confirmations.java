@@ -43,13 +43,42 @@ final class Confirmations {
   }
 
   /**
-   * Whether a drug, allergen or value supports {@code later} that {@code earlier} does not cite.
+   * Whether new support of {@code later} affirms what contradicted {@code earlier}, which may have
+   * been the reason for a decision. An author's repeated affirmation does not count.
+   */
+  static boolean reversesContradiction(
+      RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
+    Set<Fact> support = Set.copyOf(earlier.getSupportingList());
+    for (Fact added :
+        Iterables.filter(later.getSupportingList(), fact -> !support.contains(fact))) {
+      long affirmedAt =
+          support.stream()
+              .filter(fact ->
+                  fact.hasOrigin()
+                      && fact.getAuthor().equals(added.getAuthor())
+                      && hasSameSubject(added, fact, rules))
+              .mapToLong(Fact::getSystemTime)
+              .max()
+              .orElse(0);
+      if (earlier.getContradictingList().stream()
+          .anyMatch(
+              fact -> fact.getSystemTime() > affirmedAt && hasSameSubject(added, fact, rules))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a drug, allergen or value supports {@code later} that {@code earlier} does not cite, or
+   * cites as contradicted.
    */
   static boolean hasNewSupport(
       RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
     Set<Fact> cited = collectEvidence(earlier);
-    return later.getSupportingList().stream()
-        .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
+    return reversesContradiction(earlier, later, rules)
+        || later.getSupportingList().stream()
+            .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
   }
 
   private static boolean hasSameConclusion(
@@ -68,7 +97,14 @@ final class Confirmations {
   private static boolean affirmsAny(Fact fact, Set<Fact> cited, RuleBundle rules) {
     return !fact.getNegated()
         && cited.stream()
-            .anyMatch(other -> !other.getNegated() && hasSameSubject(fact, other, rules));
+            .anyMatch(other ->
+                !other.getNegated()
+                    && hasSameSubject(fact, other, rules)
+                    && hasSameRoute(fact, other, rules));
+  }
+
+  private static boolean hasSameRoute(Fact first, Fact second, RuleBundle rules) {
+    return !isMedication(first) || rules.isTopical(first) == rules.isTopical(second);
   }
 
   /** Under a generic code, only the text names the substance. */

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.partition;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
+import com.cireda.ledger.core.model.Continuation;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Fact;
@@ -188,7 +189,11 @@ final class MemberEvaluation {
   /** Engine version 4 kept a decision across any finding that left the summary unchanged. */
   private boolean hasOutgrownDecision(RecommendationState state) {
     int decidedVersion = state.getDecision().getVersion();
-    return !state.hasWithdrawal()
+    Continuation continuation =
+        Recommendations.findContinuation(previous, state.getRuleId(), state.getVersion());
+    // Only later engine versions name the clinician.
+    return (continuation == null || continuation.getClinicianId().isEmpty())
+        && !state.hasWithdrawal()
         && state.hasDecision()
         && decidedVersion != state.getVersion()
         && Confirmations.hasNewSupport(

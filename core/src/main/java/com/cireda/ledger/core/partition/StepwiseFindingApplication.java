@@ -45,6 +45,11 @@ final class StepwiseFindingApplication extends FindingApplication {
   /** By rule id, the clinician whose findings have confirmed its standing version. */
   private final Map<String, String> confirmers = new HashMap<>();
 
+  /**
+   * Of those rules, the ones whose decision the findings end, because they reverse a contradiction.
+   */
+  private final Set<String> reopenedRuleIds = new HashSet<>();
+
   /** By rule id, the last previewed version that differs from the written one. */
   private final Map<String, RecommendationVersion> previewedVersions = new HashMap<>();
 
@@ -161,6 +166,9 @@ final class StepwiseFindingApplication extends FindingApplication {
               : Confirmations.findConfirmer(earlier, issued, context.environment().rules());
       if (clinicianId != null && confirmers.getOrDefault(ruleId, clinicianId).equals(clinicianId)) {
         confirmers.put(ruleId, clinicianId);
+        if (Confirmations.reversesContradiction(earlier, issued, context.environment().rules())) {
+          reopenedRuleIds.add(ruleId);
+        }
       } else {
         supersedeVersion(ruleId);
       }
@@ -183,6 +191,7 @@ final class StepwiseFindingApplication extends FindingApplication {
             == (Recommendations.findStanding(previewedState, ruleId) == null);
     boolean needsWrite =
         supersededRuleIds.contains(ruleId)
+            || reopenedRuleIds.contains(ruleId)
             || !confirmers.getOrDefault(ruleId, clinicianId).equals(clinicianId)
             || (hasOtherStatus && statusWriteCount++ < MAX_STATUS_WRITE_COUNT);
     FlatState next =
@@ -201,10 +210,13 @@ final class StepwiseFindingApplication extends FindingApplication {
             head,
             evaluateMember(head, timeline),
             confirmers,
-            before -> findDecider(before).equals(confirmers.get(before.getRuleId())));
+            before ->
+                !reopenedRuleIds.contains(before.getRuleId())
+                    && findDecider(before).equals(confirmers.get(before.getRuleId())));
     citableRuleIds.removeAll(supersededRuleIds);
     supersededRuleIds.clear();
     confirmers.clear();
+    reopenedRuleIds.clear();
     previewedVersions.clear();
     preview = null;
     return FlatState.of(next);

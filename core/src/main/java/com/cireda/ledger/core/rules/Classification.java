@@ -11,6 +11,7 @@ import java.util.List;
  * @param systemicFormSets those of {@code sets} that the fact is in through a systemic dose form
  * @param suggestedSets if not empty, the only further sets that an unclassified fact may belong to
  * @param ingredients RxCUIs
+ * @param hasTopicalForm whether a coding is a product with a topical ingredient
  * @param unit normalized as the units of value sets are
  */
 record Classification(
@@ -20,6 +21,7 @@ record Classification(
     BitSet systemicFormSets,
     BitSet suggestedSets,
     List<Integer> ingredients,
+    boolean hasTopicalForm,
     String unit) {
   static final BitSet NO_SETS = new BitSet(0);
 
@@ -36,7 +38,14 @@ record Classification(
     return suggested.isEmpty()
         ? this
         : new Classification(
-            Status.UNCLASSIFIED, sets, topicalSets, systemicFormSets, suggested, ingredients, unit);
+            Status.UNCLASSIFIED,
+            sets,
+            topicalSets,
+            systemicFormSets,
+            suggested,
+            ingredients,
+            hasTopicalForm,
+            unit);
   }
 
   /** Returns the union, which may be one of the arguments. */

@@ -117,7 +117,15 @@ record Classifier(
         engineVersion < 3 || isKnown || isListedFor(fact, sets)
             ? Status.CLASSIFIED
             : Status.UNCLASSIFIED;
-    return new Classification(status, sets, NO_SETS, NO_SETS, NO_SETS, List.of(), fact.getUnit());
+    return new Classification(
+        status,
+        sets,
+        NO_SETS,
+        NO_SETS,
+        NO_SETS,
+        List.of(),
+        /* hasTopicalForm= */ false,
+        fact.getUnit());
   }
 
   /** A list of allergens says nothing about a medication, nor a list of services about a result. */
@@ -168,6 +176,7 @@ record Classifier(
     private BitSet topicalSets = NO_SETS;
     private BitSet systemicFormSets = NO_SETS;
     private List<Integer> ingredients = List.of();
+    private boolean hasTopicalForm;
 
     /** Whether the fact has a code of a system that no list covers completely. */
     private boolean hasOpenEndedCode;
@@ -223,7 +232,14 @@ record Classifier(
         topicalSets.andNot(systemicFormSets);
       }
       return new Classification(
-              status, sets, topicalSets, systemicFormSets, NO_SETS, ingredients, unitName)
+              status,
+              sets,
+              topicalSets,
+              systemicFormSets,
+              NO_SETS,
+              ingredients,
+              hasTopicalForm,
+              unitName)
           .withSuggestedSets(findSuggestedSets());
     }
 
@@ -291,6 +307,7 @@ record Classifier(
       }
       addIngredients(composition.getSystemicIngredientsList());
       addIngredients(composition.getTopicalIngredientsList());
+      hasTopicalForm |= composition.getTopicalIngredientsCount() > 0;
     }
 
     private void addIngredients(List<Integer> added) {

@@ -97,6 +97,12 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
+  public boolean isTopical(Fact fact) {
+    return fact.getQualifiersList().contains("topical")
+        || classifier.classifyFact(fact).hasTopicalForm();
+  }
+
+  @Override
   public FactMeaning describeFact(Fact fact) {
     return FactMeaning.of(fact, classifier, usedSets);
   }

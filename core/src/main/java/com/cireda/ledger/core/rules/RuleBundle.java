@@ -37,6 +37,11 @@ public interface RuleBundle {
     return List.of();
   }
 
+  /** Returns whether a drug is topical by its qualifier or its dose form. */
+  default boolean isTopical(Fact fact) {
+    return false;
+  }
+
   default FactMeaning describeFact(Fact fact) {
     return FactMeaning.UNLISTED;
   }

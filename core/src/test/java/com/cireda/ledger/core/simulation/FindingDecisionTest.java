@@ -53,6 +53,8 @@ class FindingDecisionTest {
   @CsvSource({
     "drug-allergy, '" + ALLERGY_ALERT + "', " + LISINOPRIL_ALLERGY,
     "drug-allergy, '" + ALLERGY_ALERT + "', statement rx:7980 0",
+    "drug-allergy, 'a allergy rx:3355 9; o order rx:855633 9', statement rx:855926 0",
+    "drug-allergy, 'a allergy rx:3355 9; o order rx:3355 9 qualifier=topical', statement rx:3355 0",
     "drug-allergy, '" + ALLERGY_ALERT + "', statement rx:723 0 negated",
     "heart-failure-weight, 'c condition icd:I50.9 9; v vital loinc:29463-7 1 value=70 unit=kg; w vital loinc:29463-7 0.5 value=73 unit=kg', vital loinc:29463-7 0 value=80 unit=kg",
   })
@@ -65,6 +67,76 @@ class FindingDecisionTest {
 
     assertThat(tablet.syncActions()).containsExactly("APPLIED", "APPLIED", "SUPERSEDED");
     assertThat(getDisposition(tablet, ruleId)).isEqualTo(Disposition.OPEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "statement rx:723 3 negated, statement rx:723 0, 1",
+    "statement rx:723 3 negated, statement rx:723 0, 9",
+    "allergy rx:723 3 negated, allergy rx:723 0, 1",
+    "allergy rx:723 3 negated, allergy rx:723 0, 9"
+  })
+  void aFindingAgainstCitedContradictionOpensTheAlert(
+      String negation, String finding, int batchSize) {
+    Device tablet = openChart(ALLERGY_ALERT);
+    tablet.recordFinding("a", negation);
+    var _ = tablet.syncActions();
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", finding);
+
+    assertThat(tablet.syncActions(batchSize)).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.OPEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "statement rx:723 3 negated, statement rx:723 0, 1",
+    "statement rx:723 3 negated, statement rx:723 0, 9",
+    "allergy rx:723 3 negated, allergy rx:723 0, 9"
+  })
+  void aDecisionAfterAFindingAgainstCitedContradictionStands(
+      String negation, String finding, int batchSize) {
+    Device tablet = openChart(ALLERGY_ALERT + "; n " + negation);
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", finding);
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", finding);
+
+    assertThat(tablet.syncActions(batchSize)).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.DISMISSED);
+
+    visits
+        .scenario
+        .ledger
+        .getRules()
+        .activateBundle(Principal.ROOT, RuleBundles.readBundledSource() + "# Edited\n");
+    var _ = tablet.syncActions();
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.DISMISSED);
+  }
+
+  @Test
+  void aDecisionSurvivesTheConfirmationOfATopicalDrug() {
+    Device tablet = openChart("a allergy rx:3355 9; o order rx:855633 9");
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", "statement rx:3355 0 qualifier=topical");
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.DISMISSED);
+  }
+
+  @Test
+  void theUpgradeOpensAnAlertWhoseContradictionWasReversed() {
+    visits = new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a");
+    Device tablet = openChart(ALLERGY_ALERT + "; n statement rx:723 3 negated");
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", "statement rx:723 0");
+    var _ = tablet.syncActions();
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.DISMISSED);
+
+    visits.scenario.cluster.getLog().raiseEngineVersion(5);
+    var _ = tablet.syncActions();
+
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.OPEN);
   }
 
   @Test
