@@ -7,10 +7,8 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Tablet app | A recall that a locked tablet stored is dropped unread at the next sign-in. The app keeps a merged member's package that a restore lost, which the Java tablet deletes. One action under a clock that is days fast dates every later unsent action on that member after it, also once the clock is corrected. `knownAlertKeys` keeps the member and rule of a recalled package's alert, encrypted. An order without a display is not named beside one that has a display. |
 | Console | The Quarantine page shows a reopened item as resolved until the page is left. After a navigation or another write, the refused repeat of a write with a lost reply no longer says that the first may have applied. |
 | Worklist | Its speed at size is unmeasured, and it now reads a chart per item. |
-| Findings | A restore that loses a reassignment and its reversal misattributes unsealed actions. |
 | Chart | Seen once: an order's comment is copied to each of its results, so three panels of 30 with a comment of 500 characters omit 37 results that 0.4.0 showed; the section says so. The comment `Critical^called` loses its first word. A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
-| Identity | A roster that lists a merged member with its identifiers gets 409 for the whole batch (seen); both history checkers count on that refusal. |
-| | 0.4.0 copied a merged member's death, stated by a steward, to the target of a split of only some of its identifiers. This release leaves that target living, but the upgrade does not dispute the copy (seen). The upgrade's checks of deaths and links run only while the matcher has no task, so a steady feed may postpone them. |
+| Identity | 0.4.0 copied a merged member's death, stated by a steward, to the target of a split of only some of its identifiers. This release leaves that target living, but the upgrade does not dispute the copy (seen). The upgrade's checks of deaths and links run only while the matcher has no task, so a steady feed may postpone them. |
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
 | | Read in the code: refills in words, such as `ONE`, quarantine their order. A deletion of an undated vital sign without its value may find nothing. |
@@ -20,10 +18,8 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 
 ## The hold after a restore
 
-- RC13's script still fails: a sync gets `packageLost` for a held package only with `clinicianNotices`, which `openapi.yaml` does not say. With that field it passes.
 - `LargestRequestsTest` has not run with `-Droutes.callerCount`, so `.ci/run` omits it.
 | Findings | The review that the upgrade opens for a confused retraction asks to "confirm the patient", and names neither the retraction nor the other finding, so a reviewer may file both. A retraction of 0.4.0 that stated a `display` that its finding lacked also gets such a review. |
-| Findings | Untried: which side keeps the flag of a suspended member's retraction after a split; a retraction that fits a moved finding which is already withdrawn. |
 | Java tablet | Untried: an action that is queued before its author's key arrives has no sealed copy, and a relay does not say so; the first load of an encrypted storage of 0.4.0 writes `sealed`, which a full disk may fail; a fast clock that is corrected offline dates findings too early. |
 | Signals | A scan that takes over 250 ms is reported only once system time advances, which suspended ticks may prevent. One recorded run on overloaded CPUs missed three signals; their cause is not proven. |
 
@@ -33,5 +29,4 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's partial dates and late confirmations are not restored.
 - The simulation does not exercise RD19's rule on a further gap: seeds 30 to 129 pass with the fix reverted, and seeds 0 to 29 with `isEstablished` always true. `StandingRecommendationTest` guards the fix.
-- Seed 323 of `SimulationTest`, which CI does not run, has a needless review: a cited record's other variant gained a coding in the evaluation that withdrew the recommendation. That is RD45's cause, in `ReviewCollector.addAfterRetractions`.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.

@@ -6,7 +6,7 @@
 
 **Cause:** Only the instant was bounded, and only from above.
 
-**Fix:** A start that equals the device's clock, and precedes the cited package by over 5 minutes, becomes the package's time; an end that would then have passed moves with it. A future date is dropped with its instant. The origin keeps the stated time. The Java tablet's default time never falls.
+**Fix:** A start that equals the device's clock, and precedes the cited package ([ZH1](ZH1-slow-clock-reverses-findings.md)), becomes the package's time; an end that would then have passed moves with it. A future date is dropped with its instant. The origin keeps the stated time. The Java tablet's default time never falls.
 
 **Stored by 0.4.0:** Such a finding starts before its package. The upgrade adds a revision with the times that the new rule gives (`EarlierFindingCheck`).
 

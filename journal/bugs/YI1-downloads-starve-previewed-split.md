@@ -1,4 +1,4 @@
-# YI1: A tablet's downloads starve a previewed split (open)
+# YI1: A tablet's downloads starve a previewed split
 
 **Who found it:** a model tester, on a pre-release build of 0.5.0. CON9's fix caused it.
 
@@ -7,7 +7,11 @@
 **Cause:** Every sync now declares its members to `SplitGuard`, and no sync waits for a split's lease. So a tablet that the preview listed voids each attempt, although it does not outdate the preview.
 That takes a sync during every attempt.
 
-**Options:** Undoing the declaration would miss a further tablet's download during the split. Skipping the members whose package a tablet holds would miss one with a package of an earlier identity version.
-The lease could name the listed tablets, whose downloads would then claim nothing. That is untried.
+**Fix:** The lease of a voided split lists the tablets that have a package of each member's identity version. Their further downloads claim nothing, and their actions still do.
+The first download of a tablet is always declared, so a concurrent split with an earlier preview is still refused.
 
-**Test:** `StewardWarningTest.downloadsByAListedTabletDoNotStarveASplit`, a known issue.
+**Rejected:** Undoing the declaration would miss a further tablet's download during the split. Trusting `held` would starve the split for a client that omits it.
+
+**Cost:** A voided split reads the events of its members' identity versions once more. The lease has a further field, `package_holders`.
+
+**Test:** `StewardWarningTest.downloadsByAListedTabletDoNotStarveASplit`, which failed as a known issue before the fix; `aSyncUnderTheLeaseOutdatesASplitsPreview` guards the refusals.
