@@ -11,3 +11,7 @@ rows gave 25 different first pages, and with this report's data 300 later patien
 answer.
 
 **Test.** `EvaluationPropertiesTest#laterPatientsChangeNoPageOfUnlinkedOnes`.
+
+**The worklist (open).** Its page also ends after a bounded scan, of an index for a recent `asOf` and of the event feed for an older one, so a short page can end at two points. The whole list is the same.
+A second model found no fix by reading the code, and built none. A bound that counts only standing items is the same for both scans, but leaves that of the feed unbounded. Never pruning the index makes every recent page read all outdated keys.
+`WorklistPageTest` shows it as a known issue.

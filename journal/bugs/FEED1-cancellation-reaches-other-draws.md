@@ -15,3 +15,5 @@ A first attempt let a preliminary result within 14 hours count as the cancelled 
 **Cost:** A cancellation that finds no result is in the record directory, but in no chart's history. A deletion under another member's id now opens a dispute instead of withdrawing.
 
 **Stored by 0.4.0:** Its prefix retractions have no time, so the data does not show which results they withdrew wrongly. When such a cancellation is imported again, `EarlierWithdrawals` restores and disputes the results that it does not fit (`WithdrawalAfterUpgradeTest`).
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

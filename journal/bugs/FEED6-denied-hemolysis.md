@@ -11,3 +11,5 @@
 **Cost and stored data.** Stored facts do not reveal what 0.4.0 dropped. Importing the record again completes the stored fact (`EarlierTexts`, `TextsAfterUpgradeTest`), which costs an upgraded source a read of each imported record's revisions.
 
 **Test.** `Hl7ReaderTest#onlyAnAffirmationMarksAResultAsHemolyzed`.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

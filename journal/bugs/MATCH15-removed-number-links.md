@@ -14,3 +14,5 @@ deleted under 0.4.0 go when the source sends the patient again.
 record's item takes over its types.
 
 **Test:** `LinkOrderTest.aNumberThatAStewardRemovedLinksNobody` and `aNumberThatItsSourceRemovedNeitherKeepsNorMakesALink`; `CurrentDemographicsTest`.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

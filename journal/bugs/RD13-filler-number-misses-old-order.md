@@ -11,3 +11,5 @@
 **Test:** `UpgradedOrderTest`.
 
 **Open:** A stopped course that 0.3.0 had replaced by a new order with its number stays missing. It has ended, and no fix was tried.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

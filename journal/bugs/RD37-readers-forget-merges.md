@@ -11,3 +11,5 @@ merged member stayed with the survivor after a split (MATCH13). A preview omitte
 separates the two flags both sides; links of 0.4.0 did not store it. A preview also evaluates the merged member's recommendations.
 
 **Test:** `MergedMemberTest`, `MergedMemberAdviceTest`.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

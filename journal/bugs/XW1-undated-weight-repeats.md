@@ -13,3 +13,5 @@
 **Cost:** A weight that returned to an earlier value within one visit counted as its repeat, until a row log replaced this key ([YF4](YF4-returning-undated-weight-is-dropped.md)).
 
 **Stored by 0.4.0:** Its repeats look like dated results, and stay. The first message of a visit after the upgrade adds one more.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

@@ -13,3 +13,5 @@ A clock that is set forward offline and then corrected has the same readings as 
 **Stored data:** 0.4.0 stored the device's reading, but not its error, so no earlier finding can be corrected.
 
 **Test:** `TabletTest.aConstantClockErrorDoesNotMisdateAFinding` and `findingsKeepTheirOrderWhileTheClockIsSetBack`. `aRestartRemembersTheClocksHighestReading` now expects the added millisecond.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

@@ -11,3 +11,5 @@
 **Open:** `alive` for a merged member that had no death of its own changed no member, so the check of the members' versions cannot see it. That survivor stays deceased, without an item.
 
 **Test:** `EarlierIdentitiesTest.aDeathThatReachedOnlyTheMergedMemberOpensAnItemUnlessItWasRemoved`.
+
+`UndetectedEarlierDataTest` shows, as a known issue, what the upgrade can neither correct nor flag.

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.FindingRetraction;
 import com.cireda.ledger.core.timeline.Findings;
@@ -29,8 +30,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Plans the repair of one chart's findings that engine version 4 dated by a wrong clock, or
- * confused in a retraction. A repeat plans nothing.
+ * Plans the repair of one chart's findings that engine version 4 dated by a wrong clock, left
+ * without their source's code map, or confused in a retraction. A repeat plans nothing.
  */
 final class EarlierFindingCheck {
   private static final int MAX_RELATED_ID_COUNT = 16;
@@ -85,9 +86,9 @@ final class EarlierFindingCheck {
       if (changedIds.contains(recordId) || !(isEffective || isConfused)) {
         continue;
       }
-      Fact redated = redateFinding(finding);
-      if (!isEffective || !redated.equals(finding)) {
-        charts.addFact(memberId, keepAction(redated));
+      Fact repaired = applyCodeMap(redateFinding(finding));
+      if (!isEffective || !repaired.equals(finding)) {
+        charts.addFact(memberId, keepAction(repaired));
       }
       if (isConfused) {
         disputeFinding(finding, listRelatedIds(finding, confusedIds));
@@ -200,6 +201,18 @@ final class EarlierFindingCheck {
         .setRevision(finding.getRevision())
         .setOrigin(origin)
         .build();
+  }
+
+  /** A finding whose code no source maps needs no revision. */
+  private Fact applyCodeMap(Fact finding) {
+    Vocabulary vocabulary = snapshot.getEnvironment().rules().getVocabulary();
+    if (vocabulary.localCodesBySource().isEmpty()) {
+      return finding;
+    }
+    Fact sourced = charts.addCodeSource(memberId, finding.toBuilder()).build();
+    return vocabulary.hasMapping(sourced, finding.getSystem(), finding.getCode())
+        ? sourced
+        : finding;
   }
 
   /** A new revision has another system time, from which a review would derive another action. */

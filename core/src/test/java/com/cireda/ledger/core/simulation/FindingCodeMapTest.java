@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A clinician answers about a drug that the chart has under a source's local code. */
 class FindingCodeMapTest {
-  private static final String CHART =
+  static final String CHART =
       "o order local:1 9 display=Metformin source=clinic; e lab loinc:33914-3 1 value=24";
 
   private final VisitScenario visits = new VisitScenario("a", "b");
@@ -27,11 +27,11 @@ class FindingCodeMapTest {
   void theCodeMapOfTheItemsSourceApplies(String options, boolean mapsFirst, String expected) {
     scenario.ingestFacts("a", CHART);
     if (mapsFirst) {
-      mapCode("RxNorm", "860975");
+      mapCode(scenario, "RxNorm", "860975");
     }
     recordFinding("statement local:1 0 " + options);
     if (!mapsFirst) {
-      mapCode("RxNorm", "860975");
+      mapCode(scenario, "RxNorm", "860975");
     }
 
     assertThat(scenario.formatStanding("a", "metformin-renal")).contains(expected);
@@ -41,7 +41,7 @@ class FindingCodeMapTest {
   @Test
   void anIgnoredCodeFlagsNothing() {
     scenario.ingestFacts("a", CHART);
-    mapCode("", "");
+    mapCode(scenario, "", "");
     recordFinding("statement local:1 0 display=Metformin");
 
     assertThat(scenario.formatStanding("a", "metformin-renal")).isEqualTo("none");
@@ -51,7 +51,7 @@ class FindingCodeMapTest {
   @Test
   void anotherSourcesCodeMapDoesNotApply() {
     scenario.ingestFacts("a", CHART + "; f fill local:1 9 display=Warfarin source=pharmacy");
-    mapCode("RxNorm", "860975");
+    mapCode(scenario, "RxNorm", "860975");
     recordFinding("statement local:1 0 display=Warfarin negated");
 
     assertThat(scenario.formatStanding("a", "metformin-renal"))
@@ -62,7 +62,7 @@ class FindingCodeMapTest {
   @Test
   void aFiledFindingTakesTheCodeMapToo() {
     scenario.ingestFacts("a", CHART);
-    mapCode("RxNorm", "860975");
+    mapCode(scenario, "RxNorm", "860975");
     Device tablet = visits.addDevice("tablet");
     tablet.recordFinding("b", "statement local:1 0 display=Metformin negated");
     visits.mergeMembers("b", "a");
@@ -79,7 +79,7 @@ class FindingCodeMapTest {
     assertThat(tablet.syncActions()).containsExactly("APPLIED");
   }
 
-  private void mapCode(String targetSystem, String targetCode) {
+  static void mapCode(ScenarioLedger scenario, String targetSystem, String targetCode) {
     var codeMap = CodeMap.newBuilder();
     codeMap
         .addMappingsBuilder()

@@ -16,6 +16,7 @@ import com.cireda.ledger.core.view.ReviewView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The findings that engine version 4 stored wrongly. */
@@ -138,6 +139,24 @@ class FindingsAfterUpgradeTest {
     assertThat(visits.listFindings("a")).map(Fact::getValidFrom).containsExactly(issuedAt);
     assertThat(visits.listFindings("b")).map(Fact::getValidFromDate).containsExactly("");
     assertThat(tablet.listIncompleteSections("a")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"negated, critical +e +o -tablet/1", "display=Metformin, critical +e +tablet/1 +o"})
+  void anAnswerAboutADrugTakesTheCodeMapOfItsItem(String option, String expected) {
+    visits.scenario.ingestFacts("a", FindingCodeMapTest.CHART + "; x allergy local:2 9");
+    FindingCodeMapTest.mapCode(visits.scenario, "RxNorm", "860975");
+    tablet.recordFinding("a", "statement local:1 0 " + option);
+    tablet.recordFinding("a", "allergy local:2 0");
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    Fact unmapped = visits.listFindings("a").getLast();
+
+    upgradeCluster();
+
+    assertThat(visits.scenario.formatStanding("a", "metformin-renal")).contains(expected);
+    assertThat(visits.listFindings("a")).hasSize(2).contains(unmapped);
+    assertThat(unmapped.getCode()).isEqualTo("2");
+    assertThat(visits.scenario.listOpenReviews()).isEmpty();
   }
 
   private void upgradeCluster() {

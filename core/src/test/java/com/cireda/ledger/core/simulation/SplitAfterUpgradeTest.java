@@ -28,6 +28,7 @@ import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.legacy.EarlierSplits;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.List;
@@ -298,6 +299,29 @@ class SplitAfterUpgradeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void upgradeFlagsABirthDateThatAnEarlierSplitLeftWithTheOtherPerson(boolean isLeft) {
+    upgradeAfterSplitWithBirthDate(isLeft);
+
+    assertThat(listCauses())
+        .hasSize(isLeft ? 1 : 0)
+        .allMatch(cause -> cause.contains("member 'a' is '1958-04-03', but may be '1958-03-04'"));
+  }
+
+  @Test
+  @KnownIssue(value = "RD11", failure = "items about the birth date")
+  void upgradeFlagsTheOtherPersonsBirthDateIfNoSourceStatesTheMembersOwn() {
+    var proposal = new Proposal();
+    proposal.editCatalog().addSourcePatientsBuilder().setIdentifier(createIdentifier("a"));
+    gateway.submitProposal(proposal);
+
+    upgradeAfterSplitWithBirthDate(true);
+
+    assertThat(readSnapshot().getMember("a").getDemographics().getBirthDate())
+        .isEqualTo("1958-04-03");
+    assertThat(listCauses()).as("items about the birth date").hasSize(1);
+  }
+
+  /** With {@code isLeft}, both members keep the birth date that patient b has corrected. */
+  private void upgradeAfterSplitWithBirthDate(boolean isLeft) {
     Demographics corrected = IdentityLedger.withBirthDate("1958-04-03");
     ledger
         .getPatients()
@@ -316,10 +340,6 @@ class SplitAfterUpgradeTest {
 
     BundleUpgradeTest.upgradeCluster(scenario);
     new MatchLedger(scenario).runMatcher();
-
-    assertThat(listCauses())
-        .hasSize(isLeft ? 1 : 0)
-        .allMatch(cause -> cause.contains("member 'a' is '1958-04-03', but may be '1958-03-04'"));
   }
 
   @Test
