@@ -210,6 +210,53 @@ class EarlierIdentitiesTest {
     assertThat(upgradeCluster()).filteredOn("b"::equals).hasSize(itemCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, 1", "true, false, 0", "false, true, 0"})
+  void aStewardsDeathIsDisputedIfItMayHaveMeantTheDeceasedTargetOfASplit(
+      boolean precedesMerge, boolean isCorrectedLater, int itemCount) {
+    storeReport("b", "clinic", SECOND_DATE);
+    if (precedesMerge) {
+      storeDeath("a", FIRST_DATE);
+    }
+    mergeMembers(precedesMerge ? FIRST_DATE : SECOND_DATE);
+    storeDeath("a", FIRST_DATE);
+    splitMembers(FIRST_DATE, SECOND_DATE);
+    if (isCorrectedLater) {
+      storeDeath("a", FIRST_DATE + FactNotation.DAY);
+    }
+
+    assertThat(upgradeCluster()).hasSize(itemCount).allMatch("a"::equals);
+  }
+
+  @Test
+  void aConfirmationThatAStewardHasReplacedStaysRemovedWhenItsPatientChanges() {
+    var proposal = new Proposal();
+    addReport(proposal, "a", "lab", SECOND_DATE);
+    proposal.editCatalog().getSourcePatientsBuilder(0).setConfirmedDeceasedAt(FIRST_DATE);
+    storeMembers(proposal, withDeath(readSnapshot().getMember("a"), FIRST_DATE));
+    assertThat(upgradeCluster()).isEmpty();
+    Member.Builder corrected = MatchLedger.parseMember("a", RUTH).toBuilder();
+    corrected.getDemographicsBuilder().setDeceasedAt(SECOND_DATE);
+    scenario.ledger.getSetup().enrollMembers(ROOT, List.of(corrected.build()));
+    stateAlive("a");
+
+    reportDeath("a", SECOND_DATE, "Ruth A Okafor");
+
+    assertThat(readDeath("a")).isNull();
+  }
+
+  @Test
+  void aDateThatAStewardCorrectedDoesNotReturnWithAReport() {
+    storeDeath("a", FIRST_DATE);
+    storeDeath("a", SECOND_DATE);
+    assertThat(upgradeCluster()).isEmpty();
+    stateAlive("a");
+
+    reportDeath("a", FIRST_DATE, "Ruth Okafor");
+
+    assertThat(readDeath("a")).isNull();
+  }
+
   @Test
   void aReportThatWasOverruledForTheOtherMemberOpensAnItem() {
     storeReport("b", "clinic", FIRST_DATE);
@@ -311,6 +358,21 @@ class EarlierIdentitiesTest {
     BundleUpgradeTest.upgradeCluster(scenario);
     match.runMatcher();
     return match.listItemPatientIds("lab");
+  }
+
+  private void stateAlive(String memberId) {
+    Member member = Member.newBuilder().setMemberId(memberId).build();
+    scenario
+        .ledger
+        .getSetup()
+        .applyEnrolments(ROOT, List.of(new MemberPatch(member, false, true, false)));
+    assertThat(readDeath(memberId)).isNull();
+  }
+
+  private void reportDeath(String patientId, long deceasedAt, String name) {
+    Demographics.Builder person = MatchLedger.parseMember("", RUTH).getDemographics().toBuilder();
+    person.setName(name).setDeceasedAt(deceasedAt);
+    match.sendStatements("lab", false, IdentityLedger.createUpdate(patientId, person.build()));
   }
 
   private void storeDeath(String memberId, @Nullable Long deceasedAt) {

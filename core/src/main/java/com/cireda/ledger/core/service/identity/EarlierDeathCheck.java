@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.identity;
 import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.DeathStatement;
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
@@ -60,6 +61,31 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
         ? Optional.empty()
         : Optional.of(
             "a steward had removed or corrected the death, or a split left it without its report");
+  }
+
+  /**
+   * Returns a doubt if the death rests only on a statement that may have meant the deceased person
+   * whom {@code split} then took from {@link #member}.
+   */
+  Optional<String> findDoubt(IdentityChange split) {
+    long splitTime = split.getSystemTime();
+    boolean isInDoubt =
+        member.getDemographics().hasDeceasedAt()
+            && snapshot
+                .rewindTo(splitTime)
+                .getMember(split.getIntoMemberId())
+                .getDemographics()
+                .hasDeceasedAt()
+            && new EarlierDeaths(snapshot, member.getMemberId()).findWriteTime() < splitTime - 1
+            && inferDeaths()
+                .isOnlyStatedSince(
+                    new MemberHistory(snapshot.rewindTo(splitTime - 1), member.getMemberId())
+                        .findLinkTime(split.getIdentifiersList()));
+    return isInDoubt
+        ? Optional.of(
+            "a steward stated that while it had the records of '%s', who is deceased"
+                .formatted(split.getIntoMemberId()))
+        : Optional.empty();
   }
 
   private FamilyDeaths inferDeaths() {

@@ -16,6 +16,7 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -144,8 +145,12 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
       Member after = versions.get(index).member();
       long time = versions.get(index).systemTime();
       if (!before.getDemographics().hasDeceasedAt()
-          || after.getDemographics().hasDeceasedAt()
+          || DeathReports.hasEqualDeaths(before.getDemographics(), after.getDemographics())
           || before.getIdentityVersion() != after.getIdentityVersion()) {
+        continue;
+      }
+      if (after.getDemographics().hasDeceasedAt()) {
+        findCorrection(time).ifPresent(removals::add);
         continue;
       }
       List<SourcePatient> patients =
@@ -173,6 +178,21 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
       }
     }
     return removals;
+  }
+
+  /** Returns the steward's date that a steward replaced by another at {@code time}, if any. */
+  private Optional<DeathStatement> findCorrection(long time) {
+    OptionalLong replaced =
+        new EarlierDeaths(snapshot.rewindTo(time - 1), memberId).findStewardDeath();
+    return replaced.isPresent()
+            && new EarlierDeaths(snapshot.rewindTo(time), memberId).findStewardDeath().isPresent()
+        ? Optional.of(
+            DeathStatement.newBuilder()
+                .setDeceasedAt(replaced.getAsLong())
+                // The statement that replaced it has this time too, and may be of the same day.
+                .setSystemTime(time - 1)
+                .build())
+        : Optional.empty();
   }
 
   /** Returns the last system time before the member got its present death. */

@@ -21,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Plans the items for the deaths, links and merges that a release before 0.5.0 stored, and that
@@ -73,28 +75,34 @@ public final class EarlierIdentities {
           && patients.stream().anyMatch(patient -> !patient.getMatchedMemberId().isEmpty())) {
         storeReporters(member, planned);
       }
-      if (DeathReports.hasEqualDeaths(earlier.getDemographics(), member.getDemographics())) {
-        checkDeath(earlier, member.getMemberId(), planned);
-      }
-      planned.listMembers().forEach(changed -> changedMembers.put(changed.getMemberId(), changed));
+      checkDeath(earlier, EarlierDeathCheck::findDoubt, planned);
     }
   }
 
-  private void checkDeath(Member earlier, String survivorId, PlannedIdentities planned) {
-    new EarlierDeathCheck(beforeUpgrade, earlier)
-        .findDoubt()
-        .ifPresent(doubt ->
-            DeathDisputes.addDispute(
-                snapshot,
-                planned,
-                survivorId,
-                "upgrade",
-                "an earlier release stored member '%s' as %s, but %s. Correct it with POST /v1/members if needed; then resolve this item"
-                    .formatted(
-                        survivorId,
-                        earlier.getDemographics().hasDeceasedAt() ? "deceased" : "living",
-                        doubt),
-                itemsBySource));
+  /** Also adds the members of {@code planned} to the changes. */
+  private void checkDeath(
+      Member earlier,
+      Function<EarlierDeathCheck, Optional<String>> doubtFinder,
+      PlannedIdentities planned) {
+    String survivorId = getDirectory().resolveMerges(earlier.getMemberId(), snapshot.asOf());
+    if (DeathReports.hasEqualDeaths(
+        earlier.getDemographics(), snapshot.getMember(survivorId).getDemographics())) {
+      doubtFinder
+          .apply(new EarlierDeathCheck(beforeUpgrade, earlier))
+          .ifPresent(doubt ->
+              DeathDisputes.addDispute(
+                  snapshot,
+                  planned,
+                  survivorId,
+                  "upgrade",
+                  "an earlier release stored member '%s' as %s, but %s. Correct it with POST /v1/members if needed; then resolve this item"
+                      .formatted(
+                          survivorId,
+                          earlier.getDemographics().hasDeceasedAt() ? "deceased" : "living",
+                          doubt),
+                  itemsBySource));
+    }
+    planned.listMembers().forEach(changed -> changedMembers.put(changed.getMemberId(), changed));
   }
 
   /** Without them, a doubt about any automatic link of the member would dispute its death. */
@@ -159,8 +167,17 @@ public final class EarlierIdentities {
     if (change.getKind() == IdentityChange.Kind.MERGE
         && change.getChangeId().startsWith(PatientPairs.CHANGE_PREFIX)) {
       checkMerge(change);
-    } else if (change.getKind() == IdentityChange.Kind.SPLIT
-        && change.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+    } else if (change.getKind() == IdentityChange.Kind.SPLIT) {
+      checkSplit(change);
+    }
+  }
+
+  private void checkSplit(IdentityChange change) {
+    Member kept = beforeUpgrade.getMember(change.getFromMemberId());
+    if (kept.getMergedInto().isEmpty()) {
+      checkDeath(kept, check -> check.findDoubt(change), new PlannedIdentities(snapshot));
+    }
+    if (change.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
       var items = new StewardItems(snapshot, change);
       items.checkUndividedSplit();
       itemsBySource.putAll(items.getItems());

@@ -317,6 +317,7 @@ final class FamilyDeaths {
   private void addRemovals(List<Statement> removed) {
     List<Long> dates = removed.stream().map(Statement::deceasedAt).distinct().toList();
     if (!dates.isEmpty()) {
+      fixConfirmationTimes();
       editStatements(
           memberId,
           statements -> {
@@ -331,6 +332,21 @@ final class FamilyDeaths {
                 .addAllRemoved(
                     Iterables.skip(removals, Math.max(0, removals.size() - MAX_REMOVED_COUNT)));
           });
+    }
+  }
+
+  /**
+   * An earlier release's confirmation has the time of its patient's last change, so the next change
+   * would make it newer than its removal.
+   */
+  private void fixConfirmationTimes() {
+    for (SourcePatient patient : listPatients()) {
+      if (patient.hasConfirmedDeceasedAt()) {
+        DeathStatement confirmation = DeathReports.findConfirmation(patient).orElseThrow();
+        putConfirmation(
+            patient,
+            confirmation.toBuilder().setSystemTime(confirmation.getSystemTime() - 1).build());
+      }
     }
   }
 

@@ -1,0 +1,13 @@
+# NU5: The upgrade kept a steward's death that may have meant the other person of a split
+
+**Who found it:** the model that fixed [ZO1](ZO1-upgrade-misses-death-after-second-merge.md), with a tester's script that runs random histories on 0.4.0 and on this release, upgrades the first, and compares them.
+
+**How it showed:** Under 0.4.0 a steward stated the death of a member that had two people's records, and a split then took away the one who was reported dead. The other stayed deceased without an item. This release's split disputes that death.
+
+**Cause:** The upgrade checked each member's statements, but not its splits.
+
+**Fix:** It applies the same condition to each earlier split whose member is not merged away and has had that death since.
+
+**Cost:** None known.
+
+**Test:** `EarlierIdentitiesTest.aStewardsDeathIsDisputedIfItMayHaveMeantTheDeceasedTargetOfASplit`, which failed without the fix.
