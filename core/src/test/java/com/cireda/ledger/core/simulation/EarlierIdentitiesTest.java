@@ -228,6 +228,28 @@ class EarlierIdentitiesTest {
     assertThat(upgradeCluster()).hasSize(itemCount).allMatch("a"::equals);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedDeathThatASplitReinstatedIsDisputed(boolean isReported) {
+    if (isReported) {
+      storeReport("b", "clinic", FIRST_DATE);
+    } else {
+      storeDeath("b", FIRST_DATE);
+    }
+    mergeMembers(FIRST_DATE);
+    var split = new Proposal();
+    if (isReported) {
+      removeDeath("a", "b");
+      addReport(split, "b", "clinic", FIRST_DATE);
+    } else {
+      storeDeath("a", null);
+    }
+    splitMembers(split, null, FIRST_DATE);
+
+    assertThat(upgradeCluster()).containsExactly("b");
+    assertThat(scenario.formatStanding("b", "metformin-renal")).contains("critical");
+  }
+
   @Test
   void aConfirmationThatAStewardHasReplacedStaysRemovedWhenItsPatientChanges() {
     var proposal = new Proposal();
@@ -423,7 +445,13 @@ class EarlierIdentitiesTest {
   }
 
   private void splitMembers(@Nullable Long keptDeath, @Nullable Long restoredDeath) {
+    splitMembers(new Proposal(), keptDeath, restoredDeath);
+  }
+
+  private void splitMembers(
+      Proposal proposal, @Nullable Long keptDeath, @Nullable Long restoredDeath) {
     commitChange(
+        proposal,
         IdentityChange.newBuilder()
             .setChangeId("undo")
             .setKind(IdentityChange.Kind.SPLIT)
@@ -437,10 +465,14 @@ class EarlierIdentitiesTest {
     commitChange(change, member -> member);
   }
 
-  /** Leaves the patients as they are, and stores each member as {@code editor} returns it. */
   private void commitChange(IdentityChange.Builder change, UnaryOperator<Member> editor) {
+    commitChange(new Proposal(), change, editor);
+  }
+
+  /** Adds no patient to {@code proposal}, and stores each member as {@code editor} returns it. */
+  private void commitChange(
+      Proposal proposal, IdentityChange.Builder change, UnaryOperator<Member> editor) {
     Snapshot snapshot = readSnapshot();
-    var proposal = new Proposal();
     IdentityPlan plan = IdentityPlan.of(snapshot, change.build());
     proposal.editCatalog().setIdentityChange(plan.change());
     plan.change()

@@ -1,8 +1,9 @@
 package com.cireda.ledger.core.service.identity;
 
-import com.cireda.ledger.core.catalog.SourcePatients;
+import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.DeathStatement;
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
@@ -13,6 +14,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -50,9 +52,9 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
     if (Placeholders.hasPossibleDeath(person, Demographics.getDefaultInstance())) {
       return Optional.of("the date of death may be a placeholder");
     }
-    if (isCopiedDeath()) {
+    if (restsOnSplit()) {
       return Optional.of(
-          "a split copied the death from a member that stayed with the other person");
+          "a split copied the death from a member that stayed with the other person, or reinstated it after a steward had removed it");
     }
     if (hasUnappliedDeath()) {
       return Optional.of("a steward stated another date for a member that was merged into it");
@@ -108,9 +110,7 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
                 && patient.getCurrent().getDeceasedAt() == removal.getDeceasedAt()
                 && isReportedThroughout(patient, removal))
         .map(patient ->
-            snapshot
-                .catalog()
-                .getDirectory()
+            getDirectory()
                 .getSourcePatients()
                 .getVersion(patient.getIdentifier(), removal.getSystemTime()))
         .anyMatch(earlier ->
@@ -120,11 +120,8 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
 
   /** A report that its source reversed or redated, and then repeated, stood without a steward. */
   private boolean isReportedThroughout(SourcePatient patient, DeathStatement removal) {
-    SourcePatients patients = snapshot.catalog().getDirectory().getSourcePatients();
-    return Stream.iterate(
-            patient,
-            version -> version.getChangedAt() > removal.getSystemTime(),
-            version -> patients.getVersion(patient.getIdentifier(), version.getChangedAt() - 1))
+    return streamVersions(patient)
+        .takeWhile(version -> version.getChangedAt() > removal.getSystemTime())
         .allMatch(
             version -> DeathReports.hasEqualDeaths(version.getCurrent(), patient.getCurrent()));
   }
@@ -162,24 +159,71 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
   }
 
   /**
-   * Returns whether the death rests only on a split's copy of a steward's statement about a member
-   * that stayed with the other person.
+   * Returns whether each statement of the death is a split's copy, or one that a split reinstated
+   * after a steward had removed it.
    */
-  private boolean isCopiedDeath() {
+  private boolean restsOnSplit() {
     Demographics person = member.getDemographics();
     OptionalLong death = OptionalLong.of(person.getDeceasedAt());
     List<SourcePatient> patients = listPatients();
+    List<SourcePatient> reports = patients.stream().filter(DeathReports::isStanding).toList();
     List<Member> subjects =
         streamMergeTree()
             .filter(subject ->
                 new EarlierDeaths(snapshot, subject.getMemberId()).findStewardDeath().equals(death))
             .toList();
-    return !subjects.isEmpty()
-        && subjects.stream().allMatch(this::hasOriginsDeath)
-        && DeathReports.streamConfirmed(patients).noneMatch(time -> time == death.getAsLong())
-        && patients.stream()
-            .filter(DeathReports::isStanding)
-            .noneMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), person));
+    return !(subjects.isEmpty() && reports.isEmpty())
+        && subjects.stream().allMatch(subject -> hasOriginsDeath(subject) || isReinstated(subject))
+        && reports.stream().allMatch(this::isReinstated)
+        && DeathReports.streamConfirmed(patients).findAny().isEmpty();
+  }
+
+  /** Returns whether {@code report} last became standing as its patient changed its member. */
+  private boolean isReinstated(SourcePatient report) {
+    Identifier id = report.getIdentifier();
+    return streamVersions(report)
+        .takeWhile(version ->
+            DeathReports.isStanding(version)
+                && DeathReports.hasEqualDeaths(version.getCurrent(), report.getCurrent()))
+        .anyMatch(version -> {
+          long time = version.getChangedAt();
+          return findPrevious(version).getDeathStatus() == SourcePatient.DeathStatus.OVERRULED
+              && !Objects.equals(
+                  getDirectory().getLinkedMemberId(id, time - 1),
+                  getDirectory().getLinkedMemberId(id, time));
+        });
+  }
+
+  /** Returns whether {@code subject} brought its death into a merge, and left a living survivor. */
+  private boolean isReinstated(Member subject) {
+    String id = subject.getMemberId();
+    long writeTime = new EarlierDeaths(snapshot, id).findWriteTime();
+    return getHistory(subject)
+        .streamVersions()
+        .map(version -> snapshot.rewindTo(version.systemTime() - 1))
+        .takeWhile(before -> before.asOf() > writeTime)
+        .anyMatch(before -> {
+          String survivorId = getDirectory().resolveMerges(id, before.asOf());
+          return !survivorId.equals(id)
+              && !survivorId.equals(getDirectory().resolveMerges(id, before.asOf() + 1))
+              && !before.getMember(survivorId).getDemographics().hasDeceasedAt()
+              && new MemberHistory(before, id).findMergeTime() > writeTime;
+        });
+  }
+
+  /** Newest first. Releases before 0.3.0 stored no versions. */
+  private Stream<SourcePatient> streamVersions(SourcePatient patient) {
+    return Stream.iterate(patient, version -> version.getChangedAt() != 0, this::findPrevious);
+  }
+
+  private SourcePatient findPrevious(SourcePatient version) {
+    return getDirectory()
+        .getSourcePatients()
+        .getVersion(version.getIdentifier(), version.getChangedAt() - 1);
+  }
+
+  private Directory getDirectory() {
+    return snapshot.catalog().getDirectory();
   }
 
   private boolean hasOriginsDeath(Member target) {
@@ -189,8 +233,7 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
   }
 
   private Stream<Member> streamMergeTree() {
-    return Streams.stream(
-        snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf()));
+    return Streams.stream(getDirectory().iterateMergeTree(member, snapshot.asOf()));
   }
 
   private MemberHistory getHistory(Member subject) {
@@ -212,9 +255,7 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
   }
 
   private List<SourcePatient> listPatients() {
-    return snapshot
-        .catalog()
-        .getDirectory()
+    return getDirectory()
         .getSourcePatients()
         .listStored(member.getIdentifiersList(), snapshot.asOf());
   }
