@@ -6,8 +6,8 @@
 
 **Cause:** A confirmation of 0.4.0 has no time, and took that of its patient's last change, which moved past the removal. The inferred statements of 0.4.0 had removals, but no corrections.
 
-**Fix:** A removal stores the time of such confirmations. A steward's correction of a steward's date counts as that date's removal, as it does in this release.
+**Fix:** A removal stores the time of such confirmations. A steward's correction of a steward's date counts as that date's removal, and a removal covers the dates of merged members, as both do in this release.
 
 **Cost:** None known.
 
-**Test:** `EarlierIdentitiesTest.aConfirmationThatAStewardHasReplacedStaysRemovedWhenItsPatientChanges` and `aDateThatAStewardCorrectedDoesNotReturnWithAReport`. Both failed without the fix.
+**Test:** `EarlierIdentitiesTest.aConfirmationThatAStewardHasReplacedStaysRemovedWhenItsPatientChanges`, `aDateThatAStewardCorrectedDoesNotReturnWithAReport` and `aRemovalCoversTheDateThatAStewardGaveAMergedMember`. All failed without the fix.

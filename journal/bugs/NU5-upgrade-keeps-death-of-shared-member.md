@@ -12,5 +12,5 @@
 
 **Test:** `EarlierIdentitiesTest.aStewardsDeathIsDisputedIfItMayHaveMeantTheDeceasedTargetOfASplit`, which failed without the fix.
 
-**The split's other side.** 0.4.0 also gave the target a death that a steward had removed from the shared member, without an item. The upgrade now disputes a death of which every statement is such a one, or the copy of [NU1](NU1-upgrade-keeps-a-copied-death.md).
+**The split's other side (ZO4, which a model tester also found).** 0.4.0 also gave the target a death that a steward had removed from the shared member, without an item. The upgrade now disputes a death of which every statement is such a one, or the copy of [NU1](NU1-upgrade-keeps-a-copied-death.md).
 `aRemovedDeathThatASplitReinstatedIsDisputed` failed without that.

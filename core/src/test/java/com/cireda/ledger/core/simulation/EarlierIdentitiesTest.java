@@ -280,6 +280,19 @@ class EarlierIdentitiesTest {
   }
 
   @Test
+  void aRemovalCoversTheDateThatAStewardGaveAMergedMember() {
+    storeDeath("a", FIRST_DATE);
+    storeDeath("b", SECOND_DATE);
+    mergeMembers(FIRST_DATE);
+    storeDeath("a", null);
+    assertThat(upgradeCluster()).isEmpty();
+
+    reportDeath("a", SECOND_DATE, "Ruth Okafor");
+
+    assertThat(readDeath("a")).isNull();
+  }
+
+  @Test
   void aReportThatWasOverruledForTheOtherMemberOpensAnItem() {
     storeReport("b", "clinic", FIRST_DATE);
     mergeMembers(FIRST_DATE);

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,15 +165,17 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
                       .getVersion(patient.getIdentifier(), time - 1)
                       .getCurrent()
                       .hasDeceasedAt())) {
-        Stream.concat(
-                Stream.of(before.getDemographics()),
-                patients.stream().map(SourcePatient::getCurrent))
-            .filter(Demographics::hasDeceasedAt)
-            .map(removed ->
-                DeathStatement.newBuilder()
-                    .setDeceasedAt(removed.getDeceasedAt())
-                    .setSystemTime(time)
-                    .build())
+        Streams.concat(
+                LongStream.of(before.getDemographics().getDeceasedAt()),
+                patients.stream()
+                    .map(SourcePatient::getCurrent)
+                    .filter(Demographics::hasDeceasedAt)
+                    .mapToLong(Demographics::getDeceasedAt),
+                new EarlierDeaths(snapshot.rewindTo(time - 1), memberId)
+                    .streamMergeTree()
+                    .flatMapToLong(merged -> merged.findStewardDeath().stream()))
+            .mapToObj(
+                date -> DeathStatement.newBuilder().setDeceasedAt(date).setSystemTime(time).build())
             .distinct()
             .forEach(removals::add);
       }
