@@ -1,6 +1,6 @@
 # NU5: The upgrade kept a steward's death that may have meant the other person of a split
 
-**Who found it:** the model that fixed [ZO1](ZO1-upgrade-misses-death-after-second-merge.md), with a tester's script that runs random histories on 0.4.0 and on this release, upgrades the first, and compares them.
+**Who found it:** the model that fixed [ZO1](ZO1-upgrade-misses-death-after-second-merge.md), with a tester's script that runs random histories on 0.4.0 and on this release, upgrades the first, and compares them. That tester found it too, as ZO5.
 
 **How it showed:** Under 0.4.0 a steward stated the death of a member that had two people's records, and a split then took away the one who was reported dead. The other stayed deceased without an item. This release's split disputes that death.
 

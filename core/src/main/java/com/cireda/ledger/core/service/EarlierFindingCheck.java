@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 final class EarlierFindingCheck {
   private static final int MAX_RELATED_ID_COUNT = 16;
 
+  /** The members of one chart may have been separate, with an event each, at {@code time}. */
+  private record EventKey(String holderId, long time) {}
+
   private final Snapshot snapshot;
   private final String memberId;
   private final long upgradeTime;
@@ -103,8 +106,8 @@ final class EarlierFindingCheck {
    * this replay withdraws, or that only engine version 4 withdrew.
    */
   private Set<String> findConfusedIds(List<Fact> earlier) {
-    ListMultimap<Long, Fact> withdrawalsByTime =
-        MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<EventKey, Fact> withdrawalsByEvent =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (Fact fact : earlier) {
       Fact finding = findingsById.get(fact.getRecordId());
       // A filing withdraws a finding from one member as it adds it to another.
@@ -112,17 +115,18 @@ final class EarlierFindingCheck {
           && fact.getStatus() != Fact.Status.ACTIVE
           && fact.getPatientId().equals(finding.getPatientId())
           && fact.getRevision() > finding.getRevision()) {
-        withdrawalsByTime.put(fact.getSystemTime(), fact);
+        long time = fact.getSystemTime();
+        withdrawalsByEvent.put(new EventKey(findHolder(fact, time), time), fact);
       }
     }
     var actualIds = new HashSet<String>();
     var expectedIds = new HashSet<String>();
-    for (long time : withdrawalsByTime.keySet()) {
-      List<Fact> withdrawals = withdrawalsByTime.get(time);
+    for (EventKey event : withdrawalsByEvent.keySet()) {
+      List<Fact> withdrawals = withdrawalsByEvent.get(event);
       Set<String> withdrawnIds =
           withdrawals.stream().map(Fact::getRecordId).collect(Collectors.toSet());
       actualIds.addAll(withdrawnIds);
-      List<FindingRetraction> retractions = readRetractions(withdrawals.getFirst());
+      List<FindingRetraction> retractions = readRetractions(event.holderId(), event.time());
       if (retractions.isEmpty()) {
         expectedIds.addAll(withdrawnIds); // A reviewer's resolution.
       }
@@ -130,7 +134,9 @@ final class EarlierFindingCheck {
         List<Fact> candidates =
             findingsById.values().stream()
                 .filter(finding ->
-                    finding.getSystemTime() <= time && !expectedIds.contains(finding.getRecordId()))
+                    finding.getSystemTime() <= event.time()
+                        && findHolder(finding, event.time()).equals(event.holderId())
+                        && !expectedIds.contains(finding.getRecordId()))
                 .toList();
         Optional<String> expectedId = selectRetracted(retraction, candidates, withdrawnIds);
         expectedId.ifPresent(expectedIds::add);
@@ -158,10 +164,11 @@ final class EarlierFindingCheck {
                 .findFirst());
   }
 
-  private List<FindingRetraction> readRetractions(Fact withdrawal) {
-    long time = withdrawal.getSystemTime();
-    String holderId =
-        snapshot.catalog().getDirectory().resolveMerges(withdrawal.getPatientId(), time);
+  private String findHolder(Fact fact, long time) {
+    return snapshot.catalog().getDirectory().resolveMerges(fact.getPatientId(), time);
+  }
+
+  private List<FindingRetraction> readRetractions(String holderId, long time) {
     MemberEvent event =
         FlatEvent.parseFirst(snapshot.readRows(snapshot.planEventRead(holderId, time)));
     if (event == null || event.getDeviceId().isEmpty()) {

@@ -123,6 +123,38 @@ class FindingsAfterUpgradeTest {
   }
 
   @Test
+  void aWrongRetractionDisputesNoFindingThatAnotherChartHadThen() {
+    Action latex = tablet.recordFinding("a", LATEX);
+    tablet.recordFinding("a", PENICILLIN);
+    tablet.recordFinding("b", LATEX);
+    tablet.retractFinding("a", latex.getObservation());
+    assertThat(tablet.syncActions(1)).containsOnly("APPLIED");
+    visits.mergeMembers("a", "b");
+
+    upgradeCluster();
+
+    assertThat(visits.listFindingReviews())
+        .map(review -> review.action().action().getSequence())
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void theRetractionsOfOneSyncOnTwoMembersThatAreMergedLaterAreRight() {
+    List<Action> findings =
+        List.of(tablet.recordFinding("a", LATEX), tablet.recordFinding("b", PENICILLIN));
+    var _ = tablet.syncActions();
+    findings.forEach(
+        finding -> tablet.retractFinding(finding.getMemberId(), finding.getObservation()));
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    visits.mergeMembers("a", "b");
+
+    upgradeCluster();
+
+    assertThat(visits.listFindings("b")).isEmpty();
+    assertThat(visits.listFindingReviews()).isEmpty();
+  }
+
+  @Test
   void aFindingUnderAResetClockStartsWithItsPackage() {
     Fact weight = VisitScenario.parseFinding("vital loinc:29463-7 0 value=70 unit=kg");
     tablet.queueAction(
