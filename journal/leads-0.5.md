@@ -8,7 +8,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Console | The Quarantine page shows a reopened item as resolved until the page is left. After a navigation or another write, the refused repeat of a write with a lost reply no longer says that the first may have applied. |
 | Worklist | Its speed at size is unmeasured, and it now reads a chart per item. |
 | Chart | Seen once: an order's comment is copied to each of its results, so three panels of 30 with a comment of 500 characters omit 37 results that 0.4.0 showed; the section says so. The comment `Critical^called` loses its first word. A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
-| Identity | 0.4.0 copied a merged member's death, stated by a steward, to the target of a split of only some of its identifiers. This release leaves that target living, but the upgrade does not dispute the copy (seen). The upgrade's checks of deaths and links run only while the matcher has no task, so a steady feed may postpone them. |
+| Identity | In 1,800 random histories that ran on 0.4.0 and on this release, some upgraded members still lacked a dispute of their death that this release opens, apart from REV2, and about five differed in being deceased. Those that were read had seven or more steps. Some rest on a steward's repeat, which 0.4.0 did not store. The check of a split skips a member that was merged away later. They were not traced one by one. |
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
 | | Read in the code: refills in words, such as `ONE`, quarantine their order. A deletion of an undated vital sign without its value may find nothing. |
@@ -19,7 +19,6 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 ## The hold after a restore
 
 - `LargestRequestsTest` has not run with `-Droutes.callerCount`, so `.ci/run` omits it.
-| Findings | The review that the upgrade opens for a confused retraction asks to "confirm the patient", and names neither the retraction nor the other finding, so a reviewer may file both. A retraction of 0.4.0 that stated a `display` that its finding lacked also gets such a review. |
 | Java tablet | Untried: an action that is queued before its author's key arrives has no sealed copy, and a relay does not say so; the first load of an encrypted storage of 0.4.0 writes `sealed`, which a full disk may fail; a fast clock that is corrected offline dates findings too early. |
 | Signals | A scan that takes over 250 ms is reported only once system time advances, which suspended ticks may prevent. One recorded run on overloaded CPUs missed three signals; their cause is not proven. |
 
