@@ -2,17 +2,17 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
+import com.cireda.ledger.core.timeline.Findings;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Comparators;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import java.util.HashMap;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** A clinician's "not taking" ends their own earlier "taking" of the same code. */
+/** A clinician's "not taking" ends their "taking" that both started and was recorded earlier. */
 final class AuthorStops {
   /** {@code display} is empty unless {@code code} is a placeholder. */
   private record Key(String author, Code code, String display) {}
@@ -25,16 +25,16 @@ final class AuthorStops {
    */
   static Predicate<IndexedFact> createFilter(FactList codes, long shift) {
     EvaluationContext context = codes.context();
-    Supplier<Map<Key, IndexedFact>> lastStops =
+    Supplier<ListMultimap<Key, IndexedFact>> stopsByKey =
         Suppliers.memoize(() -> {
-          var stops = new HashMap<Key, IndexedFact>();
+          ListMultimap<Key, IndexedFact> stops = ArrayListMultimap.create();
           for (IndexedFact fact :
               Iterables.concat(
                   codes.facts(), Lists.transform(codes.candidates(), Candidate::fact))) {
             if (isStatedByClinician(fact)
                 && fact.fact().getNegated()
                 && !context.isBefore(FactTime.ofStart(fact).plus(shift))) {
-              stops.merge(createKey(fact), fact, Comparators::max);
+              stops.put(createKey(fact), fact);
             }
           }
           return stops;
@@ -44,7 +44,10 @@ final class AuthorStops {
             && isStatedByClinician(fact)
             // A standing recommendation keeps its support, which the stop then contradicts.
             && !context.isNonExpiring(fact)
-            && lastStops.get().getOrDefault(createKey(fact), fact).compareTo(fact) > 0;
+            && stopsByKey.get().get(createKey(fact)).reversed().stream()
+                .anyMatch(stop ->
+                    stop.start() >= fact.start()
+                        && Findings.wasRecordedBefore(fact.fact(), stop.fact()));
   }
 
   private static boolean isStatedByClinician(IndexedFact fact) {

@@ -47,6 +47,15 @@ public final class Findings {
     return deviceId + '/' + sequence;
   }
 
+  /**
+   * Compares two findings by their sequences or, on different devices, by those devices' clocks.
+   */
+  public static boolean wasRecordedBefore(Fact first, Fact second) {
+    return parseDeviceId(first.getRecordId()).equals(parseDeviceId(second.getRecordId()))
+        ? parseSequence(first.getRecordId()) < parseSequence(second.getRecordId())
+        : first.getOrigin().getOccurredAt() < second.getOrigin().getOccurredAt();
+  }
+
   static String parseDeviceId(String recordId) {
     return recordId.substring(0, recordId.lastIndexOf('/'));
   }

@@ -151,6 +151,7 @@ public final class FactNotation {
       case "unit" -> fact.setUnit(parts[1]);
       case "text" -> fact.setValueText(parts[1]);
       case "author" -> fact.setAuthor(parts[1]).getOriginBuilder();
+      case "recorded" -> fact.getOriginBuilder().setOccurredAt(parseTime(parts[1]));
       case "qualifier" -> fact.addQualifiers(parts[1]);
       case "value" ->
           fact.setComparator(parts[1].replaceAll("[0-9.]", ""))

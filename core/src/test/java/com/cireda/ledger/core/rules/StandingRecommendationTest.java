@@ -47,7 +47,7 @@ class StandingRecommendationTest {
           d order rx:860975 9 to=-5; e lab loinc:33914-3 2 value=40 | behind=clinic; n statement rx:860975 1 negated | 2 warning +e +d -n
           d order rx:860975 9 to=-5; e lab loinc:33914-3 2 value=40 | behind=clinic; f lab loinc:33914-3 1 value=20 | 2 critical +f +d
           # The author has ended their statement.
-          d statement rx:860975 9 author=nurse; e lab loinc:33914-3 2 value=40 | behind=clinic; n statement rx:860975 1 negated author=nurse | 2 warning +e +d -n
+          t/1 statement rx:860975 9 author=nurse; e lab loinc:33914-3 2 value=40 | behind=clinic; t/2 statement rx:860975 1 negated author=nurse | 2 warning +e +t/1 -t/2
           # The result has left its window.
           d order rx:860975 9; e lab loinc:33914-3 360 value=22 | behind=lab; n statement rx:860975 1 negated | 2 critical +e +d -n
           # A later result does not fire the rule.
