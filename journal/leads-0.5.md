@@ -12,15 +12,14 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
 | | Read in the code: refills in words, such as `ONE`, quarantine their order. A deletion of an undated vital sign without its value may find nothing. |
-| Log | Threads of low priority may cause the pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md). A partition that replays an unflushed merge needs its source again, so a restart may spread a halt. |
-| | Seen once: with a hung archive, SIGTERM took 22 s of the 30 s that `cluster stop` allows; the read of the head at a start can add 10 s to it. K2's check compares only version numbers, so old disks that change their topology before the archive answers may pass it. A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
+| Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | Backups | A hung node slows another's backup by 20 s a store. A checkpoint's four local copies of tables ignore the disk reserve. `news` with an `after` in a lost interval may miss what a second restore brought back. |
 
 ## The hold after a restore
 
 - `LargestRequestsTest` has not run with `-Droutes.callerCount`, so `.ci/run` omits it.
 | Java tablet | Untried: an action that is queued before its author's key arrives has no sealed copy, and a relay does not say so; the first load of an encrypted storage of 0.4.0 writes `sealed`, which a full disk may fail; a fast clock that is corrected offline dates findings too early. |
-| Signals | A scan that takes over 250 ms is reported only once system time advances, which suspended ticks may prevent. One recorded run on overloaded CPUs missed three signals; their cause is not proven. |
+| Signals | One recorded run on overloaded CPUs missed three signals. The pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md) would explain them; the run was not repeated after that fix. |
 
 ## Work that the checks still need
 

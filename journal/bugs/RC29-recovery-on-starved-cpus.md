@@ -31,7 +31,7 @@ These other recorded runs shared four CPUs, and dropped unsynced writes at each 
 Each recovered by itself. The run on nine nodes had no violation. The earlier ones on three and six differed from the checker's model of 0.4.0 in deaths, advice and disputes, which was not traced.
 A run without faults differed in deaths and advice too. No run lost or repeated a write, or changed an as-of answer.
 
-**Fix.** Those threads have nice +7, like the other background threads.
+**Fix.** Those threads have nice +7, like the other background threads. Six nodes beside 30 busy loops on four CPUs were then healthy 65 s after a SIGKILL of all, and acknowledged 29 of 31 batches, in one run. Seed 206 itself was not run again.
 
 **Cost.** A backfill takes more CPU from the syncs. That was not measured; [without any lower priority](../storm-tail.md#result), the median of a storm rose from 10 to 15 ms.
 
