@@ -2616,6 +2616,7 @@ components:
             id: {type: string, description: "A second identifier, unique in the source. An update that gives it another recordId retracts the earlier one."}
             label: {type: string}
             time: {$ref: "#/components/schemas/TimeOrDate"}
+            requestId: {type: string, description: "Identifies the request, if several share the record's id. A retraction for another request disputes an earlier result."}
             groupLabel: {type: string, description: "Tells apart the groups that share a groupPrefix. A retraction of that prefix spares another label, and disputes a record if only one of them has a label."}
             groupTime: {$ref: "#/components/schemas/TimeOrDate", description: "The time that a retraction of groupPrefix states, if it is not `time`."}
             recurring: {type: boolean}

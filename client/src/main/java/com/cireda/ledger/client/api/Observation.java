@@ -353,7 +353,8 @@ public record Observation(
       @Nullable String baseId,
       @Nullable Integer count,
       @Nullable String groupTime,
-      @Nullable String groupLabel) {
+      @Nullable String groupLabel,
+      @Nullable String requestId) {
     /** Creates an instance whose group has no other time, and no label. */
     public Instance(
         String role,
@@ -363,7 +364,7 @@ public record Observation(
         @Nullable Boolean recurring,
         @Nullable String baseId,
         @Nullable Integer count) {
-      this(role, id, label, time, recurring, baseId, count, null, null);
+      this(role, id, label, time, recurring, baseId, count, null, null, null);
     }
 
     /** Creates an instance without a time. Empty texts are not stated. */

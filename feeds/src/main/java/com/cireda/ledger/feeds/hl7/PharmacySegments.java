@@ -107,11 +107,16 @@ final class PharmacySegments {
       fact.directions(OrderDirections.formatDirections(order, drug, listGroup(following)))
           .details(SegmentDetails.formatDrug(Stream.empty(), listGroup(following)))
           .prescriber(Directions.joinName(Stream.of(order.getText(12, 3), order.getText(12, 2))));
+      boolean isIndefinite = Timings.isIndefinite(listGroup(following));
       boolean statesEnd =
           setPeriod(
               fact,
               Timings.readCourses(order, listGroup(following)).stream()
                   .map(course -> refills.unlimited() ? course.removeDurations() : course)
+                  .map(course ->
+                      (isIndefinite && course.findEnd(effectiveAt).isPresent())
+                          ? course.removeDurations().removeEnds()
+                          : course)
                   .toList(),
               refillCount,
               control,

@@ -137,7 +137,8 @@ final class ResultSegments {
                       null,
                       null,
                       null,
-                      findPanelLabel(order))),
+                      findPanelLabel(order),
+                      findPlacerNumber(order))),
           getRevision("X"),
           false);
     }
@@ -297,7 +298,8 @@ final class ResultSegments {
                   order.getText(7).equals(result.getText(14)) || result.getText(14).isEmpty()
                       ? null
                       : findOrderTime(order),
-                  findPanelLabel(order)));
+                  findPanelLabel(order),
+                  findPlacerNumber(order)));
       if (Set.of("C", "D").contains(status)) {
         // The corrected result may have another panel, sub-id or first coding, or a filler number.
         Coding coding = result.getCoding(3);
@@ -384,6 +386,17 @@ final class ResultSegments {
     return order.getText(4).isEmpty() ? hashName(order, 4).orElse(null) : null;
   }
 
+  /** Hashes OBR-2, unless it is the order number. One accession may have several. */
+  private @Nullable String findPlacerNumber(Hl7Segment order) {
+    return (order.getText(2).isEmpty() || getOrderNumber().isPlacerNumber())
+        ? null
+        : hashText(order.getText(2));
+  }
+
+  private static String hashText(String text) {
+    return Hashing.murmur3_32_fixed().hashUnencodedChars(text.toUpperCase(Locale.ROOT)).toString();
+  }
+
   /** Returns OBX-3.1, with what names the test if that is a placeholder. */
   private static String formatTestCode(Hl7Segment result) {
     String code = result.getText(3);
@@ -398,10 +411,7 @@ final class ResultSegments {
             MessageContext.getFirstNonEmpty(
                 segment.getText(field, 4), segment.getText(field, 2), segment.getText(field, 5)))
         .filter(name -> !name.isEmpty())
-        .map(name ->
-            Hashing.murmur3_32_fixed()
-                .hashUnencodedChars(name.toUpperCase(Locale.ROOT))
-                .toString());
+        .map(ResultSegments::hashText);
   }
 
   private OrderNumber getOrderNumber() {

@@ -39,6 +39,26 @@ final class Timings {
         .toList();
   }
 
+  /** Whether the last of the pharmacy's timings says that the order has no end. */
+  static boolean isIndefinite(List<Hl7Segment> group) {
+    return group.stream()
+        .dropWhile(segment -> !segment.name().equals("RXE"))
+        .flatMap(segment ->
+            switch (segment.name()) {
+              case "TQ1" -> Stream.of(segment.getText(8).isEmpty() ? segment.getText(6) : "");
+              case "RXE" ->
+                  IntStream.range(0, segment.countRepetitions(1))
+                      .mapToObj(index ->
+                          segment.getText(1, index, 5).isEmpty()
+                              ? segment.getText(1, index, 3)
+                              : "");
+              default -> Stream.<String>empty();
+            })
+        .reduce((_, last) -> last)
+        .filter("INDEF"::equalsIgnoreCase)
+        .isPresent();
+  }
+
   private static List<Course.Step> readSegments(List<Hl7Segment> segments) {
     var steps = new ArrayList<Course.Step>();
     String conjunction = "";

@@ -65,6 +65,10 @@ public record WithdrawalMatcher(RecordInstance withdrawal, boolean isRecurring) 
           isSentEarlier
               || instances.stream().anyMatch(known -> known.getTime() <= withdrawal.getSentAt());
     }
+    if (isForOtherRequest(instances)) {
+      isIdentified = false;
+      mayBeTarget &= isSentEarlier;
+    }
     return WithdrawalPolicy.decide(
         new Evidence(
             isOwn ? Patient.SAME_ID : Patient.OTHER_MEMBER,
@@ -72,6 +76,18 @@ public record WithdrawalMatcher(RecordInstance withdrawal, boolean isRecurring) 
             Mark.CHANGE,
             isNear && !hasOtherTarget ? Content.MATCHING : Content.UNSTATED,
             mayBeTarget && (isOwn || isSentEarlier) ? Order.LATER : Order.EARLIER));
+  }
+
+  /** Such a withdrawal may only cancel a duplicate of the request that has the result. */
+  private boolean isForOtherRequest(List<RecordInstance> instances) {
+    List<RecordInstance> reports =
+        InstanceMatcher.selectPreferred(
+            InstanceMatcher.select(instances, known -> !isWithdrawal(known)),
+            known -> known.getRole() != Role.PROVISIONAL);
+    return !withdrawal.getRequestId().isEmpty()
+        && reports.stream().anyMatch(known -> !known.getRequestId().isEmpty())
+        && reports.stream()
+            .noneMatch(known -> known.getRequestId().equals(withdrawal.getRequestId()));
   }
 
   /** An instance without {@code sentAt} was derived from a chart, possibly of another time zone. */

@@ -98,6 +98,7 @@ final class FilingJson {
         case "label" -> instance.setLabel(Texts.checkNote(reader.getString()));
         case "time" -> instance.setTime(readStart(reader, zone));
         case "groupTime" -> instance.setGroupTime(readStart(reader, zone));
+        case "requestId" -> instance.setRequestId(Texts.checkLabel(reader.getString()));
         case "groupLabel" -> instance.setGroupLabel(Texts.checkLabel(reader.getString()));
         case "count" -> instance.setCount((int) reader.getLong(1, Integer.MAX_VALUE));
         case "baseId" -> instance.setBaseId(readRecordId(reader));
