@@ -10,4 +10,4 @@
 
 **Cost:** Ten more bytes for each such report in the record directory. A result that 0.4.0 stored has no `requestId`, and is still withdrawn.
 
-**Test:** `withdrawal-histories.txt`, seen to fail.
+**Test:** `withdrawal-histories.txt`. The tester's script, which has the same histories, was seen to fail before the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** None known.
 
-**Test:** `withdrawal-histories.txt`, seen to fail.
+**Test:** `withdrawal-histories.txt`. The tester's script, which has the same histories, was seen to fail before the fix.
