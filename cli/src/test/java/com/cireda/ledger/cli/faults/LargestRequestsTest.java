@@ -158,17 +158,19 @@ class LargestRequestsTest {
           .as("%s: %s", id, describeOutcome(attempt))
           .isIn(routeCase.getExpectedStatus(), 202, 429, 503, 504);
     }
-    // Later cases read what the first caller writes, and a refusal must not be the only answer.
-    Attempt first =
-        new Polling(Duration.ofMillis(200), TIMEOUT)
-            .waitForValue(
-                id + " is answered",
-                () -> getFinalAttempt(attempts.getFirst()),
-                attempt -> !needsResend(attempt));
-    assertions
-        .assertThat(getStatus(first))
-        .as("%s: %s", id, describeOutcome(first))
-        .isEqualTo(routeCase.getExpectedStatus());
+    // Later cases read what each caller writes, and a refusal must not be the only answer.
+    for (Attempt initial : attempts) {
+      Attempt answered =
+          new Polling(Duration.ofMillis(200), TIMEOUT)
+              .waitForValue(
+                  id + " is answered",
+                  () -> getFinalAttempt(initial),
+                  attempt -> !needsResend(attempt));
+      assertions
+          .assertThat(getStatus(answered))
+          .as("%s: %s", id, describeOutcome(answered))
+          .isEqualTo(routeCase.getExpectedStatus());
+    }
     if (routeCase.isAudited()) {
       // Of identical writes, only the first changes anything.
       assertions
