@@ -13,11 +13,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
 | | Read in the code: refills in words, such as `ONE`, quarantine their order. A deletion of an undated vital sign without its value may find nothing. |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
-| Backups | A hung node slows another's backup by 20 s a store. A checkpoint's four local copies of tables ignore the disk reserve. `news` with an `after` in a lost interval may miss what a second restore brought back. |
-
-## The hold after a restore
-
-- `LargestRequestsTest` has not run with `-Droutes.callerCount`, so `.ci/run` omits it.
+| Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | Java tablet | Untried: an action that is queued before its author's key arrives has no sealed copy, and a relay does not say so; the first load of an encrypted storage of 0.4.0 writes `sealed`, which a full disk may fail; a fast clock that is corrected offline dates findings too early. |
 | Signals | One recorded run on overloaded CPUs missed three signals. The pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md) would explain them; the run was not repeated after that fix. |
 

@@ -11,6 +11,9 @@ one more log entry. If one patient id names two members and the call names no so
 so it cannot vary its guess. A refusal still shows that the other member has that same birth date, and the same sex if one was sent. That refusal
 is what keeps one patient's cards from being shown for the other.
 
+**What remains has no fix.** A call without a birth date must be served if its id names one member, as released clients expect, and refused if it names two, or it may get another patient's cards. That difference shows that a second member has the id.
+Expected to fail: `CdsHooksTest#deviceCannotTellThatAnotherMemberHasItsPatientId`.
+
 **Test.** `CdsHooksTest#deviceLearnsNothingAboutAMemberOutsideItsCaseload` and `#deviceCannotProbeAMemberThatSharesAnIdWithOneInItsCaseload`.
 
 **Since 0.3.0.** See [the later decision](../sync-and-access-gaps.md).

@@ -123,7 +123,8 @@ class AccountRevocationTest {
     Principal later = issueToken("subject", "renamed", /* isTablet= */ true);
 
     accounts.revokeAccount(ROOT, "nurse", null);
-    for (String username : triesSignIn ? List.of("renamed", "unused") : List.<String>of()) {
+    for (String username :
+        triesSignIn ? List.of("nurse", "renamed", "unused") : List.<String>of()) {
       assertThatThrownBy(() -> bindAccount("subject", username)).hasMessageContaining("is revoked");
     }
     accounts.bindEarlierAccounts();
