@@ -6,7 +6,7 @@
 
 | Script | The copy |
 |---|---|
-| Those that restore, through four libraries, and K10 | Confirms the restore after the start, and repeats no change of access. The verifier's adaptation has not been run. |
+| Those that restore, through three libraries, and K10 | Confirms the restore after the start, and repeats no change of access. [The verifier's patch](release-0.5.0-verifier.patch) has its own confirmation. |
 | RC21 | Fails if the revoked token syncs during the hold. It repeats the revocation only if that is after the time that the restore prints, confirms, and then requires 401. |
 
 The adapted HIST6, OPS2, OPS7, RC1, RC4, RC12, RC13, RC21, REST1 to REST5 and K10 passed. The patch also adds two checks:
