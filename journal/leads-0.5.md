@@ -6,11 +6,11 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 |---|---|
 | Tablet app | A recall that a locked tablet stored is dropped unread at the next sign-in. The app keeps a merged member's package that a restore lost, which the Java tablet deletes. One action under a clock that is days fast dates every later unsent action on that member after it, also once the clock is corrected. `knownAlertKeys` keeps the member and rule of a recalled package's alert, encrypted. An order without a display is not named beside one that has a display. |
 | Console | The Quarantine page shows a reopened item as resolved until the page is left. After a navigation or another write, the refused repeat of a write with a lost reply no longer says that the first may have applied. |
-| Chart | Seen once: an order's comment is copied to each of its results, so three panels of 30 with a comment of 500 characters omit 37 results that 0.4.0 showed; the section says so. The comment `Critical^called` loses its first word. A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
+| Chart | A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
 | Identity | In 1,800 random histories that ran on 0.4.0 and on this release, some upgraded members still lacked a dispute of their death that this release opens, apart from REV2, and about five differed in being deceased. Those that were read had seven or more steps. Some rest on a steward's repeat, which 0.4.0 did not store. The check of a split skips a member that was merged away later. They were not traced one by one. |
-| Feeds | A FHIR search without its first page sets the watermark. An AL1 in an A40, and ORC-1 `CA` in an ORU without OBR-25, are not read. An Observation that loses all of its components keeps them. A cancelled admission keeps its diagnoses, and a cancelled DiagnosticReport its results. A pre-admission's A08 with class I opens a stay. A correction to OBX-11 `N` leaves the result. |
-| | Seen once: a fill counts 30 days if its supply is in RXE-19, in RXD-12 with another spelling of the unit, or in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. An RDE `AF` that repeats the first timing extends nothing. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. Two results with one placeholder in OBX-3.1 replace each other. |
-| | Read in the code: refills in words, such as `ONE`, quarantine their order. A deletion of an undated vital sign without its value may find nothing. |
+| Feeds | A FHIR search without its first page sets the watermark. An Observation that loses all of its components keeps them. A cancelled DiagnosticReport keeps its results. |
+| | Seen once: a fill counts 30 days if its supply is in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. |
+| | Read in the code: a refill approval shortly before a stated end that it repeats extends nothing (NF7). A laboratory's own placeholder in OBX-3.1 still joins two tests of one order (NF8). A fill that is resent without its directions and with another comment contradicts itself (YC1). |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | Java tablet | Untried: an action that is queued before its author's key arrives has no sealed copy, and a relay does not say so; the first load of an encrypted storage of 0.4.0 writes `sealed`, which a full disk may fail; a fast clock that is corrected offline dates findings too early. |
