@@ -69,6 +69,7 @@ class DamagedFileTest {
   void intactLogsThatWereSetAsideAreUsedAgain() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.waitUntilEveryNodeHasASegment();
       cluster.crashNodes(0, 1, 2);
       for (int node = 0; node < 3; node++) {
         Files.write(cluster.findFile(node, "raft-meta"), new byte[0]);
@@ -105,6 +106,7 @@ class DamagedFileTest {
   void readErrorDiscardsNothing(String regex) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.waitUntilEveryNodeHasASegment();
       cluster.crashNodes(0, 1, 2);
       var files = new ArrayList<Path>();
       for (int node = 0; node < 3; node++) {
@@ -243,6 +245,7 @@ class DamagedFileTest {
   void logThatStaysUnreadableIsRebuiltWhileTheOtherVotersCommit() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.waitUntilEveryNodeHasASegment();
       cluster.crashNodes(2);
       Path segment = cluster.findFile(2, "log_inprogress_\\d+");
       Files.delete(segment);

@@ -18,6 +18,7 @@ import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -157,6 +159,21 @@ final class TestCluster implements AutoCloseable {
           .filter(file -> file.getFileName().toString().matches(regex))
           .max(Comparator.comparingLong(file -> file.toFile().length()))
           .orElseThrow();
+    }
+  }
+
+  /** A majority commits entries before a slow follower has created its first segment. */
+  void waitUntilEveryNodeHasASegment() {
+    for (int node : nodes.keySet()) {
+      waitUntil(
+          "n" + node + " has an open segment",
+          () -> {
+            try {
+              return Files.exists(findFile(node, "log_inprogress_\\d+"));
+            } catch (IOException | UncheckedIOException | NoSuchElementException _) {
+              return false;
+            }
+          });
     }
   }
 
