@@ -10,6 +10,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -71,6 +73,25 @@ class CdsHooksTest {
                 .getText("/cards/0/detail")
                 .replace("\\", ""))
         .contains("(partial, mailed)", "for 30 days", " to 2099-02)");
+  }
+
+  @Test
+  void aDevicesCardCountsTheEvidenceThatItOmits() {
+    TestPatient patient = new TestPatient(node, "counted");
+    String time = node.getSystemTime();
+    node.post(
+        "/v1/sources/counted-lab/observations",
+        patient.labToken,
+        IntStream.range(0, 2000)
+            .mapToObj(index ->
+                "{'patientId': 'counted', 'recordId': 'result-%d', 'revision': 1, 'type': 'lab', 'system': 'http://loinc.org', 'code': '33914-3', 'value': 20, 'unit': 'mL/min/{1.73_m2}', 'validFrom': '%s'}"
+                    .formatted(index, time))
+            .collect(Collectors.joining(",", "{'observations': [", "]}")));
+
+    assertThat(
+            node.post(SERVICE, node.putDevice("cds-counted", "counted"), formatCall("counted"))
+                .getText("/cards/0/detail"))
+        .contains("and 1981 more");
   }
 
   @Test

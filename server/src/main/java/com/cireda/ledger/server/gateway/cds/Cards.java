@@ -73,11 +73,14 @@ final class Cards {
     List<String> paragraphs = new ArrayList<>(List.of(escapeMarkdown(version.getSummary())));
     paragraphs.addAll(describeStaleness(view.staleness()));
     addList(
-        paragraphs, "Supporting evidence", describeFacts(NamedEvidence.listSupporting(version)));
+        paragraphs,
+        "Supporting evidence",
+        describeFacts(NamedEvidence.listSupporting(version), version.getSupportingOmittedCount()));
     addList(
         paragraphs,
         "Contradicting evidence",
-        describeFacts(NamedEvidence.listContradicting(version)));
+        describeFacts(
+            NamedEvidence.listContradicting(version), version.getContradictingOmittedCount()));
     addList(
         paragraphs,
         "Sources complete through",
@@ -134,11 +137,11 @@ final class Cards {
         : List.of("**Stale:** " + escapeMarkdown(String.join("; ", reasons)));
   }
 
-  private static List<String> describeFacts(List<Fact> facts) {
+  private static List<String> describeFacts(List<Fact> facts, int omittedCount) {
     List<String> lines =
         new ArrayList<>(facts.stream().limit(MAX_EVIDENCE_COUNT).map(Cards::describeFact).toList());
-    if (facts.size() > lines.size()) {
-      lines.add("and " + (facts.size() - lines.size()) + " more");
+    if (facts.size() + omittedCount > lines.size()) {
+      lines.add("and " + (facts.size() + omittedCount - lines.size()) + " more");
     }
     return lines;
   }
