@@ -14,7 +14,6 @@ identifiers are now one more dependency, which a lookup checks. Earlier holders 
 **Empty lists (NEW14).** Listing the codes as unrelated in the rules would not do, since such entries often have no date and were refused before that. The entry is a reversible retraction of its own record.
 "No information" remains unknown.
 
-**Gaps (R3).** The qualifier has the gap's two instants, so rules need not flag the whole course. A record per step was rejected before, because a cancellation would miss stored ids. The FHIR reader has no
-time zone, so a gap between dates is shortened by up to 14 hours at each end.
+**Gaps (R3).** The qualifier has the gap's two instants, so rules need not flag the whole course. A record per step was rejected before, because a cancellation would miss stored ids.
 
 **Inferred ends (RA5).** Marking every completed order would flag ordinary ones. It is marked only if `lastUpdated` moves its end past what its own dates allow, or past two supplies if it has none.

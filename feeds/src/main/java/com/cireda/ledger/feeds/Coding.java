@@ -75,7 +75,10 @@ public record Coding(String system, String code, @Nullable String display, List<
         uri,
         switch (uri) {
           case NDC -> padNdc(code);
-          case ICD_10, CPT, ACT_CODE -> code.toUpperCase(Locale.ROOT);
+          case ICD_10, CPT -> code.toUpperCase(Locale.ROOT);
+          // ActCode has no such code, but FHIR's encounter classes had it before STU3.
+          case ACT_CODE ->
+              code.equalsIgnoreCase("inpatient") ? "IMP" : code.toUpperCase(Locale.ROOT);
           default -> code;
         },
         display == null || display.isBlank() ? null : display,

@@ -173,7 +173,7 @@ class ClinicalMeaningTest {
     String patientField =
         Set.of("AllergyIntolerance", "ExplanationOfBenefit").contains(type) ? "patient" : "subject";
     return Translated.translateText(
-        new FhirReader(new References(), true, false, null),
+        new FhirReader(new References(), true, false, null, null),
         "{'resourceType': '%s', 'id': '1', '%s': {'reference': 'Patient/p'}, %s}"
             .formatted(type, patientField, fields)
             .replace('\'', '"'));

@@ -88,7 +88,7 @@ class CurrentDemographicsTest {
 
   private static PatientStatement readResource(String fields) throws IOException {
     return Translated.translateText(
-            new FhirReader(new References(), true, false, null),
+            new FhirReader(new References(), true, false, null, null),
             ("{'resourceType': 'Patient', 'id': 'p', " + fields + "}").replace('\'', '"'))
         .getSinglePatient();
   }

@@ -40,7 +40,11 @@ class FhirReaderTest {
     String json = text.replace('\'', '"');
     var reader =
         new FhirReader(
-            new References().addBaseUrl("https://ehr.example/fhir/"), lineDelimited, false, null);
+            new References().addBaseUrl("https://ehr.example/fhir/"),
+            lineDelimited,
+            false,
+            null,
+            null);
     reader.readPatients(new BufferedReader(new StringReader(json)), _ -> {});
     return Translated.translateText(reader, json);
   }

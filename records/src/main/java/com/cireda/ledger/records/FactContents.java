@@ -31,6 +31,17 @@ public final class FactContents {
         : fact.toBuilder().clearGroupPrefix().clearFiling().build();
   }
 
+  /** Removes the gaps of a FHIR course, whose instants depend on the source's time zone. */
+  public static Fact removeFhirGaps(Fact fact) {
+    return fact.getRecordId().matches("(?s)(.*\\^)?Medication(Request|Statement)/.*")
+        ? fact.toBuilder()
+            .clearQualifiers()
+            .addAllQualifiers(
+                fact.getQualifiersList().stream().filter(text -> !text.startsWith("gap:")).toList())
+            .build()
+        : fact;
+  }
+
   /** Returns {@code fact} without what orders it. Every withdrawal has the same effect. */
   public static Fact getContent(Fact fact) {
     return isActive(fact)

@@ -90,18 +90,17 @@ class OpenRecordIssuesTest {
   }
 
   @Test
-  @KnownIssue(value = "RD44", failure = "start of the gap")
-  void aGapBetweenDosagesStartsWithItsDayInTheSourcesZone() throws IOException {
-    String dosage =
-        "{'timing':{'repeat':{'boundsPeriod':{'start':'2026-03-%s','end':'2026-03-%s'}}}}";
+  @KnownIssue(value = "NH3", failure = "codes of the later version")
+  void aSingleValueWithoutAVersionIdWithdrawsEarlierComponents() throws IOException {
+    String result =
+        "Observation a 'status':'final','valueInteger':4,'meta':{'lastUpdated':'2026-03-0%dT00:00:00Z'}";
 
     importRecords(
-        feed,
-        "MedicationRequest a 'status':'active','dosageInstruction':[%s,%s]"
-            .formatted(dosage.formatted("01", "05"), dosage.formatted("20", "25")));
+        feed, result.formatted(2) + ",'component':[{'code':{'text':'Na'}}]", result.formatted(3));
 
-    assertThat(feed.readFacts("@a")).singleElement().asString().contains("gap");
-    assertThat(feed.readFacts("@a").toString()).as("start of the gap").contains("2026-03-06T00:00");
+    assertThat(feed.readFactField("@a", "code"))
+        .as("codes of the later version")
+        .containsExactly("K");
   }
 
   @Test

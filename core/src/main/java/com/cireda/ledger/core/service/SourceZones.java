@@ -97,7 +97,8 @@ public final class SourceZones {
 
   /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
   public boolean hasSameInput(Fact stored, Fact row) {
-    return FactContents.getContent(copyTimes(stored, row)).equals(FactContents.getContent(stored))
+    return FactContents.getContent(FactContents.removeFhirGaps(copyTimes(stored, row)))
+            .equals(FactContents.getContent(FactContents.removeFhirGaps(stored)))
         && hasSameLocalTimes(stored, row);
   }
 

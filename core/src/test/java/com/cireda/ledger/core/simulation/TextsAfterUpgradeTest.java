@@ -86,6 +86,24 @@ class TextsAfterUpgradeTest {
   }
 
   @Test
+  void completesTheSupplyEndAndGapOfFhirResources() {
+    Fact.Builder drug = FactNotation.parseFact("o order rx:855332 9").toBuilder();
+    Fact fill = drug.setRecordId("Claim/1/item/1").build();
+    Fact statement = drug.setRecordId("MedicationStatement/1").build();
+
+    assertThat(EarlierTexts.mayHaveSameInput(fill, fill.toBuilder().setDaysSupply(90).build()))
+        .isTrue();
+    assertThat(
+            EarlierTexts.mayHaveSameInput(statement.toBuilder().setValidTo(2).build(), statement))
+        .isTrue();
+    assertThat(
+            EarlierTexts.mayHaveSameInput(
+                statement.toBuilder().addQualifiers("gap:2/3").build(),
+                statement.toBuilder().addQualifiers("gap:1/4").build()))
+        .isTrue();
+  }
+
+  @Test
   void completesTheEndOfAnOrder() {
     Fact.Builder order = FactNotation.parseFact("o order rx:855332 9").toBuilder();
     Fact negated = order.setRecordId("MedicationRequest/1").setNegated(true).build();

@@ -8,9 +8,13 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
 import com.google.common.hash.Hashing;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.BaseDateTimeType;
@@ -27,6 +31,18 @@ import org.jspecify.annotations.Nullable;
 /** Translates Claim and ExplanationOfBenefit, which share element names but no Java type. */
 final class ClaimResources {
   private static final int ALIAS_COUNT_MAX = 16;
+
+  private static final String SUPPLY_EXTENSION_URL =
+      "https://bluebutton.cms.gov/resources/variables/days_suply_num";
+  private static final Pattern SUPPLY_TEXT =
+      Pattern.compile("\\s*(\\d+(?:\\.\\d+)?)\\s*(\\S+)?\\s*");
+
+  /**
+   * A part of a claim that states a fact.
+   *
+   * @param path the diagnosis, procedure or item, and then its detail and subDetail, if it is one
+   */
+  private record Line(String element, String suffix, CodeableConcept concept, List<Base> path) {}
 
   private ClaimResources() {}
 
@@ -68,61 +84,52 @@ final class ClaimResources {
     facts.setRelation(relation);
     Type period = findChild(claim, "billablePeriod");
     Type firstService = findFirstService(claim);
-    for (String element : List.of("diagnosis", "procedure", "item")) {
-      List<Base> lines = listChildren(claim, element);
-      for (int index = 0; index < lines.size(); index++) {
-        Base line = lines.get(index);
-        String suffix = "/" + element + "/" + (index + 1);
-        // A line that refers to a Condition or Procedure adds nothing to that resource.
-        if (!(findChild(line, element.equals("item") ? "productOrService" : element + "[x]")
-            instanceof CodeableConcept concept)) {
-          continue;
-        }
-        if (!active) {
-          facts.addRetraction(suffix);
-          continue;
-        }
-        // A denial disputes a service, but not the diagnoses. A pharmacy then hands over nothing.
-        if (isRejected || (!element.equals("diagnosis") && isDenied(claim, line))) {
-          addRefusal(facts, suffix);
-          continue;
-        }
-        Coding coding =
-            element.equals("procedure")
-                ? facts.getCoding(concept).toProcedure()
-                : facts.getCoding(concept);
-        if (element.equals("item")
-            && coding.isLocal()
-            && !(findChild(claim, "type") instanceof CodeableConcept type
-                && type.getCodingFirstRep().getCode() != null)) {
-          throw new InvalidRecordException(
-              "type has no code, so an item with a local code may be a fill or a service");
-        }
-        boolean fill = element.equals("item") && isFill(coding, isPharmacy);
-        if (fill && findChild(line, "quantity") instanceof Quantity amount) {
-          MedicationResources.requirePositive(amount);
-        }
-        facts.addFact(
-            coding
-                .startObservation(
-                    fill ? "medicationDispense" : "claim",
-                    facts.patientId,
-                    facts.recordId + suffix,
-                    revision)
-                .validFrom(
-                    getTime(
-                        "serviced[x] or billablePeriod",
-                        ResourceFacts.getEventTime(findChild(line, "serviced[x]")),
-                        findChild(line, "date"),
-                        period,
-                        firstService))
-                .negated(hasExclusionModifier(line))
-                .daysSupply(fill ? findDaysSupply(claim, line) : null)
-                .tie(facts.createArrivalTie())
-                .groupPrefix(facts.recordId + "/"));
+    for (Line line : listLines(claim, isPharmacy)) {
+      if (!active) {
+        facts.addRetraction(line.suffix);
+        continue;
       }
+      // A denial disputes a service, but not the diagnoses. A pharmacy then hands over nothing.
+      if (isRejected || (!line.element.equals("diagnosis") && isDenied(claim, line))) {
+        addRefusal(facts, line.suffix);
+        continue;
+      }
+      Coding coding =
+          line.element.equals("procedure")
+              ? facts.getCoding(line.concept).toProcedure()
+              : facts.getCoding(line.concept);
+      if (line.element.equals("item")
+          && coding.isLocal()
+          && !(findChild(claim, "type") instanceof CodeableConcept type
+              && type.getCodingFirstRep().getCode() != null)) {
+        throw new InvalidRecordException(
+            "type has no code, so an item with a local code may be a fill or a service");
+      }
+      boolean fill = line.element.equals("item") && isFill(coding, isPharmacy);
+      if (fill && findChild(line.path.getLast(), "quantity") instanceof Quantity amount) {
+        MedicationResources.requirePositive(amount);
+      }
+      Base root = line.path.getFirst();
+      facts.addFact(
+          coding
+              .startObservation(
+                  fill ? "medicationDispense" : "claim",
+                  facts.patientId,
+                  facts.recordId + line.suffix,
+                  revision)
+              .validFrom(
+                  getTime(
+                      "serviced[x] or billablePeriod",
+                      ResourceFacts.getEventTime(findChild(root, "serviced[x]")),
+                      findChild(root, "date"),
+                      period,
+                      firstService))
+              .negated(line.path.stream().anyMatch(ClaimResources::hasExclusionModifier))
+              .daysSupply(fill ? findDaysSupply(claim, root) : null)
+              .tie(facts.createArrivalTie())
+              .groupPrefix(facts.recordId + "/"));
     }
-    if (hasCode(claim, "subType", "inpatient")) {
+    if (hasCode(claim, "subType", "inpatient") || hasCode(claim, "type", "inpatient")) {
       if (active && isRejected) {
         addRefusal(facts, "/stay");
       } else if (active) {
@@ -141,6 +148,54 @@ final class ClaimResources {
       }
     }
     retractEarlierVersions(facts, stage, relation);
+  }
+
+  private static List<Line> listLines(Resource claim, boolean isPharmacy) {
+    var lines = new ArrayList<Line>();
+    for (String element : List.of("diagnosis", "procedure", "item")) {
+      List<Base> parts = listChildren(claim, element);
+      for (int index = 0; index < parts.size(); index++) {
+        Base part = parts.get(index);
+        // A line that refers to a Condition or Procedure adds nothing to that resource.
+        if (findChild(part, element.equals("item") ? "productOrService" : element + "[x]")
+            instanceof CodeableConcept concept) {
+          var line = new Line(element, "/" + element + "/" + (index + 1), concept, List.of(part));
+          lines.add(line);
+          addDetails(line, isPharmacy, lines);
+        }
+      }
+    }
+    return lines;
+  }
+
+  /**
+   * Adds the services of a bundled item, and a pharmacy's ingredients. Other details are fees, or
+   * doses that were administered.
+   */
+  private static void addDetails(Line parent, boolean isPharmacy, List<Line> lines) {
+    String name = parent.path.size() == 1 ? "detail" : "subDetail";
+    List<Base> details = listChildren(parent.path.getLast(), name);
+    for (int index = 0; index < details.size(); index++) {
+      Base detail = details.get(index);
+      var line =
+          new Line(
+              parent.element,
+              parent.suffix + "/" + name + "/" + (index + 1),
+              findChild(detail, "productOrService") instanceof CodeableConcept concept
+                  ? concept
+                  : new CodeableConcept(),
+              Stream.concat(parent.path.stream(), Stream.of(detail)).toList());
+      if (line.concept.getCoding().stream()
+          .filter(coding ->
+              coding.getCode() != null && !ResourceFacts.hasCode(parent.concept, coding.getCode()))
+          .map(
+              coding -> Coding.of(Objects.toString(coding.getSystem(), ""), coding.getCode(), null))
+          .anyMatch(coding ->
+              coding.system().equals(Coding.CPT) || (isPharmacy && coding.isStandardDrug()))) {
+        lines.add(line);
+      }
+      addDetails(line, isPharmacy, lines);
+    }
   }
 
   private static boolean hasExclusionModifier(Base line) {
@@ -275,10 +330,10 @@ final class ClaimResources {
    * The codes are those of CARIN Blue Button, where a denial reason also explains a partial
    * payment.
    */
-  private static boolean isDenied(Resource claim, Base line) {
+  private static boolean isDenied(Resource claim, Line line) {
     return listChildren(claim, "payment").stream()
             .anyMatch(payment -> hasCode(payment, "type", "denied"))
-        || Stream.of(claim, line)
+        || Stream.concat(Stream.of(claim), line.path.stream())
             .flatMap(parent -> listChildren(parent, "adjudication").stream())
             .anyMatch(adjudication -> hasCode(adjudication, "category", "rejectreason"));
   }
@@ -309,18 +364,37 @@ final class ClaimResources {
     }
     List<Integer> dayCounts =
         own.stream()
-            .flatMap(supply ->
-                Stream.ofNullable(
-                    findChild(supply, "value[x]") instanceof Quantity quantity
-                        ? Dosages.readDaysSupply(quantity)
-                        : null))
+            .flatMap(supply -> Stream.ofNullable(readDaysSupply(findChild(supply, "value[x]"))))
             .distinct()
             .toList();
+    if (dayCounts.isEmpty() && findChild(item, "quantity") instanceof Quantity amount) {
+      dayCounts =
+          amount.getExtensionsByUrl(SUPPLY_EXTENSION_URL).stream()
+              .flatMap(supply -> Stream.ofNullable(readDaysSupply(supply.getValue())))
+              .distinct()
+              .toList();
+    }
     if (dayCounts.size() > 1) {
       throw new InvalidRecordException(
           "an item has the days' supplies " + dayCounts + "; name one in its informationSequence");
     }
     return dayCounts.isEmpty() ? null : dayCounts.getFirst();
+  }
+
+  private static @Nullable Integer readDaysSupply(@Nullable Type supply) {
+    if (supply instanceof Quantity quantity) {
+      return Dosages.readDaysSupply(quantity);
+    }
+    if (supply == null || supply.primitiveValue() == null) {
+      return null;
+    }
+    Matcher text = SUPPLY_TEXT.matcher(supply.primitiveValue());
+    if (!text.matches()) {
+      throw new InvalidRecordException(
+          "the days' supply is '" + supply.primitiveValue() + "'; expected a number");
+    }
+    return Dosages.readDaysSupply(
+        new Quantity().setValue(new BigDecimal(text.group(1))).setUnit(text.group(2)));
   }
 
   private static boolean refersTo(Base item, Base information) {

@@ -32,6 +32,7 @@ import org.hl7.fhir.r4.model.IntegerType;
 import org.hl7.fhir.r4.model.Observation.ObservationComponentComponent;
 import org.hl7.fhir.r4.model.Procedure;
 import org.hl7.fhir.r4.model.Quantity;
+import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +58,13 @@ final class ClinicalResources {
         result.getCategory().stream().anyMatch(category -> hasCode(category, "vital-signs"))
             ? "vital"
             : "lab";
-    if (stage == Stage.AMENDED
-        || stage == Stage.RETRACTED
-        || (result.hasComponent() && facts.mayHaveEarlierVersion())) {
-      // An earlier version may have more components.
+    boolean isOfAnotherPerson = stage != Stage.RETRACTED && hasOtherPersonAsFocus(result, facts);
+    if (stage == Stage.AMENDED || stage == Stage.RETRACTED || mayDropComponents(result, facts)) {
       facts.addPrefixRetraction(facts.recordId + "#", facts.getRevision(stage));
+    }
+    if (isOfAnotherPerson) {
+      facts.addVersionWithoutFact("of another person");
+      return;
     }
     // Index 0 is the resource itself, and the others are its components.
     for (int index = 0; index <= result.getComponent().size(); index++) {
@@ -95,6 +98,42 @@ final class ClinicalResources {
     }
   }
 
+  /**
+   * A chart never archives a prefix retraction without records, so a single value gets one only if
+   * its versionId shows an earlier version.
+   */
+  private static boolean mayDropComponents(
+      org.hl7.fhir.r4.model.Observation result, ResourceFacts facts) {
+    return result.hasComponent()
+        ? facts.mayHaveEarlierVersion() || facts.mayOutrankEarlierVersion()
+        : facts.mayOutrankEarlierVersion()
+            && (!result.hasValue() || ResourceFacts.readCounter(result) > 1);
+  }
+
+  /** A focus may also be the patient's own device, condition or body structure. */
+  private static boolean hasOtherPersonAsFocus(
+      org.hl7.fhir.r4.model.Observation result, ResourceFacts facts) {
+    for (Reference focus : result.getFocus()) {
+      String type =
+          focus.getResource() != null
+              ? focus.getResource().fhirType()
+              : Objects.toString(
+                  focus.getType(),
+                  Strings.nullToEmpty(focus.getReferenceElement().getResourceType()));
+      if (Set.of("RelatedPerson", "FamilyMemberHistory", "Practitioner", "Group").contains(type)) {
+        return true;
+      }
+      if (type.equals("Patient")
+          ? !("Patient/" + facts.patientId).equals(focus.getReference())
+          : type.isEmpty() && !focus.hasReference()) {
+        throw new InvalidRecordException(
+            "focus '%s' may be another person than the subject; if the result is the subject's, replay it without focus"
+                .formatted(Objects.toString(focus.getReference(), focus.getDisplay())));
+      }
+    }
+    return false;
+  }
+
   private static ObservationComponentComponent convertToComponent(
       org.hl7.fhir.r4.model.Observation result) {
     return new ObservationComponentComponent(result.getCode())
@@ -123,6 +162,17 @@ final class ClinicalResources {
   }
 
   static void translateCondition(Condition condition, Translation translation) {
+    Type abatement = hasValue(condition.getAbatement()) ? condition.getAbatement() : null;
+    // A dated abatement ends an active condition, but may be that of the episode before a relapse.
+    if (abatement != null
+        && !hasCode(condition.getVerificationStatus(), "entered-in-error", "refuted")
+        && (hasCode(condition.getClinicalStatus(), "recurrence", "relapse")
+            || (hasCode(condition.getClinicalStatus(), "active")
+                && findTime(getEnd(abatement), abatement) == null))) {
+      translation.addError(
+          "abatement[x] contradicts clinicalStatus, so the condition is loaded as current");
+      abatement = null;
+    }
     translateProblem(
         new ResourceFacts(condition, condition.getSubject(), translation),
         "condition",
@@ -134,7 +184,7 @@ final class ClinicalResources {
             .toList(),
         condition.getVerificationStatus(),
         condition.getClinicalStatus(),
-        hasValue(condition.getAbatement()) ? condition.getAbatement() : null,
+        abatement,
         getEventTime(condition.getOnset()),
         condition.getRecordedDateElement(),
         condition.getMeta().getLastUpdatedElement());
@@ -278,18 +328,31 @@ final class ClinicalResources {
     switch (status) {
       case "cancelled", "entered-in-error" -> facts.addRetraction("");
       case "planned" -> facts.addVersionWithoutFact(status);
-      default ->
-          facts.addFact(
-              addDisposition(
-                      facts.startFact(
-                          "encounter",
-                          status.equals("finished") ? Stage.CURRENT : Stage.PROVISIONAL,
-                          new CodeableConcept(encounter.getClass_())
-                              .setText(encounter.getTypeFirstRep().getText())),
-                      encounter.getHospitalization().getDischargeDisposition())
-                  .validFrom(getTime("period.start", encounter.getPeriod()))
-                  .validTo(findEncounterEnd(encounter, translation)));
+      default -> {
+        // A stay that is reclassified as observation was no inpatient stay.
+        if (!isInpatient(encounter.getClass_())
+            && !"OBSENC".equals(encounter.getClass_().getCode())
+            && encounter.getClassHistory().stream()
+                .anyMatch(earlier -> isInpatient(earlier.getClass_()))) {
+          translation.addError(
+              "the inpatient stay in classHistory is not read; send it as an Encounter of its own");
+        }
+        facts.addFact(
+            addDisposition(
+                    facts.startFact(
+                        "encounter",
+                        status.equals("finished") ? Stage.CURRENT : Stage.PROVISIONAL,
+                        new CodeableConcept(encounter.getClass_())
+                            .setText(encounter.getTypeFirstRep().getText())),
+                    encounter.getHospitalization().getDischargeDisposition())
+                .validFrom(getTime("period.start", encounter.getPeriod()))
+                .validTo(findEncounterEnd(encounter, translation)));
+      }
     }
+  }
+
+  private static boolean isInpatient(org.hl7.fhir.r4.model.Coding encounterClass) {
+    return hasCode(new CodeableConcept(encounterClass), "IMP", "ACUTE", "NONAC", "inpatient");
   }
 
   static Observation.Builder addDisposition(Observation.Builder stay, @Nullable Type disposition) {
@@ -313,7 +376,7 @@ final class ClinicalResources {
     String end = findTime(getEnd(encounter.getPeriod()));
     if (end != null
         || encounter.getStatus() != Encounter.EncounterStatus.FINISHED
-        || !hasCode(new CodeableConcept(encounter.getClass_()), "IMP", "ACUTE", "NONAC")) {
+        || !isInpatient(encounter.getClass_())) {
       return end;
     }
     Duration length = Dosages.readDuration(encounter.getLength(), "length");

@@ -30,11 +30,12 @@ final class Downloads {
               resource.path("issue").findValuesAsText("severity"), Set.of("error", "fatal"));
     } else if (type.equals("Bundle")
         && (resource.has("link") || PAGED_TYPES.contains(resource.path("type").asText()))) {
-      pages.add(
-          new Page(
-              findLink(resource, "self"),
-              findLink(resource, "next"),
-              findLink(resource, "prev(ious)?").isPresent()));
+      Optional<Link> self = findLink(resource, "self");
+      Optional<Link> previous = findLink(resource, "prev(ious)?");
+      // Some servers give the first page a previous link too.
+      boolean isFirst =
+          self.isPresent() && (self.equals(previous) || self.equals(findLink(resource, "first")));
+      pages.add(new Page(self, findLink(resource, "next"), previous.isPresent() && !isFirst));
     }
   }
 
@@ -42,15 +43,18 @@ final class Downloads {
     if (hasError) {
       return Optional.of("an OperationOutcome reports an error");
     }
-    return lacksPage()
+    Set<Link> nextLinks =
+        pages.stream().flatMap(page -> page.next().stream()).collect(Collectors.toSet());
+    if (pages.stream().filter(Page::hasPrevious).count() > nextLinks.size()) {
+      return Optional.of("a Bundle links to a previous page that is missing");
+    }
+    return lacksPage(nextLinks)
         ? Optional.of("a Bundle links to a next page that is missing")
         : Optional.empty();
   }
 
   /** A page without a self link, or with a previous link, may answer any one next link. */
-  private boolean lacksPage() {
-    Set<Link> nextLinks =
-        pages.stream().flatMap(page -> page.next().stream()).collect(Collectors.toSet());
+  private boolean lacksPage(Set<Link> nextLinks) {
     List<Page> laterPages =
         pages.stream()
             .filter(page -> page.hasPrevious() || page.self().map(nextLinks::contains).orElse(true))

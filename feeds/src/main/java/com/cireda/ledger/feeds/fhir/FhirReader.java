@@ -25,6 +25,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -71,15 +73,18 @@ public final class FhirReader implements FeedReader {
    * @param references shared by the files of one import
    * @param claimsSource whether the source is of kind claims, whose records cannot be found by id
    * @param exportedAt the transactionTime of the manifest that lists the file, or null
+   * @param zone the source's time zone, or null for UTC
    */
   public FhirReader(
       References references,
       boolean lineDelimited,
       boolean claimsSource,
-      @Nullable Instant exportedAt) {
+      @Nullable Instant exportedAt,
+      @Nullable ZoneId zone) {
     this.references = references;
     this.lineDelimited = lineDelimited;
-    translator = new ResourceTranslator(claimsSource, exportedAt);
+    translator =
+        new ResourceTranslator(claimsSource, exportedAt, zone == null ? ZoneOffset.UTC : zone);
   }
 
   /** Also collects the URLs and medications that other resources may refer to. */
@@ -91,6 +96,7 @@ public final class FhirReader implements FeedReader {
             line.contains("\"Medication\"")
                 || line.contains("\"fullUrl\"")
                 || line.contains("\"Patient\"")
+                || References.WITHDRAWN_STATUSES.stream().anyMatch(line::contains)
                 || line.contains("HTEST"),
         (line, entry, bundleIds) -> {
           references.addEntry(entry, bundleIds);

@@ -185,7 +185,7 @@ final class MedicationResources {
             start,
             end != null || status.equals("stopped") || status.equals("on-hold")
                 ? end
-                : Dosages.readCourse(statement.getDosage()).findEnd(start).orElse(null),
+                : findDosageEnd(statement, start),
             end != null
                 ? end
                 : Dosages.readCourse(statement.getDosage())
@@ -193,6 +193,22 @@ final class MedicationResources {
                     .orElse(Course.addSupply(start, null)));
       }
     }
+  }
+
+  /** A duration that had passed when the statement was asserted as active is not the course's. */
+  private static @Nullable String findDosageEnd(MedicationStatement statement, String start) {
+    Course course = Dosages.readCourse(statement.getDosage());
+    String end = course.findEnd(start).orElse(null);
+    if (end == null
+        || course.hasStatedEnd()
+        || statement.getStatus() != MedicationStatement.MedicationStatementStatus.ACTIVE) {
+      return end;
+    }
+    String assertedAt = findTime(statement.getDateAssertedElement());
+    return assertedAt != null
+            && Times.toInstant(assertedAt, null).isAfter(Times.toEndInstant(end, null))
+        ? null
+        : end;
   }
 
   static void translateDispense(MedicationDispense dispense, Translation translation) {
@@ -229,6 +245,9 @@ final class MedicationResources {
                     ? daysSupply
                     : Dosages.readCourse(dispense.getDosageInstruction())
                         .findDaysSupply(filledAt)
+                        .or(() ->
+                            Dosages.findDaysSupply(
+                                dispense.getQuantity(), dispense.getDosageInstruction()))
                         .orElse(null)));
   }
 
@@ -282,7 +301,9 @@ final class MedicationResources {
       fact.qualifier(Qualifiers.INFERRED_END);
     }
     if (dosages.size() > 1) {
-      Dosages.readCourse(dosages).listGapQualifiers(start).forEach(fact::qualifier);
+      new Course(Dosages.readCourse(dosages).steps(), facts.getZone())
+          .listGapQualifiers(start)
+          .forEach(fact::qualifier);
     }
     facts.addFact(fact.validFrom(start).validTo(end).negated(negated || (ended && end == null)));
   }

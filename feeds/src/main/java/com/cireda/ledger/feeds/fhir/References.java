@@ -4,6 +4,7 @@ import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableSet;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * decides: the bundle, the file, the export, then the import.
  */
 public final class References {
+  static final Set<String> WITHDRAWN_STATUSES = Set.of("cancelled", "entered-in-error");
+
   private static final String IMPORT_SCOPE = "";
   private static final String ANY_SERVER = "*";
 
@@ -35,6 +38,8 @@ public final class References {
   private static final String PATIENT_PREFIX = "Patient ";
 
   private static final String IDENTIFIER_PREFIX = "Identifier ";
+  private static final String WITHDRAWN_PREFIX = "Withdrawn ";
+  private static final String RELATIVE_PREFIX = "RelatedPerson ";
 
   private static final Set<String> MEDICATION_FIELDS =
       Set.of("code", "status", "ingredient", "modifierExtension");
@@ -176,6 +181,13 @@ public final class References {
             new ReferenceTarget(false, 0, value));
       }
     } else if (!type.equals("Patient")) {
+      if (type.equals("RelatedPerson")) {
+        markUrl(RELATIVE_PREFIX, fullUrl, bundleIds);
+      } else if (type.equals("Observation")
+          && WITHDRAWN_STATUSES.contains(resource.path("status").asText())) {
+        markUrl(WITHDRAWN_PREFIX, fullUrl, bundleIds);
+        markUrl(WITHDRAWN_PREFIX, formatUrl(getServer(entry), type, id), bundleIds);
+      }
       return;
     } else if (!id.isEmpty() && !isTestData(bundleIds)) {
       addIdentifiers(resource, id, listScopes(bundleIds));
@@ -189,6 +201,17 @@ public final class References {
           type.equals("Patient") ? PATIENT_PREFIX + fullUrl : fullUrl,
           new ReferenceTarget(false, 0, value));
     }
+  }
+
+  private void markUrl(String prefix, String url, List<String> bundleIds) {
+    if (!url.isEmpty()) {
+      putTarget(listScopes(bundleIds), prefix + url, new ReferenceTarget(false, 0, ""));
+    }
+  }
+
+  private boolean isMarked(String prefix, JsonNode reference, String server, List<String> scopes) {
+    String url = reference.path("reference").asText();
+    return findMatch(scopes, List.of(prefix + url, prefix + server + "/" + url)) != null;
   }
 
   private void addIdentifiers(JsonNode patient, String patientId, List<String> scopes) {
@@ -233,6 +256,18 @@ public final class References {
     resolvePatient(resource.path("subject"), server, scopes);
     resolvePatient(resource.path("patient"), server, scopes);
     resource.path("link").forEach(link -> resolvePatient(link.path("other"), server, scopes));
+    for (JsonNode focus : resource.path("focus")) {
+      if (focus instanceof ObjectNode object && isMarked(RELATIVE_PREFIX, focus, server, scopes)) {
+        object.put("type", "RelatedPerson");
+      } else {
+        resolvePatient(focus, server, scopes);
+      }
+    }
+    // A withdrawn report leaves in doubt only the results that the import does not withdraw.
+    if (resource.path("result") instanceof ArrayNode results
+        && WITHDRAWN_STATUSES.contains(resource.path("status").asText())) {
+      results.removeIf(result -> isMarked(WITHDRAWN_PREFIX, result, server, scopes));
+    }
     if (resource.has("medicationReference") || resource.has("medicationCodeableConcept")) {
       resolveMedication(resource, server, scopes);
     }

@@ -6,6 +6,7 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -58,8 +59,9 @@ final class ResourceFacts {
    * How a resource was delivered.
    *
    * @param isPosted whether a server would assign it a new id
+   * @param zone the time zone of its dates
    */
-  record Origin(@Nullable Instant exportedAt, boolean isPosted) {
+  record Origin(@Nullable Instant exportedAt, boolean isPosted, ZoneId zone) {
     /** The key of a resource's user data. */
     static final String KEY = "origin";
   }
@@ -77,6 +79,10 @@ final class ResourceFacts {
     this.translation = translation;
     patientId = getPatientId(patient);
     recordId = resource.fhirType() + "/" + getId(resource);
+  }
+
+  ZoneId getZone() {
+    return origin.zone();
   }
 
   long getRevision(Stage stage) {
@@ -137,6 +143,13 @@ final class ResourceFacts {
         updatedAt == null ? null : true,
         null,
         origin.exportedAt() == null ? updatedAt : origin.exportedAt().toString());
+  }
+
+  /**
+   * Whether this is a dated or numbered version of a server's resource, and may not be the first.
+   */
+  boolean mayOutrankEarlierVersion() {
+    return !origin.isPosted() && !isUndated() && getCounter() != 1;
   }
 
   boolean mayHaveEarlierVersion() {

@@ -9,6 +9,7 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
@@ -85,8 +86,8 @@ final class ResourceTranslator {
     /** Its results have statuses of their own, which the source may not have changed. */
     private static boolean isWithdrawnReport(JsonNode resource) {
       return resource.path("resourceType").asText().equals("DiagnosticReport")
-          && resource.path("status").asText().equals("entered-in-error")
-          && resource.has("result");
+          && References.WITHDRAWN_STATUSES.contains(resource.path("status").asText())
+          && !resource.path("result").isEmpty();
     }
 
     static Outline of(JsonNode resource) {
@@ -124,8 +125,10 @@ final class ResourceTranslator {
 
   private final boolean claimsSource;
   private final @Nullable Instant exportedAt;
+  private final ZoneId zone;
 
-  ResourceTranslator(boolean claimsSource, @Nullable Instant exportedAt) {
+  ResourceTranslator(boolean claimsSource, @Nullable Instant exportedAt, ZoneId zone) {
+    this.zone = zone;
     this.exportedAt = exportedAt;
     this.claimsSource = claimsSource;
   }
@@ -146,7 +149,7 @@ final class ResourceTranslator {
       if (TRANSLATORS.containsKey(type)) {
         TRANSLATORS
             .get(type)
-            .translate(json, new ResourceFacts.Origin(exportedAt, isPosted), translation);
+            .translate(json, new ResourceFacts.Origin(exportedAt, isPosted, zone), translation);
       } else if (type.equals("Bundle")) {
         // A bundle gets here without entries; parsing tells an empty one from a malformed one.
         CONTEXT.newJsonParser().parseResource(json);

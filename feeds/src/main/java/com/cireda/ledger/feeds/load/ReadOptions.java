@@ -55,7 +55,8 @@ public record ReadOptions(
                   .addBaseUrl(fhirBase),
               file.lineDelimited(),
               session.isClaims(),
-              manifest == null ? null : manifest.transactionTime());
+              manifest == null ? null : manifest.transactionTime(),
+              session.getZone());
       case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null, end);
       case CSV ->
           new DelimitedReader(

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Importers up to 0.4.0 read only a part of some texts. Importing such a record again completes the
@@ -43,8 +44,13 @@ public final class EarlierTexts {
     if (row.getNegated() && row.getCode().matches("\\d{4}F")) {
       stored = stored.toBuilder().setNegated(true).build();
     }
-    // They missed the daily dose of some HL7 fills.
-    if (stored.getRecordId().contains("RXD/") && !stored.hasDaysSupply() && row.hasDaysSupply()) {
+    if (stored.getCode().equals("INPATIENT") && row.getCode().equals("IMP")) {
+      stored = stored.toBuilder().setCode(row.getCode()).build();
+    }
+    // They missed the supply of some HL7 and FHIR fills.
+    if (Stream.of("RXD/", "MedicationDispense/", "/item/").anyMatch(stored.getRecordId()::contains)
+        && !stored.hasDaysSupply()
+        && row.hasDaysSupply()) {
       stored = stored.toBuilder().setDaysSupply(row.getDaysSupply()).build();
     }
     return FactContents.isActive(stored)
@@ -85,8 +91,14 @@ public final class EarlierTexts {
         .allMatch(lowerCaseText::contains);
   }
 
-  /** They negated a completed FHIR order without a time, and missed some HL7 orders' refills. */
+  /**
+   * They negated a completed FHIR order without a time, missed some HL7 orders' refills, and ended
+   * some active FHIR statements and conditions.
+   */
   private static boolean hasUnreadEnd(Fact stored, Fact row) {
+    if (Stream.of("MedicationStatement/", "Condition/").anyMatch(stored.getRecordId()::contains)) {
+      return stored.hasValidTo() && !row.hasValidTo() && !row.getNegated() && !stored.getNegated();
+    }
     if (stored.getRecordId().contains("MedicationRequest/")) {
       return stored.getNegated() && !stored.hasValidTo() && !row.getNegated() && row.hasValidTo();
     }
@@ -123,7 +135,7 @@ public final class EarlierTexts {
             .clearPrescriber()
             .clearQualifiers()
             .addAllQualifiers(
-                fact.getQualifiersList().stream()
+                FactContents.removeFhirGaps(fact).getQualifiersList().stream()
                     .filter(qualifier -> !REREAD_QUALIFIERS.contains(qualifier))
                     .toList());
     content.getOtherCodingsBuilderList().forEach(coding -> coding.clearDisplay());

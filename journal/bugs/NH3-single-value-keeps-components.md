@@ -1,0 +1,13 @@
+# NH3: A single value without a versionId keeps earlier components
+
+**Who found it:** a model, while fixing NH2, on a cluster.
+
+**How it showed:** An Observation with a value and a component is followed by a `final` version with only the value and no numeric `versionId`. The component stays effective, without a flag.
+
+**Cause:** The reader cannot tell that version from the ordinary result that never had components, and sends no prefix retraction for it.
+
+**Fix:** None yet. Sending one with every result was rejected on reading `ArchivePolicy`, which never archives a prefix retraction without records: a long feed of vitals would fill its chart. Untried: the ledger derives the retraction when the directory has a group under the record's id, in both orders of arrival.
+
+**Cost:** None.
+
+**Test:** `OpenRecordIssuesTest#aSingleValueWithoutAVersionIdWithdrawsEarlierComponents`, a known issue.
