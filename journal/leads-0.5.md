@@ -8,8 +8,6 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Console | The Quarantine page shows a reopened item as resolved until the page is left. After a navigation or another write, the refused repeat of a write with a lost reply no longer says that the first may have applied. |
 | Chart | A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
 | Identity | In 1,800 random histories that ran on 0.4.0 and on this release, some upgraded members still lacked a dispute of their death that this release opens, apart from REV2, and about five differed in being deceased. Those that were read had seven or more steps. Some rest on a steward's repeat, which 0.4.0 did not store. The check of a split skips a member that was merged away later. They were not traced one by one. |
-| Feeds | A FHIR search without its first page sets the watermark. An Observation that loses all of its components keeps them. A cancelled DiagnosticReport keeps its results. |
-| | Seen once: a fill counts 30 days if its supply is in a claim's `valueString`. An active MedicationStatement ends by an old `boundsDuration`, and an active Condition with `abatementString` at its onset. A claim's `item.detail`, and type INPATIENT without `subType`, are not read. |
 | | Read in the code: a refill approval shortly before a stated end that it repeats extends nothing (NF7). A laboratory's own placeholder in OBX-3.1 still joins two tests of one order (NF8). A fill that is resent without its directions and with another comment contradicts itself (YC1). |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
