@@ -65,11 +65,7 @@ class RelayBatchTest {
           TransportOptions.of(List.of(gateway), stubs.caFile)
               .withTimeouts(Duration.ofSeconds(10), Duration.ofSeconds(20));
       try (var transport = new Transport(options)) {
-        var carrier =
-            new Tablet(
-                new DeviceClient(transport, "d-1", "token"),
-                new MemoryTabletStorage(),
-                InstantSource.system());
+        var carrier = createCarrier(transport, "d-1");
         assertThat(carrier.relayActions(createStorage()).failure()).isNull();
       }
     }
@@ -89,25 +85,59 @@ class RelayBatchTest {
     assertThat(sealedCopies.loadState().deviceKeys()).map(DeviceKeys::authorKey).containsOnly("");
 
     try (var stubs = new StubGateways(directory)) {
-      URI gateway =
-          stubs.startGateway((request, body) ->
-              sendJson(
-                  request,
-                  200,
-                  request.path().endsWith("/relay")
-                      ? saveActions(Json.decode(body, JsonNode.class).path("actions"))
-                      : KEYS));
+      URI gateway = startRelayGateway(stubs);
       try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
-        var carrier =
-            new Tablet(
-                new DeviceClient(transport, "d-1", "token"),
-                new MemoryTabletStorage(),
-                InstantSource.system());
+        var carrier = createCarrier(transport, "d-1");
         assertThat(carrier.relayActions(sealedCopies).failure()).isNull();
       }
     }
     assertThat(savedCount).hasValue(41);
     assertThat(sealedCopies.loadState().outbox()).isEmpty();
+  }
+
+  @Test
+  void aRelayReportsTheActionsThatPrecededTheirAuthorsKey(@TempDir Path directory)
+      throws Exception {
+    Path storageDirectory = directory.resolve("tablet");
+    var storage = new FileTabletStorage(storageDirectory, new SecretKeySpec(new byte[32], "AES"));
+    var _ = storage.loadState();
+    List<OutboxEntry> entries = createStorage().loadState().outbox();
+    storage.appendAction(entries.getFirst().action());
+    var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
+
+    try (var stubs = new StubGateways(directory)) {
+      URI gateway = startRelayGateway(stubs);
+      try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
+        Tablet carrier = createCarrier(transport, "d-1");
+        assertThat(carrier.relayActions(sealedCopies).failure())
+            .hasMessageContaining("no sealed copy of 1 unsent");
+
+        var keyless = new OutboxEntry(entries.get(1).action(), null, "earlier");
+        storage.saveState(
+            createStorage(List.of(entries.getFirst(), keyless, entries.get(2))).loadState());
+        for (int attempt = 0; attempt < 2; attempt++) {
+          assertThat(carrier.relayActions(sealedCopies).failure())
+              .hasMessageContaining("no sealed copy of 1 unsent");
+          assertThat(savedCount).hasValue(2);
+        }
+      }
+    }
+  }
+
+  /** A file in place of the subdirectory fails its writes, as a full disk does. */
+  @Test
+  void aStorageLoadsWhileItsSealedCopiesCannotBeWritten(@TempDir Path directory) throws Exception {
+    var key = new SecretKeySpec(new byte[32], "AES");
+    new FileTabletStorage(directory).saveState(createStorage().loadState());
+    Path obstacle = Files.createFile(directory.resolve("sealed"));
+
+    var storage = new FileTabletStorage(directory, key);
+    assertThat(storage.loadState().outbox()).hasSize(40);
+
+    Files.delete(obstacle);
+    storage.appendAction(
+        new Action(41, "m", "p", "m:r", 1, "accept", StubLedger.START, null, null, null));
+    assertThat(new FileTabletStorage(obstacle).loadState().outbox()).hasSize(41);
   }
 
   @Test
@@ -137,11 +167,7 @@ class RelayBatchTest {
             }
           });
       try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
-        var carrier =
-            new Tablet(
-                new DeviceClient(transport, "d-1", "token"),
-                new MemoryTabletStorage(),
-                InstantSource.system());
+        var carrier = createCarrier(transport, "d-1");
         var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
         assertThat(carrier.relayActions(sealedCopies).failure()).isNull();
       }
@@ -167,11 +193,7 @@ class RelayBatchTest {
             }
           });
       try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
-        var carrier =
-            new Tablet(
-                new DeviceClient(transport, "d-0", "token"),
-                new MemoryTabletStorage(),
-                InstantSource.system());
+        var carrier = createCarrier(transport, "d-0");
         assertThat(carrier.relayActions(createStorage()).failure()).isNull();
       }
     }
@@ -192,6 +214,23 @@ class RelayBatchTest {
     Files.delete(obstacle);
 
     assertThat(new FileTabletStorage(directory).loadState().outbox()).hasSize(3);
+  }
+
+  private static Tablet createCarrier(Transport transport, String deviceId) {
+    return new Tablet(
+        new DeviceClient(transport, deviceId, "token"),
+        new MemoryTabletStorage(),
+        InstantSource.system());
+  }
+
+  private URI startRelayGateway(StubGateways stubs) throws Exception {
+    return stubs.startGateway((request, body) ->
+        sendJson(
+            request,
+            200,
+            request.path().endsWith("/relay")
+                ? saveActions(Json.decode(body, JsonNode.class).path("actions"))
+                : KEYS));
   }
 
   private Map<String, Object> saveActions(JsonNode actions) {

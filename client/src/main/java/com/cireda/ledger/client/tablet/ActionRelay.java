@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Seals and uploads the outbox of a device id whose token has ended. */
@@ -27,6 +28,7 @@ final class ActionRelay {
   private final TabletStorage storage;
   private final TabletState state;
   private final Outbox outbox;
+  private final List<OutboxEntry> missingCopies;
   private final BatchLimit batchLimit = new BatchLimit();
   private boolean sendsSingly;
 
@@ -34,19 +36,34 @@ final class ActionRelay {
     this.carrier = carrier;
     this.storage = new FencedStorage(storage);
     state = this.storage.loadState();
-    outbox = new Outbox(state);
+    missingCopies = state.outbox().stream().filter(SealedActions::isMissingCopy).toList();
+    outbox =
+        new Outbox(
+            state.withOutbox(
+                state.lastSequence(),
+                state.outbox().stream()
+                    .filter(entry -> !SealedActions.isMissingCopy(entry))
+                    .toList()));
   }
 
   void uploadActions() {
-    if (outbox.getEntries().isEmpty()) {
-      return;
+    if (!outbox.getEntries().isEmpty()) {
+      drainOutbox();
     }
+    if (!missingCopies.isEmpty()) {
+      throw new IllegalStateException(
+          "earlierStorage has no sealed copy of %d unsent action(s), which were queued before their author's key arrived; only the storage key can recover them"
+              .formatted(missingCopies.size()));
+    }
+  }
+
+  private void drainOutbox() {
     DeviceKeys origin = fetchOriginKeys();
     for (boolean isDone = false; !isDone; ) {
       isDone = sendBatch(origin);
       // Sealed copies are stored without encryption, and a verdict can quote its action.
       List<OutboxEntry> retained =
-          outbox.getEntries().stream()
+          Stream.concat(missingCopies.stream(), outbox.getEntries().stream())
               .filter(entry -> entry.result() == null || !SealedActions.isSealed(entry.action()))
               .toList();
       storage.saveState(state.withOutbox(outbox.getLastSequence(), retained));

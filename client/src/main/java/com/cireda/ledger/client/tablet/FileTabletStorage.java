@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.StreamSupport;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +66,10 @@ public final class FileTabletStorage implements TabletStorage {
       }
       TabletState state = readState();
       sealedCopies.setState(state);
-      if (sealedStorage != null && !Files.exists(sealedStorage.stateFile)) {
-        writeSealedState(sealedStorage);
+      try {
+        initializeSealedStorage();
+      } catch (IOException _) {
+        // The packages and actions stay readable. The next write reports the failure.
       }
       return state;
     });
@@ -77,11 +78,9 @@ public final class FileTabletStorage implements TabletStorage {
   @Override
   public void appendAction(Action action) {
     lock.runWrite(() -> {
+      initializeSealedStorage();
       if (sealedStorage != null) {
-        Optional<Action> sealed = sealedCopies.sealAction(action);
-        if (sealed.isPresent()) {
-          sealedStorage.writeAction(sealed.get());
-        }
+        sealedStorage.writeAction(sealedCopies.sealAction(action));
       }
       writeAction(action);
     });
@@ -106,6 +105,12 @@ public final class FileTabletStorage implements TabletStorage {
       appended.add(readFile(file, Action.class));
     }
     return saved.withActions(appended);
+  }
+
+  private void initializeSealedStorage() throws IOException {
+    if (sealedStorage != null && !Files.exists(sealedStorage.stateFile)) {
+      writeSealedState(sealedStorage);
+    }
   }
 
   private void writeSealedState(FileTabletStorage target) throws IOException {

@@ -22,8 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class SealedActions {
   private static final String KIND = "sealed";
+  private static final String MISSING_KIND = "missingCopy";
 
   private SealedActions() {}
+
+  /** Returns the marker of an action that cannot be sealed, so that a relay can report it. */
+  static Action createMissingCopy(long sequence) {
+    return new Action(sequence, "", "", "", 0, MISSING_KIND, Instant.EPOCH, null, null, null);
+  }
+
+  static boolean isMissingCopy(OutboxEntry entry) {
+    return entry.action().kind().equals(MISSING_KIND);
+  }
 
   static boolean isSealed(Action action) {
     return action.kind().equals(KIND);

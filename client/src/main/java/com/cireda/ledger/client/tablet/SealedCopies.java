@@ -2,7 +2,7 @@ package com.cireda.ledger.client.tablet;
 
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.DeviceKeys;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +23,24 @@ final class SealedCopies {
     state = newState.withoutPackages();
   }
 
-  Optional<Action> sealAction(Action action) {
-    return SealedActions.sealEntry(new OutboxEntry(action, null), state);
+  Action sealAction(Action action) {
+    return SealedActions.sealEntry(new OutboxEntry(action, null), state)
+        .orElseGet(() -> SealedActions.createMissingCopy(action.sequence()));
   }
 
   TabletState sealState() {
     var current = new HashMap<Action, Action>();
+    var copies = new ArrayList<OutboxEntry>();
     for (OutboxEntry entry : state.outbox()) {
       if (entry.result() == null) {
-        Optional.ofNullable(sealedByAction.get(entry.action()))
-            .or(() -> SealedActions.sealEntry(entry, state))
-            .ifPresent(sealed -> current.put(entry.action(), sealed));
+        Action action = entry.action();
+        Optional<Action> copy =
+            Optional.ofNullable(sealedByAction.get(action))
+                .or(() -> SealedActions.sealEntry(entry, state));
+        copy.ifPresent(sealed -> current.put(action, sealed));
+        copies.add(
+            new OutboxEntry(
+                copy.orElseGet(() -> SealedActions.createMissingCopy(action.sequence())), null));
       }
     }
     sealedByAction = current;
@@ -46,10 +53,7 @@ final class SealedCopies {
     TabletState empty = TabletState.EMPTY;
     return new TabletState(
         state.lastSequence(),
-        current.values().stream()
-            .sorted(Comparator.comparingLong(Action::sequence))
-            .map(sealed -> new OutboxEntry(sealed, null))
-            .toList(),
+        copies,
         empty.packages(),
         empty.keys(),
         empty.keysFetchedAt(),
