@@ -135,8 +135,11 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
-/** Each write that has had no final reply, by its path and body. */
-const pendingWrites = new Map<string, { idempotencyKey: string; mayBeApplied: boolean }>();
+/** The idempotency key of each write that has had no final reply, by its path and body. */
+const pendingWrites = new Map<string, string>();
+
+/** The paths and bodies of the writes that have not succeeded since an attempt with an unknown outcome. */
+const uncertainWrites = new Set<string>();
 
 /** Call once the user has moved on. An equal write is then a new one, which no node may take for a repeat. */
 export function clearPendingWrites(): void {
@@ -146,25 +149,25 @@ export function clearPendingWrites(): void {
 /** Posts an idempotent write. Any failure but `UnknownOutcomeError` applied nothing. */
 export async function sendWrite<Reply = void>(path: string, body: object | string): Promise<Reply> {
   const content = JSON.stringify([path, body]);
-  const write = pendingWrites.get(content) ?? {
-    idempotencyKey: crypto.randomUUID(),
-    mayBeApplied: false,
-  };
-  pendingWrites.set(content, write);
+  const idempotencyKey = pendingWrites.get(content) ?? crypto.randomUUID();
+  pendingWrites.set(content, idempotencyKey);
   try {
-    const reply = await sendAsUser<Reply>(path, body, write.idempotencyKey);
+    const reply = await sendAsUser<Reply>(path, body, idempotencyKey);
     clearPendingWrites();
+    uncertainWrites.delete(content);
     return reply;
   } catch (error) {
-    if (isFinalRefusal(error)) {
+    if (error instanceof ApiError && isFinalRefusal(error)) {
       pendingWrites.delete(content);
+      if (uncertainWrites.has(content)) {
+        error.message += " (An earlier attempt got no reply, and may have been applied.)";
+      }
       throw error;
     }
+    if (!(error instanceof ApiError && (error.status < 500 || error.status === 503))) {
+      uncertainWrites.add(content);
+    }
     // A busy node's refusal of a repeat says nothing about the earlier attempts.
-    write.mayBeApplied ||= !(
-      error instanceof ApiError &&
-      (error.status < 500 || error.status === 503)
-    );
-    throw write.mayBeApplied ? new UnknownOutcomeError(error) : error;
+    throw uncertainWrites.has(content) ? new UnknownOutcomeError(error) : error;
   }
 }
