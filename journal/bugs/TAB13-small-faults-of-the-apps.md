@@ -7,6 +7,7 @@
 | Findings were counted as "decisions"; a synced decision lost its reason and note; a death did not show in the visit list; a cited finding had no author; diastolic preceded systolic (TAB13) | Each is shown. A locked tablet cannot tell the kinds apart, and says so. |
 | A lost tablet's page had no names; an expiry passed to the next nurse unasked; a past expiry, an expired device's link, a user's link and a reload before the passphrase gave no usable message (TAB21) | Names are read, a kept expiry is confirmed, and each case has its message. |
 | An unknown source read as an unknown patient; "Look up" left a comparison; filing under a merged member was refused without its survivor; Enter dropped the focus; a revoked session gave no reason (CON12) | Each is corrected in the console. |
+| The audit record of a batch did not say which patient id is whose (CON12) | A record of several members names each link's member. `AuditListTest.theRecordOfABatchNamesTheMemberOfEachPatientId`, seen failing, replaces a browser test that expected a detail of its own for each member, which would have stored every link of a batch twice. |
 | Storage that the browser evicted while the app was closed was lost silently (RD4) | The count of unsent actions is also kept in a cookie, which eviction leaves. |
 
 **Not fixed.** If the cookies are deleted too, nothing remains that could report the loss, and the cluster never saw those actions (RD4). A decision that 0.3.0 hid at a sign-out has neither a token nor a proof of its author, so accepting it under another device id would let any device forge actions (RD5). The README lists the rest.

@@ -91,7 +91,8 @@ public final class WriteSummary {
         change.hasIdentityChange()
             ? Stream.of(getChangeId() + ": " + change.getIdentityChange().getReason())
             : change.getMembersList().stream().flatMap(this::describeEdits);
-    Stream<String> links = change.getLinksList().stream().map(WriteSummary::describeLink);
+    Stream<String> links =
+        change.getLinksList().stream().map(link -> describeLink(link, memberCount));
     Stream<String> visits =
         change.getVisitsList().stream()
             .map(visit ->
@@ -119,11 +120,12 @@ public final class WriteSummary {
             : "");
   }
 
-  private static String describeLink(Link link) {
+  private static String describeLink(Link link, int memberCount) {
     return "linked "
         + link.getIdentifier().getSourceId()
         + '/'
         + link.getIdentifier().getPatientId()
+        + (memberCount > 1 ? " to " + link.getMemberId() : "")
         + (link.hasRule()
             ? " by %s under match policy %s"
                 .formatted(link.getRule().getIdentifierType(), link.getRule().getPolicyVersion())

@@ -88,6 +88,21 @@ class AuditListTest {
         .isEqualTo(edits.listTexts("/edits", "systemTime"));
   }
 
+  @Test
+  void theRecordOfABatchNamesTheMemberOfEachPatientId() {
+    var _ = new TestPatient(node, "batched");
+    String member =
+        "{'memberId': 'batched-%1$s', 'name': 'Ann %1$s', 'birthDate': '1950', 'sex': 'female', 'identifiers': [{'sourceId': 'batched-lab', 'patientId': 'number-%1$s'}]}";
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [%s, %s]}".formatted(member.formatted("a"), member.formatted("b")));
+
+    assertThat(node.get("/v1/audit?memberId=batched-a", ADMIN).getText("/records/0/detail"))
+        .contains(
+            "linked batched-lab/number-a to batched-a", "linked batched-lab/number-b to batched-b");
+  }
+
   /** Returns the system times of the items of all pages. */
   private List<String> listTimes(String uri, String pointer) {
     var times = new ArrayList<String>();
