@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { estimateSystemTime, isPastRetention, readClock } from "../main/tablet/clock";
+import { expectKnownIssue } from "./knownIssue";
 
 const DAY_MS = 86_400_000;
 
@@ -29,3 +30,18 @@ test("a clock that is set back dates no action before an unsent one", () => {
     ) - systemTimeMs;
   assert.deepEqual([-365, 0.5, 3].map(estimateOffsetMs), [2 * DAY_MS, DAY_MS + 1, 3 * DAY_MS]);
 });
+
+test(
+  "an offline correction of a fast clock dates the next action correctly",
+  expectKnownIssue("NW8", "the action's time", () => {
+    const systemTimeMs = Date.parse("2027-01-06T00:00:00Z");
+    const fastTimeMs = systemTimeMs + 5 * DAY_MS;
+    const estimateMs = estimateSystemTime(
+      { systemTimeMs, deviceTimeMs: systemTimeMs },
+      systemTimeMs + DAY_MS,
+      { systemTimeMs: fastTimeMs },
+      [new Date(fastTimeMs).toISOString()],
+    );
+    assert.equal(estimateMs, systemTimeMs + DAY_MS, "the action's time");
+  }),
+);

@@ -140,12 +140,14 @@ export function UnreadNotices({ onRead, ...props }: NoticeProps & { onRead(): vo
 
   return (
     <>
-      {recalls.map(({ packageId, memberName }) => (
+      {recalls.map(({ packageId, memberName, isLost }) => (
         <Notice key={packageId} tone="critical">
           <strong>Package recalled: {memberName}</strong>
           <p>
-            This member's identity was corrected, and the earlier package was deleted. Recheck
-            anything that you did on its advice.
+            {isLost
+              ? "A restore may have undone a correction of this member's identity"
+              : "This member's identity was corrected"}
+            , and the earlier package was deleted. Recheck anything that you did on its advice.
           </p>
           {renderReadButton(({ session: { data } }) => {
             data.recalls = data.recalls.filter((recall) => recall.packageId !== packageId);

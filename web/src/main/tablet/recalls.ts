@@ -5,11 +5,15 @@ import {
   type ActiveState,
   isActive,
   listOwnEntries,
+  type PackageSummary,
   type StoredNotice,
   type TabletState,
 } from "./state";
+import { summarizePackages } from "./storedPackages";
 
 const MAX_LISTED_COUNT = 10_000;
+/** Captures the member id of `VERSION MEMBER:RULE`. */
+const ALERT_KEY_PATTERN = /^\d+ (.*):[^:]*$/;
 export const ERASED_SUMMARY = "Advice from before an identity correction.";
 
 /** Lists the packages whose summaries or facts outlive them here, so that a recall reaches those. */
@@ -48,35 +52,43 @@ export function recordRecalls(
       ...new Map(all.map((item) => [item.packageId + item.reason, item])).values(),
     ];
   } else if (isActive(state) && recalls.length > 0) {
-    const { held, cited } = listRecallable(state);
-    const memberIds = new Map([...held, ...cited].map((item) => [item.packageId, item.memberId]));
-    applyRecalls(
-      state,
-      recalls.map((recall) => ({ ...recall, memberId: memberIds.get(recall.packageId) ?? "" })),
-    );
+    applyRecalls(state, recalls);
   }
 }
 
-export function applyRecalls(state: ActiveState, recalls: Schemas["Recall"][]): void {
+/** `held` are the packages of the session that received `recalls`. */
+export function applyRecalls(
+  state: ActiveState,
+  recalls: (Omit<Schemas["Recall"], "memberId"> & { memberId?: string })[],
+  held = summarizePackages(state.session.download),
+): void {
   const { download, data } = state.session;
+  const memberIds = new Map(
+    [...held, ...listCited(state)].map((item) => [item.packageId, item.memberId]),
+  );
   for (const recall of recalls) {
-    const { packageId, reason } = recall;
-    const held = download?.packages.find((stored) => isDeletedBy(recall, stored));
-    if (download && held) {
-      download.packages = download.packages.filter((stored) => stored !== held);
-      data.recalls.push(
-        ...(reason === "identityChanged" ? [{ packageId, memberName: held.memberName }] : []),
-      );
+    const { packageId, reason, memberId = memberIds.get(packageId) ?? "" } = recall;
+    const deleted = held.find((item) => isDeletedBy(recall, item));
+    if (deleted && download) {
+      download.packages = download.packages.filter((stored) => stored.packageId !== packageId);
     }
-    eraseMember(state, recall);
+    if (deleted && reason !== "deviceReassigned") {
+      const { memberName } = deleted;
+      data.recalls = [
+        ...data.recalls.filter((other) => other.packageId !== packageId),
+        { packageId, memberName, ...(reason === "packageLost" && { isLost: true }) },
+      ];
+    }
+    eraseMember(state, { memberId, packageId, reason });
   }
 }
 
+/** A package that a restore lost stays valid, unless it reflects a merge or split, which may be lost too. */
 export function isDeletedBy(
-  recall: Schemas["Recall"],
-  { packageId }: Schemas["HeldPackage"],
+  recall: Omit<Schemas["Recall"], "memberId">,
+  { packageId, identityVersion }: PackageSummary,
 ): boolean {
-  return recall.packageId === packageId && recall.reason !== "packageLost";
+  return recall.packageId === packageId && (recall.reason !== "packageLost" || identityVersion > 1);
 }
 
 export function countChanges({ changes = [], changesOmitted = 0 }: Schemas["FactChanges"]): number {
@@ -117,6 +129,9 @@ export function eraseMember(state: ActiveState, recalled: Schemas["Recall"]): vo
   }
   if (erasesSummaries) {
     const { data } = state.session;
+    data.knownAlertKeys = data.knownAlertKeys?.filter(
+      (key) => ALERT_KEY_PATTERN.exec(key)?.[1] !== recalled.memberId,
+    );
     data.findingDrafts = data.findingDrafts?.flatMap((draft) => {
       if (draft.isErased || !isAffected(draft)) {
         return draft;

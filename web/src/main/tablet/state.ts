@@ -23,6 +23,12 @@ export interface StoredPackage {
   contentTag?: string;
 }
 
+/** What a recall needs to know of a held package. */
+export interface PackageSummary
+  extends Pick<StoredPackage, "memberId" | "packageId" | "memberName"> {
+  identityVersion: number;
+}
+
 export interface Download {
   packages: StoredPackage[];
   bundleHeaders?: Record<string, BundleHeader>;
@@ -74,7 +80,7 @@ export interface FindingDraft {
 /** What belongs to one clinician, apart from their entries in the outboxes. */
 export interface ClinicianData {
   /** Recalls that the clinician has not yet confirmed reading. */
-  recalls: { packageId: string; memberName: string }[];
+  recalls: { packageId: string; memberName: string; isLost?: boolean }[];
   notices: StoredNotice[];
   noticesAfter?: string;
   /** Read notices of which the cluster has not been told. */
@@ -110,6 +116,8 @@ export type InactiveSession = { deviceId?: string } & (
       content: Sealed<Omit<ActiveSession, "data">>;
       /** The held and cited packages under the cluster's public key, so that a recall finds them. */
       sealedPackages?: Schemas["SealedUpload"]["sealedPackages"];
+      /** What `recalls` need of `content`, if the session ends before an unlock. */
+      heldPackages?: Sealed<PackageSummary[]>;
       /** Applied at the unlock, before anything is shown. */
       recalls?: Schemas["SealedUploadReply"]["recalls"];
     }
@@ -131,6 +139,11 @@ export interface Vault {
   /** Opens `byPassphrase` too. Deleted when the session ends. */
   passkey?: Passkey;
   data: Sealed<ClinicianData>;
+  /** Those of a session that ended while it was locked. Its clinician's next sign-in applies them. */
+  pendingRecalls?: {
+    recalls: Schemas["SealedUploadReply"]["recalls"];
+    heldPackages?: Sealed<PackageSummary[]>;
+  };
 }
 
 export interface TabletState {

@@ -1,7 +1,28 @@
+import { fromBinary } from "@bufbuild/protobuf";
 import { type BundleHeader, verifyEntry, verifyManifest, verifyRenewal } from "./bundles";
 import { type MemberPackage, verifyPackage } from "./packages";
-import type { ActiveSession, StoredPackage } from "./state";
-import type { Wire } from "./wire";
+import type { ActiveSession, Download, PackageSummary, StoredPackage } from "./state";
+import { Wire } from "./wire";
+
+function readIdentityVersion({ signed }: StoredPackage): number {
+  try {
+    return (
+      "protected" in signed
+        ? JSON.parse(signed.payload)
+        : fromBinary(Wire.PackageSchema, signed.payload)
+    ).identityVersion;
+  } catch {
+    // A damaged package fails its verification, and is never shown.
+    return 0;
+  }
+}
+
+export function summarizePackages(download?: Download): PackageSummary[] {
+  return (download?.packages ?? []).map((stored) => {
+    const { memberId, packageId, memberName } = stored;
+    return { memberId, packageId, memberName, identityVersion: readIdentityVersion(stored) };
+  });
+}
 
 /** Returns those that pass, with the times of their last renewal. */
 export async function verifyStoredPackages({

@@ -7,6 +7,7 @@ import { fetchStorageKey, isPartial, openSync, sendSync } from "./protocol";
 import { applyRecalls, isDeletedBy, listCited } from "./recalls";
 import { type ActiveSession, type ActiveState, getOutbox, isActive } from "./state";
 import { loadState, runExclusively, updateSession, updateState } from "./storage";
+import { summarizePackages } from "./storedPackages";
 import { closeSession, renewSession } from "./transitions";
 import { isTokenRefused, LinkError } from "./transport";
 import { drainOutbox, findCredentials, rewindIfBehind, type Upload } from "./upload";
@@ -232,9 +233,10 @@ async function exchangeBatch(
     throw new Error("Part of the service is down. The other members' packages are current");
   }
   // A recall is confirmed by a further sync that no longer holds the package.
+  const summaries = summarizePackages(session.download);
   return (
     session.data.unsentReads.length <= MAX_READ_COUNT &&
     reply.notices.length < NOTICE_PAGE_SIZE &&
-    !reply.recalls.some((recall) => held.some((item) => isDeletedBy(recall, item)))
+    !reply.recalls.some((recall) => summaries.some((item) => isDeletedBy(recall, item)))
   );
 }

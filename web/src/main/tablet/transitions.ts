@@ -4,7 +4,7 @@ import { generateKey, sealValue, unsealValue } from "../shared/sealing";
 import { sealToCluster } from "./hpke";
 import { appendEntry, isSealed, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
-import { listRecallable, recordRecalls } from "./recalls";
+import { applyRecalls, listRecallable, recordRecalls } from "./recalls";
 import { addSealedAction, sealEntry, unsealEntry } from "./sealedEntries";
 import {
   type ActiveState,
@@ -12,11 +12,14 @@ import {
   getOutbox,
   type InactiveSession,
   isActive,
+  type PackageSummary,
   type TabletState,
   type Vault,
 } from "./state";
+import { summarizePackages } from "./storedPackages";
 
 const DATA_PURPOSE = "data";
+const HELD_PURPOSE = "held";
 const KEY_PURPOSE = "dataKey";
 const SESSION_PURPOSE = "session";
 
@@ -70,6 +73,11 @@ export function closeSession(state: TabletState, next: InactiveSession): void {
   if (next.status !== "locked") {
     // The next user of the device may be able to confirm a passkey that is stored on it.
     state.vaults = state.vaults.map(({ passkey: _, ...vault }) => vault);
+    const [vault] = state.vaults;
+    if (vault && state.session.status === "locked" && state.session.recalls?.length) {
+      const { recalls, heldPackages } = state.session;
+      vault.pendingRecalls = { recalls, heldPackages };
+    }
     const { status, deviceId } = state.session;
     for (const outbox of state.outboxes.filter((other) => other.deviceId === deviceId)) {
       outbox.hasUnreportedErasure ||= status === "active" || status === "locked";
@@ -92,6 +100,7 @@ export function lockState(state: TabletState): TabletState {
       clinicianId,
       worksOffline,
       content: sealValue(content, dataKey, SESSION_PURPOSE),
+      heldPackages: sealValue(summarizePackages(content.download), dataKey, HELD_PURPOSE),
       sealedPackages:
         keys &&
         sealToCluster("packages", listRecallable(state), deviceId, keys.sealingKey, keys.authorKey),
@@ -174,6 +183,8 @@ export function openSession(
   const data = { ...createClinicianData(), ...state.plainData.get(clinicianId) };
   state.plainData.delete(clinicianId);
   const dataKeys: string[] = [];
+  const recalls: Schemas["SealedUploadReply"]["recalls"] = [];
+  const held: PackageSummary[] = [];
   for (const vault of state.vaults.filter((candidate) => candidate.clinicianId === clinicianId)) {
     const dataKey = findDataKey(vault, passphraseKey, keys.storageKey);
     const stored = unsealValue(vault.data, dataKey, DATA_PURPOSE);
@@ -184,6 +195,8 @@ export function openSession(
       data.drafts.push(...stored.drafts);
       data.findingDrafts = [...(data.findingDrafts ?? []), ...(stored.findingDrafts ?? [])];
       data.units ??= stored.units;
+      recalls.push(...(vault.pendingRecalls?.recalls ?? []));
+      held.push(...(unsealValue(vault.pendingRecalls?.heldPackages, dataKey, HELD_PURPOSE) ?? []));
       dataKeys.push(dataKey);
       state.vaults = state.vaults.filter((other) => other !== vault);
     }
@@ -199,6 +212,7 @@ export function openSession(
     data,
   };
   const active = Object.assign(state, { session });
+  applyRecalls(active, recalls, held);
   createVault(active, passphraseKey);
   renewSession(active, token, keys);
 }

@@ -24,6 +24,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -498,6 +499,18 @@ class TabletTest {
 
     assertThat(tablet.recordFinding(getPackage().payload(), WEIGHT).observation().validFrom())
         .isEqualTo(StubLedger.START.plus(Duration.ofHours(1)));
+  }
+
+  @Test
+  @KnownIssue(value = "NW8", failure = "the finding's start")
+  void anOfflineCorrectionOfAFastClockDoesNotMisdateAFinding() {
+    deviceTime = StubLedger.START.plus(Duration.ofHours(12));
+    tablet.sync();
+    deviceTime = StubLedger.START.plus(Duration.ofHours(13));
+
+    assertThat(tablet.recordFinding(getPackage().payload(), WEIGHT).observation().validFrom())
+        .as("the finding's start")
+        .isEqualTo(deviceTime);
   }
 
   @Test

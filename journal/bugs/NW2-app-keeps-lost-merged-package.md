@@ -1,0 +1,13 @@
+# NW2: The tablet app kept a merged member's package that a restore lost
+
+**Who found it:** a model tester, by reading the code.
+
+**How it showed:** A restore lost a merge. The locked app received `packageLost`, and still showed the combined chart at an offline unlock. The Java tablet deletes it.
+
+**Cause:** The app took every `packageLost` as harmless.
+
+**Fix:** It deletes such a package if its identity version is above 1, and shows a recall that names the restore.
+
+**Cost:** A member whose earlier merge survived the restore also lacks a package until the next download.
+
+**Test:** `recalls.test.ts`, seen failing.
