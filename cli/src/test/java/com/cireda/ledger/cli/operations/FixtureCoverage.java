@@ -288,7 +288,7 @@ final class FixtureCoverage {
       case EVALUATIONS -> parseMessage(Evaluation.parser(), value);
       case DEVICE_SYNCS -> parseMessage(DeviceSync.parser(), value);
       case REVIEWS -> List.of(ReviewRows.parseRow(value.toByteArray()));
-      case ACTION_REVIEWS -> parseMessage(ReviewItem.parser(), value);
+      case ACTION_REVIEWS, SERIES_ACTIONS -> parseMessage(ReviewItem.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
       case UNLINKED_CHARTS,
           UNLINKED_PATIENTS,

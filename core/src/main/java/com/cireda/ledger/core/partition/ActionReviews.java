@@ -93,7 +93,7 @@ public final class ActionReviews {
         if (last != null && corrections.isCovered(item, last)) {
           continue;
         }
-        var seriesIds = new TreeSet<>(corrections.listExhaustedSeriesIds(item));
+        var seriesIds = new TreeSet<Long>();
         var reference = ReviewItem.newBuilder().setCause(item.getCause());
         if (last == null) {
           reference.setReviewId(ActionReviews.formatReviewId(row, row.getItemsCount()));
@@ -106,6 +106,12 @@ public final class ActionReviews {
                   last.getCause() == ReviewItem.Cause.SPLIT ? last.getCause() : item.getCause());
           row.addUpdates(item.toBuilder().setReviewId(last.getReviewId()));
           seriesIds.addAll(last.getSeriesIdsList());
+        }
+        for (long seriesId : corrections.listExhaustedSeriesIds(item)) {
+          if (seriesIds.add(seriesId)) {
+            corrections.putSeriesAction(
+                seriesId, item, reference.getReviewId(), row.getSystemTime(), writer);
+          }
         }
         writer.put(
             Table.ACTION_REVIEWS,

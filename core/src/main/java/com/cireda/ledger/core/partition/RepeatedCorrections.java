@@ -5,24 +5,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Makes the cost of a correction independent of the actions that its predecessors undermined, for
@@ -32,10 +42,13 @@ import java.util.TreeSet;
  * rule's recommendation. Each of them undermines every earlier action that cites the record, and
  * has one row in {@link Table#CORRECTION_SERIES}. An action stores only the first {@link
  * #MAX_STORED_CAUSE_COUNT} of them. The last of those names the series, from which readers take the
- * later causes of its open review.
+ * later causes of its open review, and adds the action to {@link Table#SERIES_ACTIONS}, from which
+ * they take its notices. The newest action of a series stores every cause, so each gives an event.
  */
 public final class RepeatedCorrections {
   private static final int MAX_STORED_CAUSE_COUNT = 3;
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
 
   /** The series id of the rows that record the member's resolutions. */
   private static final long RESOLUTIONS_ID = 0;
@@ -48,6 +61,7 @@ public final class RepeatedCorrections {
 
   private final SortedSet<Long> writtenSeriesIds = new TreeSet<>();
   private final SetMultimap<ByteString, Long> seriesIdsByAction = LinkedHashMultimap.create();
+  private final Set<ByteString> newestActionKeys = new HashSet<>();
 
   RepeatedCorrections(KeyValueReader reader, String memberId) {
     this.reader = reader;
@@ -58,6 +72,20 @@ public final class RepeatedCorrections {
   public static Read planLastRead(
       int partition, String memberId, long seriesId, long fromTime, long toTime) {
     return planRead(partition, memberId, seriesId, fromTime, toTime, 1);
+  }
+
+  /**
+   * Streams the updates that {@code row} gives through its series. An action can recur, here and
+   * among the row's stored items, and its last occurrence has the id of its review.
+   */
+  public static Stream<ReviewItem> streamDerivedUpdates(
+      ReviewItems row, int partition, Function<Read, List<Row>> executor) {
+    return row.getSeriesIdsList().stream()
+        .map(
+            seriesId -> planActionRead(partition, row.getMemberId(), seriesId, row.getSystemTime()))
+        .flatMap(scan -> Streams.stream(RowScanner.scanRows(scan, executor)))
+        .filter(stored -> ReviewIndex.decodeTime(stored.key()) < row.getSystemTime())
+        .map(stored -> Messages.parse(ReviewItem.parser(), stored.value()));
   }
 
   /** Makes the member's next corrections examine every action, of which one has no open review. */
@@ -100,12 +128,60 @@ public final class RepeatedCorrections {
     }
   }
 
+  /** Lists the entry's series that can have actions in {@link Table#SERIES_ACTIONS}. */
+  List<Long> listRepeatedSeriesIds() {
+    return writtenSeriesIds.stream()
+        .filter(seriesId ->
+            earlierTimesBySeries.getOrDefault(seriesId, List.of()).size() == MAX_STORED_CAUSE_COUNT)
+        .toList();
+  }
+
+  /**
+   * Returns an item for the newest action of each series that would otherwise cover it, and makes
+   * it store this cause. Follows every {@link #addAction}.
+   */
+  List<ReviewItem> selectNewestItems() {
+    var items = new ArrayList<ReviewItem>();
+    for (long seriesId : listRepeatedSeriesIds()) {
+      byte[] prefix = Keys.encode(memberId, seriesId);
+      for (ReviewItem item :
+          Messages.parseAll(
+              ReviewItem.parser(),
+              reader.scan(Table.SERIES_ACTIONS, prefix, Keys.getPrefixEnd(prefix), 1, true))) {
+        ByteString actionKey = encodeActionKey(item);
+        if (seriesIdsByAction.entries().stream()
+            .filter(entry -> entry.getValue() == seriesId)
+            .allMatch(entry -> KEY_ORDER.compare(entry.getKey(), actionKey) <= 0)) {
+          newestActionKeys.add(actionKey);
+          items.add(item.toBuilder().clearReviewId().build());
+        }
+      }
+    }
+    return items;
+  }
+
+  /** Makes the later corrections of the series give a notice for the action of {@code item}. */
+  void putSeriesAction(
+      long seriesId, ReviewItem item, String reviewId, long systemTime, KeyValueWriter writer) {
+    byte[] key = Keys.append(Keys.encode(memberId, seriesId), item.getActionTime());
+    writer.put(
+        Table.SERIES_ACTIONS,
+        Keys.append(Keys.append(key, item.getAction().getAction().getSequence()), systemTime),
+        item.toBuilder()
+            .setCause(ReviewItem.Cause.RETRACTION)
+            .setReviewId(reviewId)
+            .clearOmittedCount()
+            .build()
+            .toByteArray());
+  }
+
   /** Whether the open review with {@code lastCause} shows {@code item} through its series. */
   boolean isCovered(ReviewItem item, ReviewItem lastCause) {
     Set<Long> seriesIds = getSeriesIds(item);
     return item.getCause() == ReviewItem.Cause.RETRACTION
         && item.getOmittedCount() == 0
         && !seriesIds.isEmpty()
+        && !newestActionKeys.contains(encodeActionKey(item))
         && lastCause.getSeriesIdsList().containsAll(seriesIds);
   }
 
@@ -129,7 +205,11 @@ public final class RepeatedCorrections {
   }
 
   private Set<Long> getSeriesIds(ReviewItem item) {
-    return seriesIdsByAction.get(ByteString.copyFrom(ActionReviews.encodePrefix(memberId, item)));
+    return seriesIdsByAction.get(encodeActionKey(item));
+  }
+
+  private ByteString encodeActionKey(ReviewItem item) {
+    return ByteString.copyFrom(ActionReviews.encodePrefix(memberId, item));
   }
 
   private void continueSeries(long seriesId) {
@@ -158,6 +238,18 @@ public final class RepeatedCorrections {
         Keys.append(prefix, toTime),
         rowCount,
         true);
+  }
+
+  private static Read.Scan planActionRead(
+      int partition, String memberId, long seriesId, long beforeActionTime) {
+    byte[] prefix = Keys.encode(memberId, seriesId);
+    return new Read.Scan(
+        partition,
+        Table.SERIES_ACTIONS,
+        prefix,
+        Keys.append(prefix, beforeActionTime),
+        ScanLimit.BATCH,
+        false);
   }
 
   private static void putRow(

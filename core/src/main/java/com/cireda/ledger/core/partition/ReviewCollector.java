@@ -251,10 +251,12 @@ final class ReviewCollector {
   }
 
   boolean hasUndermined(String memberId) {
-    return itemsByMember.getOrDefault(memberId, List.of()).stream()
-        .anyMatch(item ->
-            ActionReviews.isUndermined(item)
-                || item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);
+    RepeatedCorrections corrections = correctionsByMember.get(memberId);
+    return (corrections != null && !corrections.listRepeatedSeriesIds().isEmpty())
+        || itemsByMember.getOrDefault(memberId, List.of()).stream()
+            .anyMatch(item ->
+                ActionReviews.isUndermined(item)
+                    || item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);
   }
 
   boolean isEmpty() {
@@ -267,7 +269,12 @@ final class ReviewCollector {
     if (isEmpty()) {
       return;
     }
-    correctionsByMember.values().forEach(corrections -> corrections.writeRows(systemTime, writer));
+    correctionsByMember.forEach((memberId, corrections) -> {
+      corrections.writeRows(systemTime, writer);
+      if (!corrections.listRepeatedSeriesIds().isEmpty()) {
+        addItems(memberId, corrections.selectNewestItems());
+      }
+    });
     flatConflictsByMember.forEach((memberId, row) -> {
       if (itemsByMember.containsKey(memberId)) {
         addItems(ReviewRows.parseRow(row));
@@ -278,8 +285,9 @@ final class ReviewCollector {
     itemsByMember.forEach((memberId, items) -> {
       var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
       if (environment.engineVersion() >= 3) {
-        ActionReviews.addItems(
-            row, removeDuplicates(items), getCorrections(memberId), catalog, reader, writer);
+        RepeatedCorrections corrections = getCorrections(memberId);
+        ActionReviews.addItems(row, removeDuplicates(items), corrections, catalog, reader, writer);
+        row.addAllSeriesIds(corrections.listRepeatedSeriesIds());
       } else {
         row.addAllItems(removeDuplicates(items));
       }

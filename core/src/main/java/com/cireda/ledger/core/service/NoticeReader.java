@@ -7,10 +7,12 @@ import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.partition.FlatState;
+import com.cireda.ledger.core.partition.RepeatedCorrections;
 import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -151,6 +153,7 @@ final class NoticeReader {
     for (ReviewItems row : ReviewRows.parseRows(answer)) {
       streamActionReviews(snapshot, row)
           .filter(this::isOwnNotice)
+          .map(view -> view.withAction(view.action().withAbridgedText()))
           .sorted(Comparator.comparingLong(view -> view.action().action().getSequence()))
           .forEach(view ->
               lastBySubject.put(
@@ -161,15 +164,21 @@ final class NoticeReader {
                       view.action().action().hasObservation()
                           ? view.action().action().getSequence()
                           : 0),
-                  view.withAction(view.action().withAbridgedText())));
+                  view));
     }
     return List.copyOf(lastBySubject.values());
   }
 
-  /** Streams the items and updates of {@code row} that give a notice, with its clinician. */
+  /**
+   * Streams the items and updates of {@code row} that give a notice, with its clinician. The stored
+   * ones come last, and so replace a derived update of their action.
+   */
   static Stream<ReviewView> streamActionReviews(Snapshot snapshot, ReviewItems row) {
     var authorsByDevice = new HashMap<String, ActionAuthors>();
-    return Stream.concat(
+    return Streams.concat(
+            RepeatedCorrections.streamDerivedUpdates(
+                    row, snapshot.catalog().getPartition(row.getMemberId()), snapshot::readRows)
+                .map(update -> ReviewView.ofUpdate(row, update)),
             IntStream.range(0, row.getItemsCount())
                 .filter(index ->
                     ActionReviews.isUndermined(row.getItems(index))

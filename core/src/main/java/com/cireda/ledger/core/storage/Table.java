@@ -71,6 +71,11 @@ public enum Table {
   ACTION_REVIEWS(24),
   /** The keys that {@code RepeatedCorrections} encodes, with no value. */
   CORRECTION_SERIES(67),
+  /**
+   * Member, series, action time, sequence and the system time at which the action's review named
+   * the series, to the {@code ReviewItem} that each later correction repeats.
+   */
+  SERIES_ACTIONS(68),
   /** Source, system time and message id to {@code ArchivedMessage}. */
   ARCHIVED_MESSAGES(28),
   /** Source and id of each archived message, with no value. */

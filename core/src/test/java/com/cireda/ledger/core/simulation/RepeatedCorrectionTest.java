@@ -3,15 +3,22 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.outbound.EventFeed;
+import com.cireda.ledger.core.service.outbound.FeedCursor;
 import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.FeedEvent;
+import com.cireda.ledger.core.view.SyncReply;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,9 +45,10 @@ class RepeatedCorrectionTest {
       long earlierRowCount = countRows();
       long earlierReadCount = countReads();
       if (withdrawsAlert) {
-        var _ = correctResult(90);
+        var _ = ingestAndListNotices(formatCorrection(90), Long.MAX_VALUE);
       }
-      var _ = correctResult(20);
+      // The notices, one per earlier action, are not requested.
+      var _ = ingestAndListNotices(formatCorrection(20), Long.MAX_VALUE);
       rowCounts.add(countRows() - earlierRowCount);
       readCounts.add(countReads() - earlierReadCount);
     }
@@ -51,23 +59,74 @@ class RepeatedCorrectionTest {
   }
 
   @Test
-  void anOpenReviewShowsEachCorrectionAndTheFirstThreeGiveNotices() {
+  void anOpenReviewAndANoticeShowEachCorrection() {
     acceptAlert();
-    var noticeCounts = new ArrayList<Integer>();
     var reviewIds = new ArrayList<String>();
     for (int value = 21; value < 27; value++) {
-      noticeCounts.add(correctResult(value).size());
+      ExplainedReview notice = Iterables.getOnlyElement(correctResult(value));
       ExplainedReview item = Iterables.getOnlyElement(scenario.listOpenReviews());
       reviewIds.add(item.review().reviewId());
       assertThat(item.explanation().changes())
           .map(change -> (int) change.after().getRevision())
           .containsExactly(revision);
+      assertThat(notice.explanation()).isEqualTo(item.explanation());
     }
 
-    assertThat(noticeCounts).containsExactly(1, 1, 1, 0, 0, 0);
     assertThat(reviewIds).doesNotHaveDuplicates();
     assertThatThrownBy(() -> resolveReview(scenario.ledger, reviewIds.get(4)))
         .hasFieldOrPropertyWithValue("code", LedgerException.Code.REVIEW_CHANGED);
+  }
+
+  @Test
+  void aDeviceGetsEachNoticeOverSeveralSyncs() {
+    long startTime = scenario.getTime();
+    int roundCount = 34;
+    for (int round = 0; round < roundCount; round++) {
+      acceptAlert();
+      var _ = correctResult(20);
+    }
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.advanceCatalog(scenario.cluster.getLastPosition().index()));
+    new ReviewIndexer(scenario.cluster.connectGateway(_ -> {})).indexNewItems();
+
+    SyncReply first = scenario.syncDevice("tablet", List.of(), startTime);
+    SyncReply second = scenario.syncDevice("tablet", List.of(), first.systemTime());
+
+    assertThat(first.notices()).hasSize(500);
+    assertThat(Iterables.concat(first.notices(), second.notices()))
+        .map(notice ->
+            tuple(notice.review().action().action().getSequence(), notice.review().systemTime()))
+        .doesNotHaveDuplicates()
+        .hasSize(roundCount * (roundCount + 1) / 2);
+  }
+
+  @Test
+  void eachCorrectionGivesANoticeForEachActionAndAnEventForTheNewest() {
+    acceptAlert();
+    var _ = correctResult(20);
+    acceptAlert();
+    IntStream.range(21, 24).forEach(this::correctResult);
+    var query =
+        new EventFeed.Query(
+            FeedCursor.ofTime(scenario.getTime() + 1),
+            Set.of(FeedEvent.Type.ACTION_UNDERMINED),
+            "",
+            100);
+
+    for (int value = 24; value < 27; value++) {
+      assertThat(correctResult(value))
+          .map(notice -> (int) notice.explanation().changes().getFirst().after().getRevision())
+          .containsExactly(revision, revision);
+    }
+
+    assertThat(
+            new EventFeed(scenario.cluster.connectGateway(_ -> {}))
+                .listEvents(ROOT, OptionalLong.empty(), query)
+                .items())
+        .map(item -> item.event().findAction().action().getSequence())
+        .containsExactly(2L, 2L, 2L);
   }
 
   @ParameterizedTest
@@ -80,7 +139,7 @@ class RepeatedCorrectionTest {
   void aWithdrawalAfterManyCorrectionsGivesANotice(String change) {
     var _ = openCorrectedReview();
 
-    assertThat(ingestAndListNotices(change)).hasSize(1);
+    assertThat(ingestAndListNotices(change, scenario.getTime())).hasSize(1);
   }
 
   @Test
@@ -118,16 +177,18 @@ class RepeatedCorrectionTest {
   }
 
   private List<ExplainedReview> correctResult(int wholeValue) {
-    revision++;
-    return ingestAndListNotices(
-        "e lab loinc:33914-3 1 value=%d.%02d unit=mL/min revision=%d"
-            .formatted(wholeValue, revision, revision));
+    return ingestAndListNotices(formatCorrection(wholeValue), scenario.getTime());
   }
 
-  private List<ExplainedReview> ingestAndListNotices(String fact) {
-    long startTime = scenario.getTime();
+  private String formatCorrection(int wholeValue) {
+    revision++;
+    return "e lab loinc:33914-3 1 value=%d.%02d unit=mL/min revision=%d"
+        .formatted(wholeValue, revision, revision);
+  }
+
+  private List<ExplainedReview> ingestAndListNotices(String fact, long noticesAfter) {
     scenario.ingestFacts("a", fact);
-    return scenario.syncDevice("tablet", List.of(), startTime).notices();
+    return scenario.syncDevice("tablet", List.of(), noticesAfter).notices();
   }
 
   /** Makes every node apply the whole log. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.ReviewService;
@@ -15,7 +16,6 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,32 +36,32 @@ class ReviewPropertiesTest {
   private static final Identifier CITED_IDENTIFIER =
       Identifier.newBuilder().setSourceId("clinic").setPatientId("m").build();
 
+  /** {@code reviewStep} is the step that opened the review that the notice names. */
+  private record Notice(long sequence, ReviewItem.Cause cause, int reviewStep) {}
+
   private ScenarioLedger scenario;
 
   /**
    * An action is in the queue, once, exactly if its device has a notice after its resolution.
    * Engine version 4 stores each cause with its notice, and so is the reference for the derived
-   * causes.
+   * notices.
    */
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, true", "6, true"})
   void actionHasOneOpenReviewWithItsLatestCause(long seed, boolean correctsDuringResolutions)
       throws IOException {
     scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
-    List<Map<Long, Integer>> expected =
-        runSteps(seed, correctsDuringResolutions, /* storesEachCause= */ true);
+    List<List<Notice>> expected = runSteps(seed, correctsDuringResolutions);
     scenario = new ScenarioLedger();
 
-    assertThat(runSteps(seed, correctsDuringResolutions, /* storesEachCause= */ false))
-        .containsExactlyElementsOf(expected);
+    assertThat(runSteps(seed, correctsDuringResolutions)).containsExactlyElementsOf(expected);
   }
 
-  /** Returns for each step, by sequence, the step of the latest cause of each open review. */
-  private List<Map<Long, Integer>> runSteps(
-      long seed, boolean correctsDuringResolutions, boolean storesEachCause) {
+  /** Returns the notices of each step. */
+  private List<List<Notice>> runSteps(long seed, boolean correctsDuringResolutions) {
     ReviewService reviews = scenario.ledger.getReviews();
     var stepsByStartTime = new TreeMap<Long, Integer>();
-    var causeSteps = new ArrayList<Map<Long, Integer>>();
+    var noticesByStep = new ArrayList<List<Notice>>();
     var random = new Random(seed);
     var indexer = new ReviewIndexer(scenario.cluster.connectGateway(_ -> {}));
     var noticesBySequence = new TreeMap<Long, ExplainedReview>();
@@ -106,21 +106,23 @@ class ReviewPropertiesTest {
           .getNodes()
           .forEach(node -> node.advanceCatalog(scenario.cluster.getLastPosition().index()));
       indexer.indexNewItems();
+      noticesByStep.add(new ArrayList<>());
       for (ExplainedReview notice : scenario.syncDevice("tablet", List.of(), startTime).notices()) {
         noticesBySequence.put(getSequence(notice), notice);
+        long raisedAt = Long.parseLong(notice.review().reviewId().split("\\.", 2)[0], 16);
+        noticesByStep
+            .getLast()
+            .add(
+                new Notice(
+                    getSequence(notice),
+                    notice.review().cause(),
+                    stepsByStartTime.lowerEntry(raisedAt).getValue()));
       }
 
       Map<Long, Long> updateTimes = collectUpdateTimes(scenario.listOpenReviews());
-      assertThat(updateTimes).as("step %d", step).containsOnlyKeys(noticesBySequence.keySet());
-      if (storesEachCause) {
-        assertThat(updateTimes)
-            .as("step %d", step)
-            .isEqualTo(collectUpdateTimes(noticesBySequence.values()));
-      }
-      causeSteps.add(
-          Map.copyOf(
-              Maps.transformValues(
-                  updateTimes, time -> stepsByStartTime.lowerEntry(time).getValue())));
+      assertThat(updateTimes)
+          .as("step %d", step)
+          .isEqualTo(collectUpdateTimes(noticesBySequence.values()));
       assertThat(reviews.countOpenReviews(ROOT))
           .isEqualTo(unindexedCount)
           .isEqualTo(noticesBySequence.size());
@@ -130,7 +132,7 @@ class ReviewPropertiesTest {
     assertThat(scenario.cluster.getNodes().stream().map(SimulatedNode::dumpRows).distinct().count())
         .as("distinct replica contents")
         .isOne();
-    return causeSteps;
+    return noticesByStep;
   }
 
   private void correctResult(int revision) {
