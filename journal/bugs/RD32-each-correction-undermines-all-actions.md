@@ -11,7 +11,7 @@ Readers take the later causes of an open review from the series, so its `changes
 
 **Rejected:** Skipping every action that is already undermined would hide a later withdrawal, and would not reopen a resolved review.
 
-**Cost:** From the fourth correction of a series, an open review gives no event and no notice: n²/2 of them cannot be linear. The tablet's last notice then shows an earlier corrected value.
+**Cost:** From the fourth correction of a series, only the newest action gives an event. The fix also dropped those notices, which [WC1](WC1-later-corrections-give-no-notice.md) restores.
 The first correction after a resolution reads all of the member's actions, and each reads those that merges passed on. Engine version 5 has the table `CORRECTION_SERIES` and the field `ReviewItem.series_ids`.
 
 **Measured:** On one node with four shared CPUs, one run each, four successive hundreds of decisions and corrections took 7, 14, 32 and 43 s before the fix, and 4, 2, 2 and 2 s after it. A replay was not timed apart from the start.

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.timeline.Findings;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +52,16 @@ final class Confirmations {
     Set<Fact> support = Set.copyOf(earlier.getSupportingList());
     for (Fact added :
         Iterables.filter(later.getSupportingList(), fact -> !support.contains(fact))) {
-      long affirmedAt =
+      List<Fact> affirmations =
           support.stream()
               .filter(fact ->
                   fact.hasOrigin()
                       && fact.getAuthor().equals(added.getAuthor())
                       && hasSameSubject(added, fact, rules))
-              .mapToLong(Fact::getSystemTime)
-              .max()
-              .orElse(0);
+              .toList();
       if (earlier.getContradictingList().stream()
-          .anyMatch(
-              fact -> fact.getSystemTime() > affirmedAt && hasSameSubject(added, fact, rules))) {
+          .filter(fact -> hasSameSubject(added, fact, rules))
+          .anyMatch(fact -> affirmations.stream().allMatch(own -> precedes(own, fact)))) {
         return true;
       }
     }
@@ -79,6 +78,13 @@ final class Confirmations {
     return reversesContradiction(earlier, later, rules)
         || later.getSupportingList().stream()
             .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
+  }
+
+  /** The findings of one sync have one system time. */
+  private static boolean precedes(Fact finding, Fact other) {
+    return finding.getSystemTime() == other.getSystemTime()
+        ? !other.hasOrigin() || Findings.wasRecordedBefore(finding, other)
+        : finding.getSystemTime() < other.getSystemTime();
   }
 
   private static boolean hasSameConclusion(

@@ -12,7 +12,10 @@ import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** A clinician's "not taking" ends their "taking" that both started and was recorded earlier. */
+/**
+ * A clinician's "not taking" ends their "taking" that both started and was recorded earlier, until
+ * any end of its own.
+ */
 final class AuthorStops {
   /** {@code display} is empty unless {@code code} is a placeholder. */
   private record Key(String author, Code code, String display) {}
@@ -33,7 +36,9 @@ final class AuthorStops {
                   codes.facts(), Lists.transform(codes.candidates(), Candidate::fact))) {
             if (isStatedByClinician(fact)
                 && fact.fact().getNegated()
-                && !context.isBefore(FactTime.ofStart(fact).plus(shift))) {
+                && !context.isBefore(FactTime.ofStart(fact).plus(shift))
+                && (!fact.fact().hasValidTo()
+                    || context.isBefore(FactTime.ofEnd(fact).plus(shift)))) {
               stops.put(createKey(fact), fact);
             }
           }

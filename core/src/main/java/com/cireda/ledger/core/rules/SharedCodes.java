@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The codes and ingredients of some facts, which tell whether another has the same substance. */
 final class SharedCodes {
@@ -62,9 +63,19 @@ final class SharedCodes {
     if (!comparesDisplays || !(isPlaceholder || code.lacksSystem())) {
       return true;
     }
-    return (firstDisplay.isEmpty() || secondDisplay.isEmpty())
-        ? !isPlaceholder
+    return isPlaceholder
+        ? containsName(firstDisplay, secondDisplay) || containsName(secondDisplay, firstDisplay)
         : firstDisplay.contains(secondDisplay) || secondDisplay.contains(firstDisplay);
+  }
+
+  /** Whether {@code name} is no placeholder itself, and {@code display} has it as whole words. */
+  private static boolean containsName(String display, String name) {
+    return !name.isEmpty()
+        && !Code.isPlaceholder(name)
+        && display.contains(name)
+        && Pattern.compile("(?<!\\p{L})" + Pattern.quote(name) + "(?!\\p{L})")
+            .matcher(display)
+            .find();
   }
 
   private static String getDisplay(IndexedFact fact) {

@@ -114,6 +114,28 @@ class FindingDecisionTest {
     assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.DISMISSED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "statement rx:723 0, statement rx:723 3 negated, 1, OPEN",
+    "statement rx:723 0, statement rx:723 3 negated, 9, OPEN",
+    "allergy rx:723 0, allergy rx:723 0 negated, 1, OPEN",
+    "allergy rx:723 0, allergy rx:723 0 negated, 9, OPEN",
+    "allergy rx:723 0 negated, allergy rx:723 0, 1, DISMISSED",
+    "allergy rx:723 0 negated, allergy rx:723 0, 9, DISMISSED"
+  })
+  void anAffirmationIsARepeatOnlyIfTheEarlierOneFollowedTheContradiction(
+      String first, String second, int batchSize, Disposition expected) {
+    Device tablet = openChart(ALLERGY_ALERT);
+    tablet.recordFinding("a", first);
+    tablet.recordFinding("a", second);
+    var _ = tablet.syncActions(batchSize);
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", first.replace(" negated", ""));
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(expected);
+  }
+
   @Test
   void aDecisionSurvivesTheConfirmationOfATopicalDrug() {
     Device tablet = openChart("a allergy rx:3355 9; o order rx:855633 9");
