@@ -1,6 +1,6 @@
 # WC4: An allergy to tape matched tapentadol
 
-**Who found it:** a model tester, in the fix of [ZC10](ZC10-placeholder-code-fires-drug-allergy.md).
+**Who found it:** a model tester, in the fix of [ZC10](ZC10-placeholder-code-matches-an-allergy.md).
 
 **How it showed:** Under the code `UNK`, the allergies "Tape" and "Statin" raised a critical `drug-allergy` for "Tapentadol" and "Nystatin cream". So did two records with the text "Unknown".
 
