@@ -312,6 +312,25 @@ class AutomaticLinkTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitThatLeavesAPatientOfTheRestoredMemberFlagsBoth(boolean movesPatient) {
+    match.putMember("m", "Mary Smith; 1940-05-16; female; 7TR4NA2CD58");
+    match.sendStatements("clinic", true, parseStatement("merged", MARGARET));
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("merged");
+    match.mergeMember("merged", "m");
+    Identifier own = Identifier.newBuilder().setSourceId("clinic").setPatientId("merged").build();
+
+    match.splitMember(
+        "m", movesPatient ? List.of(own, MatchLedger.toIdentifier("p")) : List.of(own), "merged");
+    match.runMatcher();
+
+    assertThat(match.listItemPatientIds("lab")).isEqualTo(movesPatient ? List.of() : List.of("p"));
+    assertThat(match.listItemPatientIds("clinic"))
+        .isEqualTo(movesPatient ? List.of() : List.of("merged"));
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSplitOrEditOfAnIndirectlyMergedMemberFlagsItsPatient(boolean isSplit) {
     match.putMember("m", "Mary Smith; 1940-05-16");

@@ -251,6 +251,36 @@ class EarlierIdentitiesTest {
   }
 
   @Test
+  void aRemovedReportThatAnotherDateOfASurvivorRevivedIsDisputedAfterTheSplit() {
+    storeReport("b", "clinic", FIRST_DATE);
+    removeDeath("b", "b");
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a"));
+    var edit = new Proposal();
+    addReport(edit, "b", "clinic", FIRST_DATE);
+    edit.editCatalog()
+        .getSourcePatientsBuilder(0)
+        .setDeathStatus(SourcePatient.DeathStatus.REDUNDANT);
+    storeMembers(edit, withDeath(readSnapshot().getMember("a"), SECOND_DATE));
+    splitMembers(SECOND_DATE, FIRST_DATE);
+
+    assertThat(upgradeCluster()).contains("b");
+    assertThat(scenario.formatStanding("b", "metformin-renal")).contains("critical");
+  }
+
+  @Test
+  void aRemovedDeathThatASplitReinstatedIsDisputedAlthoughTheSurvivorHasDiedSince() {
+    storeDeath("b", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    storeDeath("a", null);
+    storeReport("a", "clinic", SECOND_DATE);
+    splitMembers(SECOND_DATE, FIRST_DATE);
+
+    assertThat(upgradeCluster()).containsExactly("b");
+    assertThat(scenario.formatStanding("b", "metformin-renal")).contains("critical");
+  }
+
+  @Test
   void aConfirmationThatAStewardHasReplacedStaysRemovedWhenItsPatientChanges() {
     var proposal = new Proposal();
     addReport(proposal, "a", "lab", SECOND_DATE);

@@ -14,7 +14,6 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Streams;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -178,23 +177,30 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
         && DeathReports.streamConfirmed(patients).findAny().isEmpty();
   }
 
-  /** Returns whether {@code report} last became standing as its patient changed its member. */
+  /**
+   * Returns whether {@code report} was overruled, and last became standing by a split, or by a
+   * steward's statement about a member that its patient has left since.
+   */
   private boolean isReinstated(SourcePatient report) {
     Identifier id = report.getIdentifier();
     return streamVersions(report)
         .takeWhile(version ->
             DeathReports.isStanding(version)
                 && DeathReports.hasEqualDeaths(version.getCurrent(), report.getCurrent()))
-        .anyMatch(version -> {
-          long time = version.getChangedAt();
-          return findPrevious(version).getDeathStatus() == SourcePatient.DeathStatus.OVERRULED
-              && !Objects.equals(
-                  getDirectory().getLinkedMemberId(id, time - 1),
-                  getDirectory().getLinkedMemberId(id, time));
+        .filter(version ->
+            findPrevious(version).getDeathStatus() == SourcePatient.DeathStatus.OVERRULED)
+        .mapToLong(SourcePatient::getChangedAt)
+        .anyMatch(time -> {
+          String formerId = getDirectory().getLinkedMemberId(id, time - 1);
+          return formerId == null
+              || !formerId.equals(getDirectory().getLinkedMemberId(id, time))
+              || !getDirectory()
+                  .resolveMerges(formerId, snapshot.asOf())
+                  .equals(member.getMemberId());
         });
   }
 
-  /** Returns whether {@code subject} brought its death into a merge, and left a living survivor. */
+  /** Returns whether {@code subject} brought its death into a merge, in which it was removed. */
   private boolean isReinstated(Member subject) {
     String id = subject.getMemberId();
     long writeTime = new EarlierDeaths(snapshot, id).findWriteTime();
@@ -206,7 +212,12 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
           String survivorId = getDirectory().resolveMerges(id, before.asOf());
           return !survivorId.equals(id)
               && !survivorId.equals(getDirectory().resolveMerges(id, before.asOf() + 1))
-              && !before.getMember(survivorId).getDemographics().hasDeceasedAt()
+              && Stream.iterate(
+                      id,
+                      childId -> !childId.equals(survivorId),
+                      childId -> before.getMember(childId).getMergedInto())
+                  .anyMatch(
+                      childId -> !new EarlierDeaths(before, childId).isParentDeceasedThroughout())
               && new MemberHistory(before, id).findMergeTime() > writeTime;
         });
   }
