@@ -10,4 +10,4 @@
 
 **Cost and stored data.** If a standing gap cites only such fills, it gains no fill of one class until the source has caught up.
 
-**Test.** `StandingRecommendationTest#aFillOfTwoClassesEstablishesNoFurtherGap`.
+**Test.** `StandingRecommendationTest#aFillOfTwoClassesEstablishesNoFurtherGap`, and `SimulationTest#answersMatchAfterRefillsFromALatePharmacy`. With the fix reverted, or `isEstablished` always true, 18 of its first 24 seeds fail; with the fix, 120 pass.

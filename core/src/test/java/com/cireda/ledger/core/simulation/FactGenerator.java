@@ -17,6 +17,7 @@ final class FactGenerator {
   static final String METFORMIN = "860975";
   static final String SIMVASTATIN = "314231";
 
+  private static final String WARFARIN = "11289";
   private static final int TIE_END = 1000;
 
   /** Above 10, so that the prefixes differ in length. */
@@ -103,6 +104,30 @@ final class FactGenerator {
           .setTieRule(Filing.TieRule.ARRIVAL);
     }
     return isRetraction ? fact.setStatus(Fact.Status.RETRACTED).build() : fillContent(fact, now);
+  }
+
+  /** Returns a fill of the last 90 days: metformin, a statin, a mixture of both, or warfarin. */
+  Fact generateRefill(String patientId, long now) {
+    var fill =
+        Fact.newBuilder()
+            .setSourceId("pharmacy")
+            .setPatientId(patientId)
+            .setRecordId("refill" + recordCount++)
+            .setRevision(firstRevision)
+            .setType(Fact.Type.MEDICATION_DISPENSE)
+            .setSystem(RXNORM)
+            .setCode(METFORMIN)
+            .setValidFrom(now - TimeUnit.HOURS.toMicros(random.nextInt(90 * 24)))
+            .setDaysSupply(random.nextInt(7, 31));
+    switch (random.nextInt(5)) {
+      case 0 -> fill.setCode(SIMVASTATIN);
+      case 1 -> fill.setCode(WARFARIN).setDaysSupply(90);
+      case 2 ->
+          fill.addQualifiers("mixture")
+              .addOtherCodings(Coding.newBuilder().setSystem(RXNORM).setCode(SIMVASTATIN));
+      default -> {}
+    }
+    return fill.build();
   }
 
   String pickPatientId() {

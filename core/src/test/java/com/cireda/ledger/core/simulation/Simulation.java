@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * One seeded run: rounds of concurrent requests under faults, each followed by recomputation until
@@ -26,6 +27,7 @@ final class Simulation {
   private static final int DEVICE_COUNT = 4;
 
   private final Random random;
+  private final Coverage coverage;
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final Client client;
@@ -39,6 +41,7 @@ final class Simulation {
   Simulation(long seed, Coverage coverage) {
     // Consecutive seeds of java.util.Random start with similar values.
     random = new Random(new Random(seed).nextLong());
+    this.coverage = coverage;
     scheduler = new Scheduler(random);
     cluster = new SimulatedCluster(random, scheduler, coverage, START_TIME);
     client = new Client(cluster, coverage);
@@ -84,6 +87,22 @@ final class Simulation {
     return this;
   }
 
+  /** Starts with gaps that stand beside a late pharmacy, which random requests rarely reach. */
+  Simulation addLateRefills() {
+    List<String> memberIds = IntStream.range(0, 12).mapToObj(index -> "r" + index).toList();
+    writers.enrollPharmacyPatients(memberIds);
+    writers.ingestRefills(memberIds, 6);
+    checkRecomputedState();
+    writers.advanceClock(24 * random.nextInt(6, 30));
+    for (int count = 0; count < 4; count++) {
+      writers.ingestRefills(memberIds, 1);
+      checkRecomputedState();
+    }
+    writers.activateNextBundle();
+    checkRecomputedState();
+    return this;
+  }
+
   /** Returns the stored rows, on which all nodes agree. */
   List<String> run() {
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -92,6 +111,10 @@ final class Simulation {
     }
     client.verifyAnswers();
     consumer.checkEvents();
+    client.getModel().members.values().stream()
+        .flatMap(member -> member.versions.stream())
+        .forEach(version ->
+            coverage.recordSituation(version.ruleId() + " " + version.content().ruleVersion()));
     List<String> rows = cluster.getNodes().getFirst().dumpRows();
     cluster
         .getNodes()

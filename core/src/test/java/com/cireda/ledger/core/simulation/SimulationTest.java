@@ -84,6 +84,18 @@ class SimulationTest {
     assertThat(coverage.getCounts()).containsKey("restored record");
   }
 
+  @Test
+  void answersMatchAfterRefillsFromALatePharmacy() {
+    var coverage = new Coverage();
+    for (long seed = 0; seed < 6; seed++) {
+      new Simulation(seed, coverage).addLateRefills().run();
+    }
+
+    assertThat(coverage.getCounts())
+        .as("rule versions of both bundles")
+        .containsKeys("refill-gap 3", "refill-gap 4", "inr-overdue 3", "inr-overdue 4");
+  }
+
   /** An uncited variant of a cited record gains a coding in the evaluation of a withdrawal. */
   @Test
   void aChangeOfAnUncitedVariantOpensNoReview() {

@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The workload's feeds, stewards and administrators, each with its effect on the model. */
@@ -35,8 +36,9 @@ final class Writers {
 
   /** Changes a threshold, every rule's version, and one rule's id. */
   private static final String NEXT_BUNDLE =
-      BUNDLE
-          .replace("version: 2", "version: 3")
+      Pattern.compile("(?<= version: )[0-9]+")
+          .matcher(BUNDLE)
+          .replaceAll(version -> String.valueOf(Integer.parseInt(version.group()) + 1))
           .replace("below(45.0)", "below(35.0)")
           .replace("id: hba1c-overdue", "id: hba1c-due");
 
@@ -127,7 +129,11 @@ final class Writers {
   }
 
   void advanceClock() {
-    long micros = TimeUnit.HOURS.toMicros(random.nextInt(1, random.nextInt(5) == 0 ? 300 : 40));
+    advanceClock(random.nextInt(1, random.nextInt(5) == 0 ? 300 : 40));
+  }
+
+  void advanceClock(int hours) {
+    long micros = TimeUnit.HOURS.toMicros(hours);
     client.executeWrite(ledger -> ledger.getSetup().advanceClock(ROOT, micros), (_, _) -> {});
     putVisits();
   }
@@ -195,6 +201,22 @@ final class Writers {
             .setIntoMemberId("m5")
             .addIdentifiers(random.nextBoolean() ? owner : other)
             .build());
+  }
+
+  /** Enrols members whose pharmacy ids equal their own, and makes every source fresh. */
+  void enrollPharmacyPatients(List<String> memberIds) {
+    memberIds.forEach(id -> enrollMember(id, List.of(createIdentifier("pharmacy", id))));
+    sources.keySet().forEach(id -> ingestRows(id, List.of(), OptionalLong.of(getNow())));
+  }
+
+  void ingestRefills(List<String> patientIds, int countPerPatient) {
+    ingestRows(
+        "pharmacy",
+        patientIds.stream()
+            .flatMap(id ->
+                Stream.generate(() -> facts.generateRefill(id, getNow())).limit(countPerPatient))
+            .toList(),
+        OptionalLong.empty());
   }
 
   private void commitChange(IdentityChange change) {
