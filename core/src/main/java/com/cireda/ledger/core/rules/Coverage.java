@@ -2,15 +2,20 @@ package com.cireda.ledger.core.rules;
 
 import static com.cireda.ledger.core.rules.TimeFilters.DAY_MICROS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The proportion of time that a series of fills covers, with early refills carried forward. */
 final class Coverage {
@@ -28,6 +33,24 @@ final class Coverage {
       return truncateToDay(first) <= other.last && truncateToDay(other.first) <= last;
     }
   }
+
+  /** A fill and, if its supply lasts until its fact's end, the bounds of that end. */
+  private record Dispense(Fill fill, DateSearch.@Nullable Range end) {
+    Fill toFill(boolean hasLongestSupply) {
+      if (end == null) {
+        return fill;
+      }
+      long supply = hasLongestSupply ? end.last() - fill.first : end.first() - fill.last;
+      return new Fill(fill.first, fill.last, clampSupply(supply));
+    }
+
+    Dispense withStarts(long first, long last) {
+      return new Dispense(new Fill(first, last, fill.supplyMicros), end);
+    }
+  }
+
+  private static final int MAX_BISECTED_FILL_COUNT = 4;
+  private static final int MAX_BISECTION_COUNT = 256;
 
   private static final Comparator<Fill> START_ORDER = Comparator.comparingLong(Fill::first);
 
@@ -49,12 +72,64 @@ final class Coverage {
     if (list.facts().size() < 2) {
       return singleDayResult;
     }
-    List<Fill> shortest = listFills(list, /* hasLongestSupplies= */ false);
+    List<Dispense> dispenses = listDispenses(list);
+    Function<List<Dispense>, Object> comparison =
+        items -> compareSupplies(items, percent, singleDayResult, context);
+    if (context.getEngineVersion() >= 5) {
+      return compareByBisection(dispenses, comparison);
+    }
+    // Earlier engines read each range twice, which counts towards the limit of the DateSearch.
+    var _ = listDispenses(list);
+    return comparison.apply(dispenses);
+  }
+
+  /**
+   * The bounds of a wide range can disagree although all of its readings agree, so an indeterminate
+   * range is divided until two parts disagree or all are certain.
+   */
+  private static Object compareByBisection(
+      List<Dispense> dispenses, Function<List<Dispense>, Object> comparison) {
+    Object common = null;
+    int bisectionCount = 0;
+    var pending = new ArrayDeque<>(List.of(dispenses));
+    while (!pending.isEmpty()) {
+      List<Dispense> part = pending.remove();
+      Object result = comparison.apply(part);
+      if (result.equals(Truth.INDETERMINATE)) {
+        List<Dispense> partial = FactList.selectItems(part, item -> !item.fill.isExact());
+        if (partial.isEmpty()
+            || partial.size() > MAX_BISECTED_FILL_COUNT
+            || ++bisectionCount > MAX_BISECTION_COUNT) {
+          return result;
+        }
+        Dispense widest =
+            Collections.max(
+                partial, Comparator.comparingLong(item -> item.fill.last - item.fill.first));
+        bisectStart(widest).forEach(half -> pending.add(replaceItem(part, widest, half)));
+      } else if (common == null) {
+        common = result;
+      } else if (!common.equals(result)) {
+        return Truth.INDETERMINATE;
+      }
+    }
+    return Objects.requireNonNull(common);
+  }
+
+  /** Divides at a midnight if there is one, because the fills of one day count once. */
+  private static List<Dispense> bisectStart(Dispense dispense) {
+    long first = dispense.fill.first;
+    long last = dispense.fill.last;
+    long middle = first + Math.ceilDiv(last - first, 2);
+    long midnight = Math.max(truncateToDay(middle), truncateToDay(first) + DAY_MICROS);
+    long boundary = midnight <= last ? midnight : middle;
+    return List.of(dispense.withStarts(first, boundary - 1), dispense.withStarts(boundary, last));
+  }
+
+  private static Object compareSupplies(
+      List<Dispense> dispenses, long percent, Object singleDayResult, EvaluationContext context) {
+    List<Fill> shortest = dispenses.stream().map(item -> item.toFill(false)).toList();
+    List<Fill> longest = dispenses.stream().map(item -> item.toFill(true)).toList();
     Object result = compareFills(shortest, percent, singleDayResult, context);
-    List<Fill> longest =
-        context.getDateSearch() == null
-            ? shortest
-            : listFills(list, /* hasLongestSupplies= */ true);
     return longest.equals(shortest)
             || result.equals(compareFills(longest, percent, singleDayResult, context))
         ? result
@@ -71,9 +146,9 @@ final class Coverage {
   }
 
   /** A supply that lasts until its fact's end depends on the fact's partial dates. */
-  private static List<Fill> listFills(FactList list, boolean hasLongestSupplies) {
+  private static List<Dispense> listDispenses(FactList list) {
     DateSearch search = list.context().getDateSearch();
-    var fills = new ArrayList<Fill>(list.facts().size());
+    var dispenses = new ArrayList<Dispense>(list.facts().size());
     List<IndexedFact> dated =
         list.context().getEngineVersion() < 5
             ? List.of()
@@ -89,21 +164,22 @@ final class Coverage {
       long supply = fact.getSupplyMicros(list.context().getFormat());
       if (search == null || !fact.hasImpreciseDate()) {
         long start = findCountedStart(fact.start(), countedStarts);
-        fills.add(new Fill(start, start, supply));
+        dispenses.add(new Dispense(new Fill(start, start, supply), null));
         continue;
       }
       DateSearch.Range start = search.getRange(FactTime.ofStart(fact));
-      if (fact.isSuppliedUntilEnd(list.context().getFormat())) {
-        DateSearch.Range end = search.getRange(FactTime.ofEnd(fact));
-        supply = hasLongestSupplies ? end.last() - start.first() : end.first() - start.last();
-      }
-      fills.add(
-          new Fill(
-              start.first(),
-              start.last(),
-              Math.clamp(supply, 0, TimeFilters.MAX_DAYS * DAY_MICROS)));
+      dispenses.add(
+          new Dispense(
+              new Fill(start.first(), start.last(), clampSupply(supply)),
+              fact.isSuppliedUntilEnd(list.context().getFormat())
+                  ? search.getRange(FactTime.ofEnd(fact))
+                  : null));
     }
-    return fills;
+    return dispenses;
+  }
+
+  private static long clampSupply(long micros) {
+    return Math.clamp(micros, 0, TimeFilters.MAX_DAYS * DAY_MICROS);
   }
 
   /**
@@ -155,7 +231,7 @@ final class Coverage {
                 .filter(origin -> origin >= fill.first && origin <= latestOrigin)
                 .distinct()
                 .mapToObj(fill::withStart)
-                .flatMap(origin -> requireSecondDay(replaceFill(fills, fill, origin), origin)))
+                .flatMap(origin -> requireSecondDay(replaceItem(fills, fill, origin), origin)))
         .map(Coverage::postponePartial);
   }
 
@@ -168,7 +244,7 @@ final class Coverage {
     return fills.stream()
         .filter(fill -> fill.last >= nextDay)
         .distinct()
-        .map(fill -> replaceFill(fills, fill, new Fill(nextDay, fill.last, fill.supplyMicros)));
+        .map(fill -> replaceItem(fills, fill, new Fill(nextDay, fill.last, fill.supplyMicros)));
   }
 
   /**
@@ -187,9 +263,9 @@ final class Coverage {
     return postponed;
   }
 
-  private static List<Fill> replaceFill(List<Fill> fills, Fill removed, Fill added) {
-    var replaced = new ArrayList<>(fills);
-    replaced.set(fills.indexOf(removed), added);
+  private static <T> List<T> replaceItem(List<T> items, T removed, T added) {
+    var replaced = new ArrayList<>(items);
+    replaced.set(items.indexOf(removed), added);
     return replaced;
   }
 

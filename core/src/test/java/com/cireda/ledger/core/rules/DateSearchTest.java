@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,13 +50,49 @@ class DateSearchTest {
     assertThat(formatConclusion(outcome)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a fill rx:314076 2 supply=30; b fill rx:314076 @2026 to=-18, clear",
+    "a fill rx:314076 17 supply=30; b fill rx:314076 @2026-11 to=40, info",
+    "a fill rx:314076 17 supply=30; b fill rx:314076 @2026-11 to=25, indeterminate"
+  })
+  void aSupplyUntilAnEndIsFlaggedOnlyIfItsStartMatters(String chart, String expected) {
+    RuleOutcome outcome =
+        FactNotation.evaluateRule(BUNDLED, "refill-gap", FactNotation.parseInput(chart));
+
+    assertThat(formatConclusion(outcome)).isEqualTo(expected);
+  }
+
   @Test
   void aConclusionIsCertainOnlyIfExactReadingsAgreeWithIt() {
+    compareWithExactReadings(random -> RandomCharts.generateInput(random, 10 + random.nextInt(40)));
+  }
+
+  @Test
+  void aCoverageIsCertainOnlyIfExactReadingsAgreeWithIt() {
+    compareWithExactReadings(DateSearchTest::generateFills);
+  }
+
+  private static RuleInput generateFills(Random random) {
+    var chart = new StringJoiner(";");
+    for (int index = random.nextInt(2, 6); index > 0; index--) {
+      double daysAgo = random.nextDouble(random.nextBoolean() ? 70 : 200);
+      String supply =
+          random.nextBoolean()
+              ? "supply=" + List.of(7, 31, 90).get(random.nextInt(3))
+              : "to=" + (daysAgo - random.nextInt(1, 60));
+      chart.add("f%d fill rx:314076 %s %s".formatted(index, daysAgo, supply));
+    }
+    return FactNotation.parseInput(chart.toString());
+  }
+
+  /** Dates a quarter of each chart's facts by month. */
+  private static void compareWithExactReadings(Function<Random, RuleInput> generator) {
     var unexplainedFlags = new ArrayList<String>();
     int flagCount = 0;
     for (int seed = 0; seed < CHART_COUNT; seed++) {
       var random = new Random(seed);
-      RuleInput generated = RandomCharts.generateInput(random, 10 + random.nextInt(40));
+      RuleInput generated = generator.apply(random);
       RuleInput input =
           generated.withFacts(
               generated.facts().stream()
@@ -100,11 +138,12 @@ class DateSearchTest {
   }
 
   private static RuleInput drawReading(RuleInput input, Random random) {
-    return input.withFacts(input.facts().stream().map(fact -> drawStart(fact, random)).toList());
+    return input.withFacts(
+        input.facts().stream().map(fact -> drawStart(fact, input.facts(), random)).toList());
   }
 
-  /** Two draws in five are an extreme, so that two dates can be equal. */
-  private static Fact drawStart(Fact fact, Random random) {
+  /** Many draws are an extreme or another fact's start, so that two dates can be equal. */
+  private static Fact drawStart(Fact fact, List<Fact> chart, Random random) {
     if (!DateBound.isImprecise(fact.getValidFromDate())) {
       return fact;
     }
@@ -112,7 +151,16 @@ class DateSearchTest {
         Math.clamp(
             NOW - fact.getValidFrom(), 0, DateBound.getLengthMicros(fact.getValidFromDate()) - 1);
     long offset = Math.clamp((long) (random.nextDouble(-0.33, 1.33) * maxOffset), 0, maxOffset);
-    return fact.toBuilder().clearValidFromDate().setValidFrom(fact.getValidFrom() + offset).build();
+    long otherOffset = chart.get(random.nextInt(chart.size())).getValidFrom() - fact.getValidFrom();
+    if (otherOffset >= 0 && otherOffset <= maxOffset && random.nextInt(4) == 0) {
+      offset = otherOffset;
+    }
+    var exact = fact.toBuilder().clearValidFromDate().setValidFrom(fact.getValidFrom() + offset);
+    if (fact.getType() == Fact.Type.MEDICATION_DISPENSE && fact.hasValidTo()) {
+      // A reading after the end has no supply, but an exact fill of that kind has the default.
+      exact.setValidTo(Math.max(fact.getValidTo(), exact.getValidFrom() + 1));
+    }
+    return exact.build();
   }
 
   private static List<String> listConclusions(RuleInput input) {
