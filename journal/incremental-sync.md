@@ -139,7 +139,7 @@ The app converted the 64-bit content tag as a time, which threw for about half o
 The browser tests found it. They now block the long poll unless they test it, because most act on an outdated package.
 
 One run of `visits` reported that a trace confirmed a recall one sync late. The package was 0.9 s older than that sync's reply, which fits a merge between the two commits of a repeated sync: the first saves the actions,
-so they show no order for the second. The checker took them as that proof, and no longer does. The cause is inferred from the times, because the run's history was not kept.
+so they show no order for the second. The checker took them as that proof, and no longer does. The cause is inferred from the times, because the run's history was not kept; see [RC16](bugs/RC16-late-recall-confirmation.md).
 
 ## The CPU time of a sync without news
 

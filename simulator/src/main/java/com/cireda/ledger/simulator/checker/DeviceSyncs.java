@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -18,19 +19,29 @@ import java.util.stream.Collectors;
  * @param isComplete false if the device may have committed a sync without a final reply
  * @param floorsByRepeatedTime for each sync that may have committed twice, the earliest time of its
  *     first commit
- * @param receiptsByTime the latest package that each sync shows to precede it, as {@link #toOrder}
+ * @param receiptsByTime how each sync shows which packages precede it
  */
 record DeviceSyncs(
     boolean isComplete,
     NavigableMap<Long, Long> floorsByRepeatedTime,
     NavigableMap<Long, Set<String>> heldByTime,
-    Map<Long, String> receiptsByTime) {
-  /** New actions follow every earlier sync. */
-  private static final String LAST_ORDER = "~";
+    Map<Long, Receipt> receiptsByTime) {
+  /**
+   * The evidence of a sync's order.
+   *
+   * @param heldOrder the newest held package, as {@link #toOrder}
+   * @param savedTime the commit that saved the sync's new actions, or {@link Micros#MIN}
+   */
+  record Receipt(String heldOrder, long savedTime) {
+    /** Actions that were saved before {@code changeTime} show no order for a later commit. */
+    boolean followsPackage(String packageId, long changeTime) {
+      return savedTime > changeTime || heldOrder.compareTo(toOrder(packageId)) >= 0;
+    }
+  }
 
   static DeviceSyncs of(List<SyncAttempt> attempts, Members members) {
     NavigableMap<Long, Set<String>> heldByTime = new TreeMap<>();
-    Map<Long, String> receiptsByTime = new HashMap<>();
+    Map<Long, Receipt> receiptsByTime = new HashMap<>();
     NavigableMap<Long, Long> floorsByRepeatedTime = new TreeMap<>();
     long sentThrough = 0;
     for (SyncAttempt attempt : attempts) {
@@ -45,12 +56,12 @@ record DeviceSyncs(
         }
         receiptsByTime.put(
             attempt.operation().systemTime(),
-            hasNewActions
-                ? LAST_ORDER
-                : attempt.request().held().stream()
+            new Receipt(
+                attempt.request().held().stream()
                     .map(held -> toOrder(held.packageId()))
                     .max(Comparator.naturalOrder())
-                    .orElse(""));
+                    .orElse(""),
+                hasNewActions ? attempt.getSavedTime() : Micros.MIN));
         heldByTime.put(
             attempt.operation().systemTime(),
             attempt.request().held().stream()
@@ -95,19 +106,12 @@ record DeviceSyncs(
       if (sync.getValue().contains(packageId)) {
         isRecalled = true;
       } else if (isRecalled
-          || findReceipt(sync.getKey(), after).compareTo(toOrder(packageId)) >= 0) {
+          || Objects.requireNonNull(receiptsByTime.get(sync.getKey()))
+              .followsPackage(packageId, after)) {
         return sync.getKey();
       }
     }
     return Micros.NEVER;
-  }
-
-  /** A repeated sync's first commit saves its actions, and may precede {@code after}. */
-  private String findReceipt(long time, long after) {
-    String receipt = receiptsByTime.getOrDefault(time, "");
-    return receipt.equals(LAST_ORDER) && floorsByRepeatedTime.getOrDefault(time, time) <= after
-        ? ""
-        : receipt;
   }
 
   /** Returns the part of the id that one sync's packages share, and that sorts by time. */

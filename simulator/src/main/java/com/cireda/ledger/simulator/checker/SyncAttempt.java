@@ -51,6 +51,15 @@ record SyncAttempt(Operation operation, SyncRequest request, @Nullable SyncReply
         && (download.hasAccess() || (download.issuedCount() > 0 && !request.held().isEmpty()));
   }
 
+  /**
+   * Returns when the actions were saved: a repeated sync's verdicts have its first commit's time.
+   */
+  long getSavedTime() {
+    return reply != null && mayHaveRepeated() && !reply.results().isEmpty()
+        ? reply.results().getLast().systemTime()
+        : operation.systemTime();
+  }
+
   long getFirstSequence() {
     return request.actions().isEmpty() ? 0 : request.actions().getFirst().sequence();
   }

@@ -33,24 +33,32 @@ class DeviceSyncsTest {
         .isEqualTo(isPossibleWithLostReply);
   }
 
-  /** The syncs at 50 and 70 have new actions and lack the package. The first began after 40. */
+  /**
+   * The syncs at 50 and 70 have new actions and lack the package. The first began after 40, and
+   * saved its actions at 44.
+   */
   @ParameterizedTest
   @CsvSource({
-    "45, 50, true",
-    "45, 70, true",
-    "45, 60, false",
-    "45, 80, false",
-    "30, 50, true",
-    "30, 70, false"
+    "45, 0028-, 50, true",
+    "45, 0028-, 70, true",
+    "45, 0028-, 60, false",
+    "45, 0028-, 80, false",
+    "45, 0029-, 50, true",
+    "45, 0029-, 70, false",
+    "42, 0028-, 44, true",
+    "42, 0028-, 70, false",
+    "30, 0028-, 50, true",
+    "30, 0028-, 70, false"
   })
-  void aConfirmationIsLateOnlyIfTheChangeFallsWithinARepeatedSync(
-      long changeTime, long actual, boolean isPossible) {
+  void aConfirmationIsLateOnlyIfTheOnlyEvidenceOfOrderPrecedesTheChange(
+      long changeTime, String heldOrder, long actual, boolean isPossible) {
     var syncs =
         new DeviceSyncs(
             true,
             new TreeMap<>(Map.of(50L, 40L)),
             new TreeMap<>(Map.of(50L, Set.of(), 70L, Set.of())),
-            Map.of(50L, "~", 70L, "~"));
+            Map.of(
+                50L, new DeviceSyncs.Receipt(heldOrder, 44), 70L, new DeviceSyncs.Receipt("", 70)));
 
     assertThat(
             syncs.isPossibleTime(
