@@ -11,3 +11,5 @@
 **Cost:** None known.
 
 **Test:** `LateAttemptTest.batchThatIsResentAfterALostReplyHasItsFirstTime` on a cluster, and `CheckerTest.allowsOriginalTimeForResentBatchOnlyAfterUnknownOutcome`; both seen failing.
+
+**Second reader:** a model that did not write the change found it right, and left it. The excuse needs the same route and bytes and an attempt that began before the stated time, and a refused attempt gives none. Only keys in the history could make it stricter: one unknown attempt now excuses every equal batch.

@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 final class TestNode implements AutoCloseable {
   static final String ADMIN = "admin-token-".repeat(4);
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int MAX_UNREADY_PERIOD_COUNT = 5;
 
   final OpenApi openApi = new OpenApi();
   final NodeConfig config;
@@ -43,6 +46,8 @@ final class TestNode implements AutoCloseable {
       List.of(new ReservedPort(), new ReservedPort(), new ReservedPort());
   private Node node;
   private final HttpClient client;
+  private final AtomicBoolean isUnready = new AtomicBoolean();
+  private final AtomicInteger unreadyPeriodCount = new AtomicInteger();
 
   record Response(int status, HttpResponse<String> http, JsonNode json) {
     String getText(String pointer) {
@@ -261,15 +266,29 @@ final class TestNode implements AutoCloseable {
     StoreDirectory.deleteRecursively(directory);
   }
 
-  /** Repeats a request that the node refused unread, as it does while its CPUs are starved. */
-  private static Response requireOk(Supplier<Response> request) {
-    Response response =
-        new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
-            .waitForValue(
-                "a reply other than notReady",
-                request,
-                reply -> !reply.json().path("code").asText().equals("notReady"));
+  /**
+   * Repeats a request that the node refused unread, as it does while its CPUs are starved. A node
+   * that loses its readiness regularly fails the test.
+   */
+  private Response requireOk(Supplier<Response> request) {
+    Response response = request.get();
+    if (isNotReady(response)) {
+      if (!isUnready.getAndSet(true)) {
+        System.err.println("TestNode repeats a request after " + response.http().body());
+        assertThat(unreadyPeriodCount.incrementAndGet())
+            .as("periods in which the node refused requests with %s", response.http().body())
+            .isLessThanOrEqualTo(MAX_UNREADY_PERIOD_COUNT);
+      }
+      response =
+          new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
+              .waitForValue("a reply other than notReady", request, reply -> !isNotReady(reply));
+    }
+    isUnready.set(false);
     assertThat(response.status()).as(response.http().body()).isEqualTo(200);
     return response;
+  }
+
+  private static boolean isNotReady(Response response) {
+    return response.json().path("code").asText().equals("notReady");
   }
 }
