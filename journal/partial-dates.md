@@ -28,6 +28,6 @@ the two-year limit of the first search are gone.
 
 `DateSearchTest` compares each conclusion with exact readings drawn at random: 40 per chart, and up to 4,000 to explain a flag. On 3,000 charts with a
 quarter of their facts dated by month, no certain conclusion was contradicted. Four flags had no witness among the samples: three of
-`heart-failure-weight` and one of `refill-gap`. They were not examined. The committed test runs the first 300 charts.
+`heart-failure-weight` and one of `refill-gap`. They were [examined later](bugs/RC15-checker-tolerates-needless-flags.md). The committed test runs the first 300 charts.
 
 Under a metformin order, five normal eGFR results with partial dates were expected to be indeterminate in `rule-cases.csv`; that case now expects clear.

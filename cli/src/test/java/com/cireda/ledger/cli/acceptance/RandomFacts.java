@@ -98,7 +98,8 @@ final class RandomFacts {
       case 1 ->
           fact.type("procedure")
               .code(
-                  "http://www.ama-assn.org/go/cpt", selectItem(List.of("85610", "83036", "1111F")));
+                  "http://www.ama-assn.org/go/cpt",
+                  selectItem(List.of("85610", "83036", "1111F", "T2042")));
       default ->
           fact.type("encounter")
               .code("http://terminology.hl7.org/CodeSystem/v3-ActCode", "IMP")

@@ -25,8 +25,9 @@ class PartialDateModelTest {
     "2027-02, 1, UNKNOWN",
     "2027-01, 1, FALSE",
     "2027-03, 3, FALSE",
-    "2027-03, 5, FALSE UNKNOWN",
-    "2024-03, 5, FALSE"
+    "2027-03, 9, FALSE",
+    "2027-03, 10, FALSE UNKNOWN",
+    "2024-03, 10, FALSE"
   })
   void inrOverdueIsUnknownOnlyForAnInteriorDateOrPastTheLimit(
       String month, int fillCount, String expected) {

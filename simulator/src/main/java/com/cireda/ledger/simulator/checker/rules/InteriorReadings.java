@@ -61,13 +61,14 @@ final class InteriorReadings {
 
   /**
    * Whether a node may list the rule although {@link #visitReadings} finds one outcome: ten {@code
-   * recent} dates can exceed the node's limit, and this search is incomplete for several movable
-   * ones.
+   * recent} dates can exceed the node's limit, and this search is incomplete for several weights or
+   * fills, whose dates a rule compares with each other.
    */
   boolean mayExceedLimit(List<Fact> recent) {
+    int movableCount = Terms.filterFacts(recent, scope::containsFact).size();
     return recent.size() >= 10
-        || Terms.filterFacts(recent, scope::containsFact).size()
-            >= (rule == Rule.HEART_FAILURE_WEIGHT ? 3 : 4);
+        || (rule == Rule.HEART_FAILURE_WEIGHT && movableCount >= 3)
+        || (rule == Rule.REFILL_GAP && movableCount >= 4);
   }
 
   /** Moves the dates of {@code recent} alone and together, until {@code visitor} returns false. */
@@ -82,8 +83,13 @@ final class InteriorReadings {
     }
     boolean isWeight = rule == Rule.HEART_FAILURE_WEIGHT;
     if (movable.size() > 1 && movable.size() <= (isWeight ? 3 : 4)) {
-      var _ =
-          visitAtExtremes(recent, movable, isWeight ? listLatestWeightTimes() : List.of(), visitor);
+      List<Long> jointReferences =
+          switch (rule) {
+            case HEART_FAILURE_WEIGHT -> listLatestWeightTimes();
+            case REFILL_GAP -> movable.size() < 4 ? references : List.of();
+            default -> List.of();
+          };
+      var _ = visitAtExtremes(recent, movable, jointReferences, visitor);
     }
   }
 
@@ -120,9 +126,12 @@ final class InteriorReadings {
 
   private NavigableSet<Long> listInstants(Fact fact, List<Long> references, boolean isAlone) {
     long first = fact.validFrom();
-    long last = Math.clamp(fact.validTo() - 1, first, chart.getLatestStart(fact));
+    long last = chart.getLatestStart(fact);
     NavigableSet<Long> instants = new TreeSet<>(List.of(first, last));
-    scope.windowDays().forEach(days -> instants.add(now - days * DAY - EDGE_MARGIN_MICROS));
+    long nextMidnight = (Math.floorDiv(now, DAY) + 1) * DAY;
+    for (int days : scope.windowDays()) {
+      instants.addAll(List.of(now - days * DAY - EDGE_MARGIN_MICROS, nextMidnight - days * DAY));
+    }
     for (long reference : references) {
       for (long offset : rule == Rule.HEART_FAILURE_WEIGHT ? WEIGHT_OFFSETS : List.of(0L)) {
         for (long dayOffset : isAlone ? List.of(-DAY, 0L, DAY) : List.of(0L)) {
@@ -131,10 +140,16 @@ final class InteriorReadings {
         }
       }
     }
-    if (isAlone && rule == Rule.REFILL_GAP) {
-      for (long instant = first; instant < last; instant += 7 * DAY) {
+    if (rule == Rule.REFILL_GAP) {
+      // The fills of one day count once, so the day before the last differs from it.
+      instants.add(last - DAY);
+      for (long instant = first; isAlone && instant < last; instant += 7 * DAY) {
         instants.add(instant);
       }
+    }
+    if (fact.validTo() != first) {
+      // A fill that is stated to end at its start has the default supply; this one would have none.
+      instants.remove(fact.validTo());
     }
     return instants.subSet(first, true, last, true);
   }
