@@ -2,7 +2,7 @@
 
 **Who found it:** a model, comparing the checker's rules with the bundled ones on random charts while examining RD41.
 
-**How it showed:** A fill of `2026` that lasts until a date next month, beside a fill of last week, gave `cannotAssess`. It also hid certain gaps. Of 60,000 charts of fills, 2,770 had a flag that 4,000 exact readings did not explain.
+**How it showed:** A fill of `2026` that lasts until a future date, beside a recent fill, gave `cannotAssess`. It also hid certain gaps. Of 60,000 charts of fills, 2,770 had a flag that 4,000 exact readings did not explain.
 
 **Cause:** The coverage was bounded once for a partial start's whole range. A supply that lasts until an end then combined the earliest start with the shortest supply.
 

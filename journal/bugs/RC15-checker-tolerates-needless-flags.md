@@ -8,7 +8,7 @@
 
 **The four flags without a witness:** All had a late source. In the three of `heart-failure-weight`, two weights can be simultaneous, which leaves no baseline and makes the rule unknown; `DateSearchTest` now draws such readings. The one of `refill-gap` is unknown in every reading, so the rule is listed anyway.
 
-**Open:** In about one chart of 8,000, a node flags `refill-gap` or `heart-failure-weight` and the model finds no reason, so the checker reports it. Before, it was one in 550. The two failures of 0.3.0's tests were not rerun.
+**Open:** In about one chart of 6,000, a node flags `refill-gap` or `heart-failure-weight` and the model finds no reason, so the checker reports it. Before, it was one in 550. The two failures of 0.3.0's tests were not rerun.
 
 **Cost:** None known.
 
