@@ -327,6 +327,19 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     assert.doesNotMatch(await dumpStorage(tablet), /etformin [^"]*eGFR|eGFR[^"]* metformin/);
   });
 
+  test("a locked tablet's recall is shown after a sign-in", async (context) => {
+    const { tablet, api, id, splitMember } = await openCaseload(context, browser);
+    await lockTablet(tablet);
+    await splitMember("lab");
+    await tablet.reload();
+    await waitForState(tablet, ({ session }) => "recalls" in session);
+    await tablet.goto(tablet.url() + (await issueSignInFragment(api, "device", id)));
+    await tablet.getByLabel("New passphrase").fill(PASSPHRASE);
+    await tablet.getByLabel("Repeat").fill(PASSPHRASE);
+    await tablet.keyboard.press("Enter");
+    await waitForText(tablet, "Package recalled: Ruth Berger");
+  });
+
   for (const cause of ["an offline sign-out", "a handover"]) {
     test(`an alert is undelivered after ${cause}`, async (context) => {
       const { tablet, id, link, callApi, signIn } = await openCaseload(context, browser);

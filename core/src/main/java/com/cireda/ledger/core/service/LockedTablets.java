@@ -56,6 +56,7 @@ public final class LockedTablets {
     var recalls =
         new Recalls(latest, deviceId, latest.getAssignments(deviceId), false, true, held, Map.of());
     cited.forEach(recalls::addCited);
+    held.forEach(recalls::addUnreplaced);
     return recalls.readRecalls();
   }
 

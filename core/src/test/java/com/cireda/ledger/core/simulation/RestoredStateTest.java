@@ -91,6 +91,9 @@ class RestoredStateTest {
 
     assertThat(scenario.ledger.getSync().syncDevice(device, upload).recalls())
         .containsExactly(new Recall(held, Recall.Reason.PACKAGE_LOST));
+    var lockedTablets = scenario.ledger.getTablets().getLockedTablets();
+    assertThat(lockedTablets.readRecalls("tablet", List.of(held), List.of()))
+        .containsExactly(new Recall(held, Recall.Reason.PACKAGE_LOST));
   }
 
   /** A restore keeps a later registration, which is in the catalog, without its grant. */
