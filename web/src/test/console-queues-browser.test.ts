@@ -177,6 +177,21 @@ describe("a steward's queues", { concurrency: 3 }, () => {
       .waitFor({ state: "detached" });
   });
 
+  test("an item whose resolution is lost, as in a restore, is open after a reload", async (context) => {
+    const { id, sendLabBatch } = await createStewardCase(context, browser);
+    await sendLabBatch({ quarantine: [{ quarantineId: "q", cause: "No patient" }] });
+    const page = await openConsole(context, browser, "steward", `quarantine/lab-${id}`);
+    await page.route("**/resolution", (route) => route.fulfill({ json: {} }));
+    await page.getByLabel("Reason for not loading it").fill("A test message");
+    await clickButton(page, "Resolve");
+    await waitForText(page, /^Resolved$/);
+
+    await clickButton(page, "Filter");
+
+    await page.getByLabel("Reason for not loading it").waitFor();
+    assert.match(await page.getByRole("table").innerText(), /Holds the watermark/);
+  });
+
   test("a steward withdraws one reading of a dispute", async (context) => {
     const { page, resolveDispute } = await prepareWithdrawal(context);
     await checkLayout(page, "quarantine-dispute");

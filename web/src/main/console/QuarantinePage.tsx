@@ -101,7 +101,8 @@ function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
 }
 
 function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWatermark: boolean }) {
-  const [resolvedIds, setResolvedIds] = useState<string[]>([]);
+  // Compared by reference: the list has only open items, so one that is loaded again was reopened.
+  const [resolvedItems, setResolvedItems] = useState<Item[]>([]);
   const path = encodePath`/v1/sources/${sourceId}/quarantine`;
   const columns = {
     Item: (item: Item) => (
@@ -110,13 +111,15 @@ function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWaterma
         <small>{item.file && `${item.file}, line ${item.line}`}</small>
       </>
     ),
-    Effect: ({ quarantineId, patientIds }: Item) =>
-      resolvedIds.includes(quarantineId) ? (
+    Effect: (item: Item) =>
+      resolvedItems.includes(item) ? (
         <span class="muted">None</span>
       ) : (
         <>
           {holdsWatermark && <Badge tone="warning">Holds the watermark</Badge>}
-          {patientIds && <p>Flags patient {patientIds.join(", ")} until it is resolved</p>}
+          {item.patientIds && (
+            <p>Flags patient {item.patientIds.join(", ")} until it is resolved</p>
+          )}
         </>
       ),
     "Cause and content": (item: Item) => (
@@ -126,12 +129,13 @@ function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWaterma
         {item.content && <pre>{item.content.replace(/\r\n?/g, "\n")}</pre>}
       </>
     ),
-    Resolution: ({ quarantineId, disputedRecordIds }: Item) => {
+    Resolution: (item: Item) => {
+      const { quarantineId, disputedRecordIds } = item;
       const itemPath = path + encodePath`/${quarantineId}`;
-      const isResolved = resolvedIds.includes(quarantineId);
+      const isResolved = resolvedItems.includes(item);
       async function resolveItem(resolution: Schemas["QuarantineResolution"]) {
         await sendWrite(`${itemPath}/resolution`, resolution);
-        setResolvedIds((ids) => [...ids, quarantineId]);
+        setResolvedItems((items) => [...items, item]);
       }
       return disputedRecordIds && !isResolved && hasPermission("correctData") ? (
         <Query
