@@ -6,6 +6,8 @@ import type { Schemas } from "../main/shared/schemas";
 import {
   findDrugAnswer,
   listAllergens,
+  listAnswerFindings,
+  listAnswerSubjects,
   listOwnFindings,
   type Observation,
 } from "../main/tablet/findings";
@@ -164,3 +166,43 @@ for (const [system, code, isShared] of [
     assert.deepEqual([isAnswered("Advil"), isAnswered("Motrin")], [true, isShared]);
   });
 }
+
+test("a stop also names the clinician's own earlier code of the product, and is retracted as one", () => {
+  const createItem = (code: string, fields: Partial<Schemas["ChartItem"]> = {}) =>
+    ({
+      type: "medicationStatement",
+      system: "ndc",
+      code,
+      display: "Warfarin 5 mg",
+      author: "ann",
+      ...fields,
+    }) as Schemas["ChartItem"];
+  const group: ChartGroup = [
+    createItem("refill", { type: "medicationDispense", author: undefined }),
+    createItem("ended", { negated: true }),
+    createItem("ended"),
+    createItem("refill"),
+    createItem("first-fill"),
+    createItem("other-author", { author: "bob" }),
+    createItem("other-strength", { display: "Warfarin 1 mg" }),
+  ];
+  const listCodes = (negated: boolean) =>
+    listAnswerSubjects(group, "ann", negated).map(({ code }) => code);
+  assert.deepEqual(listCodes(true), ["refill", "first-fill"]);
+  assert.deepEqual(listCodes(false), ["refill"]);
+
+  const createStop = (code: string, validFrom = "2027-01-02T00:00:00Z") => ({
+    observation: createItem(code, { negated: true, validFrom }) as Observation,
+    packageId: "",
+    isUnsent: true,
+    isInReview: false,
+  });
+  const answer = createStop("first-fill");
+  const findings = [
+    createStop("ended", "2027-01-01T00:00:00Z"),
+    createStop("other-drug"),
+    createStop("refill"),
+    answer,
+  ];
+  assert.deepEqual(listAnswerFindings(group, findings, answer), findings.slice(2));
+});

@@ -170,6 +170,42 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
     assert.deepEqual(await listFindings(), ["7258"]);
   });
 
+  test("“Stopped” after a refill ends the “Taking” of the earlier package code", async (context) => {
+    const { tablet, sendFacts, syncTablet, listFindings, callApi, id } = await openVisit(context);
+    const fill = {
+      type: "medicationDispense",
+      system,
+      display: "Warfarin",
+      daysSupply: 30,
+    } as const;
+    await sendFacts("pharmacy", { ...fill, code: "855332" });
+    await syncTablet();
+    await openTab(tablet, "Medications");
+    const row = tablet.getByRole("region", { name: "Warfarin" });
+    async function saveAnswer(name: string) {
+      await clickButton(row, name);
+      await row.getByRole("button", { name, pressed: true }).waitFor();
+      await syncTablet();
+    }
+    await saveAnswer("Taking");
+    const [taking] = (await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`)).facts.filter(
+      ({ author }) => author,
+    );
+    const refillMs = Date.parse(taking?.validFrom ?? "") + 1;
+    await sendFacts("pharmacy", {
+      ...fill,
+      code: "855334",
+      validFrom: new Date(refillMs).toISOString(),
+    });
+    await syncTablet();
+    await row.getByRole("button", { name: "Taking", pressed: false }).waitFor();
+
+    await saveAnswer("Stopped");
+    assert.deepEqual((await listFindings()).sort(), ["855332", "not 855332", "not 855334"]);
+    await saveAnswer("Taking");
+    assert.deepEqual((await listFindings()).sort(), ["855332", "855334"]);
+  });
+
   for (const name of ["Stopped", "Taking"]) {
     test(`“${name}” after a stop and a later order is a further finding`, async (context) => {
       const { tablet, sendFacts, syncTablet, listFindings } = await openVisit(context);
@@ -294,24 +330,27 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
     await waitForText(tablet.getByRole("navigation"), "Deceased");
   });
 
-  test(
-    "an answer's sync moves no later row",
-    expectKnownIssue("TAB13", "the later row's position", async (context) => {
-      const { tablet, sendFacts, syncTablet } = await openVisit(context);
-      await sendFacts("clinic", {
-        type: "medicationOrder",
-        system,
-        code: "855332",
-        display: "Warfarin",
-      });
+  test("an answer's sync moves no later row", async (context) => {
+    const { tablet, sendFacts, syncTablet } = await openVisit(context);
+    await sendFacts("clinic", {
+      type: "medicationOrder",
+      system,
+      code: "855332",
+      display: "Warfarin",
+    });
+    await syncTablet();
+    await openTab(tablet, "Medications");
+    const rows = tablet.locator(".chart-group");
+    const getOffset = () => rows.last().evaluate((row) => row.getBoundingClientRect().y + scrollY);
+    const initialOffset = await getOffset();
+    for (const name of ["Taking", "Stopped"]) {
+      await clickButton(rows.first(), name);
+      await rows.first().getByRole("button", { name, pressed: true }).waitFor();
       await syncTablet();
-      await openTab(tablet, "Medications");
-      const rows = tablet.locator(".chart-group");
-      const before = await rows.last().boundingBox();
-      await waitForSync(tablet, () => clickButton(rows.first(), "Taking"));
-      assert.equal((await rows.last().boundingBox())?.y, before?.y, "the later row's position");
-    }),
-  );
+      await waitForText(tablet, "Nothing to send");
+      assert.equal(await getOffset(), initialOffset, `the later row's position after ${name}`);
+    }
+  });
 
   test("a reload before the passphrase, and a user's link, are explained", async (context) => {
     const { tablet, api, callApi, registerDevice, id } = await openVisit(context);

@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
 import { openCaseload, openDecided } from "./caseload";
-import { launchBrowser, saveScreenshot } from "./demo";
+import { issueSignInFragment, launchBrowser, saveScreenshot, TABLET_URL } from "./demo";
+import { expectKnownIssue } from "./knownIssue";
 import {
   clickButton,
   dumpStorage,
@@ -160,6 +161,28 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     await clickButton(tablet, "Download the new version");
     await waitForText(card, "Version 2");
   });
+
+  test(
+    "a notice that is read on one tablet is read on another",
+    expectKnownIssue("TAB13", "the unread notices", async (context) => {
+      const { tablet, api, id, registerDevice, sendEgfr } = await openDecided(
+        context,
+        browser,
+        true,
+      );
+      await sendEgfr(2, 19);
+      await clickButton(tablet, "Go online");
+      await waitForText(tablet, "Mark as read");
+      await registerDevice(id, `${id}-b`);
+      const url = new URL(await issueSignInFragment(api, "device", `${id}-b`), TABLET_URL);
+      const other = await openPage(context, browser, url);
+      const readButton = other.getByRole("button", { name: "Mark as read" });
+      await syncUntilVisible(readButton);
+      await waitForSync(tablet, () => clickButton(tablet, "Mark as read"));
+      await waitForSync(other, () => clickButton(other, "Sync now"));
+      assert.equal(await readButton.count(), 0, "the unread notices");
+    }),
+  );
 
   test("the next clinician does not inherit the count of unscheduled accesses", async (context) => {
     const { callApi, registerDevice, id } = await openCaseload(context, browser);

@@ -217,6 +217,8 @@ export function ChartPanel(props: {
   /** Why the section has become stale since it was issued. */
   aging?: string | null;
   renderControls?(group: ChartGroup): ComponentChildren;
+  /** Whether the controls of `group` show all of `item`, which then needs no line. */
+  isShownByControls?(item: Schemas["ChartItem"], group: ChartGroup): boolean;
 }) {
   const gaps = explainGaps(props.section, props.aging);
   // By name, so that a sync does not move a row while the clinician works down the list.
@@ -244,16 +246,25 @@ export function ChartPanel(props: {
                 )}
             </h3>
             <ul class="facts">
-              {group.map((item) => (
-                <ItemLine
-                  key={item}
-                  item={item}
-                  groupName={name}
-                  namesProduct={
-                    products.length > 1 || (isOrder(item) && item.code !== findSubject(group).code)
-                  }
-                />
-              ))}
+              {group
+                .filter(
+                  (item) =>
+                    !props.isShownByControls?.(
+                      item,
+                      products.find((product) => product.includes(item)) ?? group,
+                    ),
+                )
+                .map((item) => (
+                  <ItemLine
+                    key={item}
+                    item={item}
+                    groupName={name}
+                    namesProduct={
+                      products.length > 1 ||
+                      (isOrder(item) && item.code !== findSubject(group).code)
+                    }
+                  />
+                ))}
             </ul>
           </div>
           {products.length === 1

@@ -7,6 +7,8 @@ import { NON_DRUG_FIELD, UNIT_SUFFIX } from "./findingDrafts";
 import {
   encodeSubstance,
   INGREDIENTS,
+  listAnswerFindings,
+  listAnswerSubjects,
   type Observation,
   type OwnFinding,
   parseVitals,
@@ -204,9 +206,11 @@ export function DrugForm({ recorder }: { recorder: Recorder }) {
 export function DrugAnswer({
   group,
   answer,
+  clinicianId,
   recorder,
 }: {
   group: ChartGroup;
+  clinicianId: string;
   answer?: OwnFinding;
   recorder: Recorder;
 }) {
@@ -219,20 +223,21 @@ export function DrugAnswer({
     }
     // A drug that only this clinician has listed keeps that entry, with its directions.
     if (answer && (answer.observation.negated || !subject.author)) {
-      await recorder.retractFinding(answer);
+      for (const finding of listAnswerFindings(group, recorder.findings, answer)) {
+        await recorder.retractFinding(finding);
+      }
     }
-    const { system = "", code = "" } = subject;
-    await recorder.recordFindings([
-      {
+    await recorder.recordFindings(
+      listAnswerSubjects(group, clinicianId, negated).map((item) => ({
         type: "medicationStatement",
-        system,
-        code,
-        display: formatFactName(subject),
-        otherCodings: subject.otherCodings,
-        qualifiers: subject.qualifiers?.filter((name) => name === "topical" || name === "mixture"),
+        system: item.system ?? "",
+        code: item.code ?? "",
+        display: formatFactName(item),
+        otherCodings: item.otherCodings,
+        qualifiers: item.qualifiers?.filter((name) => name === "topical" || name === "mixture"),
         negated,
-      },
-    ]);
+      })),
+    );
   }
 
   return (

@@ -1,7 +1,14 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { ChartPanel, explainGaps, type SectionName } from "../shared/chart";
+import {
+  type ChartGroup,
+  ChartPanel,
+  explainGaps,
+  findSubject,
+  type SectionName,
+} from "../shared/chart";
 import { Notice } from "../shared/components";
+import { formatFactValue } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, explainAging } from "./clock";
 import { AllergyForm, DrugAnswer, DrugForm, OwnFindings, VitalsForm } from "./FindingForms";
@@ -72,6 +79,14 @@ export function VisitTabs({
     section: chart[name],
     aging: explainAging(chart[name], payload, clock),
   });
+  const findAnswer = (group: ChartGroup) =>
+    findDrugAnswer(group, recorder.findings, session.clinicianId, getTimeMs());
+  // A line for the pressed button would move the later rows when the answer syncs.
+  const isBareAnswer = (item: Schemas["ChartItem"], group: ChartGroup) =>
+    !!item.author &&
+    item.recordId === findAnswer(group)?.observation.recordId &&
+    item.recordId !== findSubject(group).recordId &&
+    !(item.directions || item.details || formatFactValue(item));
   return (
     <>
       <AllergyLine {...getPanelProps("allergies")} findings={recorder.findings} />
@@ -103,15 +118,12 @@ export function VisitTabs({
               renderControls={(group) => (
                 <DrugAnswer
                   group={group}
-                  answer={findDrugAnswer(
-                    group,
-                    recorder.findings,
-                    session.clinicianId,
-                    getTimeMs(),
-                  )}
+                  answer={findAnswer(group)}
+                  clinicianId={session.clinicianId}
                   recorder={recorder}
                 />
               )}
+              isShownByControls={isBareAnswer}
             />
             <DrugForm recorder={recorder} />
             <OwnFindings type="medicationStatement" recorder={recorder} />

@@ -1,6 +1,6 @@
 import VITAL_SIGNS from "../../../../protocol/src/main/resources/vital-signs.json";
 import { type ChartGroup, findSubject, hasSameSubject, listGroups } from "../shared/chart";
-import { formatFactName } from "../shared/format";
+import { findDisplay, formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
@@ -250,6 +250,45 @@ export function findDrugAnswer(
       observation.type === "medicationStatement" &&
       parseStartMs(observation) >= earliestMs &&
       group.some((item) => hasSameSubject(item, observation)),
+  );
+}
+
+/**
+ * Lists what an answer about `group` names. "Not taking" ends a "taking" only under its code, so it
+ * also names the clinician's own ones of the same product, as after a refill with another package code.
+ */
+export function listAnswerSubjects(
+  group: ChartGroup,
+  clinicianId: string,
+  negated: boolean,
+): Schemas["ChartItem"][] {
+  const subject = findSubject(group);
+  const display = findDisplay(subject)?.toLowerCase();
+  const ownItems = group.filter(({ author }) => author === clinicianId);
+  // A group lists its newest item first.
+  const standing = ownItems.filter(
+    (item) => !item.negated && item === ownItems.find((other) => hasSameSubject(item, other)),
+  );
+  const others = standing.filter(
+    (item) =>
+      display && findDisplay(item)?.toLowerCase() === display && !hasSameSubject(item, subject),
+  );
+  return negated ? [subject, ...others] : [subject];
+}
+
+/** Lists the findings that were recorded as one answer about `group`, which are retracted together. */
+export function listAnswerFindings(
+  group: ChartGroup,
+  findings: OwnFinding[],
+  answer: OwnFinding,
+): OwnFinding[] {
+  return findings.filter(
+    (finding) =>
+      finding === answer ||
+      (answer.observation.negated &&
+        finding.observation.negated &&
+        parseStartMs(finding.observation) === parseStartMs(answer.observation) &&
+        group.some((item) => hasSameSubject(item, finding.observation))),
   );
 }
 
