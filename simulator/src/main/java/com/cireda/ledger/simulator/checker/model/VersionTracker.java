@@ -10,6 +10,7 @@ import com.cireda.ledger.simulator.checker.wire.Micros;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,7 +113,7 @@ public final class VersionTracker {
       for (Set<String> behindKinds : situation.behindKindAlternatives()) {
         var step = new Step(situation, chart, behindKinds, isNewIdentity, collector);
         states.forEach((state, range) ->
-            listRetainedAlternatives(state)
+            listRetainedAlternatives(step, state)
                 .forEach(retained -> addSuccessors(step, state, range, retained)));
       }
     }
@@ -205,8 +206,35 @@ public final class VersionTracker {
         .reduce(VersionRange::union);
   }
 
+  private static Set<Set<Evidence>> listRetainedAlternatives(Step step, State state) {
+    var alternatives = new LinkedHashSet<Set<Evidence>>();
+    for (Set<Evidence> supporting : listSupportingAlternatives(state)) {
+      for (Set<Evidence> contradicting : listContradictingAlternatives(step, state)) {
+        Set<Evidence> retained = new HashSet<>(supporting);
+        retained.addAll(contradicting);
+        alternatives.add(retained);
+      }
+    }
+    return alternatives;
+  }
+
+  /** A late pharmacy retains a cited fill, but not the fill that is a cited diagnosis's variant. */
+  private static List<Set<Evidence>> listContradictingAlternatives(Step step, State state) {
+    Conclusion current = state.conclusion;
+    if (current == null || !step.behindKinds.contains("pharmacy")) {
+      return List.of(Set.of());
+    }
+    Set<Evidence> cited = new HashSet<>(current.contradicting());
+    cited.removeAll(current.supporting());
+    Set<Evidence> withoutOtherTypes = new HashSet<>(cited);
+    step.chart.getFacts().stream()
+        .filter(fact -> !fact.isDispense())
+        .forEach(fact -> withoutOtherTypes.remove(fact.toEvidence()));
+    return List.of(cited, withoutOtherTypes);
+  }
+
   /** Which variant of a revision stays supporting is unspecified, and it need not be the fill. */
-  private static List<Set<Evidence>> listRetainedAlternatives(State state) {
+  private static List<Set<Evidence>> listSupportingAlternatives(State state) {
     Conclusion current = state.conclusion;
     if (current == null || current.variantsHash() == 0) {
       return List.of(current == null ? Set.of() : current.supporting());
@@ -216,15 +244,7 @@ public final class VersionTracker {
     return List.of(current.supporting(), withoutVariants);
   }
 
-  private void addSuccessors(
-      Step step, State state, VersionRange range, Set<Evidence> retainedSupport) {
-    Conclusion current = state.conclusion;
-    Set<Evidence> retained = new HashSet<>(retainedSupport);
-    if (current != null && step.behindKinds.contains("pharmacy")) {
-      current.contradicting().stream()
-          .filter(item -> !current.supporting().contains(item))
-          .forEach(retained::add);
-    }
+  private void addSuccessors(Step step, State state, VersionRange range, Set<Evidence> retained) {
     for (Rule.Evaluation evaluation :
         evaluateRule(step, retained, /* isInHand= */ false).listPermittedResults()) {
       applyEvaluation(step, state, range, retained, evaluation);

@@ -154,7 +154,7 @@ public record Fact(
     };
   }
 
-  boolean isDispense() {
+  public boolean isDispense() {
     return type.equals("medicationDispense");
   }
 
