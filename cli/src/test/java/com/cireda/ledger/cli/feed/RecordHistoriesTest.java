@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.client.api.Source;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
@@ -102,6 +103,25 @@ class RecordHistoriesTest {
         reading.formatted("030800", 74, status));
 
     assertThat(feed.readFactField("@a", "value")).containsExactlyInAnyOrder("70", "71", "70", "74");
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void aRedeliveryInAnotherZoneReplacesAGapBetweenDosages() throws IOException {
+    String dosage =
+        "{'timing':{'repeat':{'boundsPeriod':{'start':'2026-01-%s','end':'2026-01-%s'}}}}";
+    for (String zone : List.of("UTC", "America/Chicago")) {
+      feed.admin.putSource(feed.sourceId, new Source("clinic", null, "linked", zone));
+      RecordHistories.importRecords(
+          feed,
+          "MedicationRequest a 'status':'active','meta':{'versionId':'1'},'dosageInstruction':[%s,%s]"
+              .formatted(dosage.formatted("01", "05"), dosage.formatted("20", "25")));
+    }
+
+    assertThat(feed.readFacts("@a"))
+        .singleElement()
+        .asString()
+        .contains("gap:2026-01-06T06:00:00Z/");
     assertThat(feed.readQuarantine()).isEmpty();
   }
 
