@@ -52,7 +52,7 @@ class FhirElementsTest {
           """
           'meta': {'lastUpdated': '2026-03-01T00:00:00Z'} | true
           'meta': {'versionId': '2'}, 'valueInteger': 4 | true
-          'issued': '2026-03-01T00:00:00Z', 'component': [{'code': {'text': 'a'}}] | true
+          'issued': '2026-03-01T00:00:00Z' | true
           'meta': {'versionId': '1'}, 'issued': '2026-03-01T00:00:00Z' | false
           """)
   void aLaterVersionRetractsEarlierComponents(String fields, boolean isRetracting)

@@ -105,7 +105,7 @@ final class ClinicalResources {
   private static boolean mayDropComponents(
       org.hl7.fhir.r4.model.Observation result, ResourceFacts facts) {
     return result.hasComponent()
-        ? facts.mayHaveEarlierVersion() || facts.mayOutrankEarlierVersion()
+        ? facts.mayHaveEarlierVersion()
         : facts.mayOutrankEarlierVersion()
             && (!result.hasValue() || ResourceFacts.readCounter(result) > 1);
   }
