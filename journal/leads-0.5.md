@@ -9,6 +9,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Feeds | Read in the code: a refill approval shortly before a stated end that it repeats extends nothing (NF7). A laboratory's own placeholder in OBX-3.1 still joins two tests of one order (NF8). A fill that is resent without its directions and with another comment contradicts itself (YC1). |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
+| Findings | Untried: "taking" and "not taking" on two tablets of one clinician are ordered by their clocks, so a slow one may leave the drug ended. A finding that confirms one strength or form of a drug, such as eye drops, may carry a decision over to another. |
 | Java tablet | `Finding` has no qualifiers or other codings, so it cannot state that an allergen is no drug or that a drug is topical. |
 | Signals | One recorded run on overloaded CPUs missed three signals. The pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md) would explain them; the run was not repeated after that fix. |
 

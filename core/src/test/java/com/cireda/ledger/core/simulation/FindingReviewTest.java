@@ -518,6 +518,22 @@ class FindingReviewTest {
   @CsvSource({"302, 298", "600, 1", "299, 0", "2, 1"})
   void aSlowClockKeepsTheOrderOfFindings(int firstLagSeconds, int secondLagSeconds) {
     long issuedAt = tablet.packages.get("a").getSystemTime();
+
+    assertThat(recordWeightsUnderSlowClock(firstLagSeconds, secondLagSeconds))
+        .containsExactly(issuedAt, issuedAt);
+  }
+
+  @Test
+  @KnownIssue(value = "WC5", failure = "the starts of two readings")
+  void aSlowClockLeavesTheLaterReadingNewer() {
+    assertThat(recordWeightsUnderSlowClock(120, 60))
+        .as("the starts of two readings")
+        .doesNotHaveDuplicates();
+  }
+
+  /** Returns the starts of the stored findings. */
+  private List<Long> recordWeightsUnderSlowClock(int firstLagSeconds, int secondLagSeconds) {
+    long issuedAt = tablet.packages.get("a").getSystemTime();
     for (int lagSeconds : List.of(firstLagSeconds, secondLagSeconds)) {
       tablet.queueAction(
           "a",
@@ -528,10 +544,7 @@ class FindingReviewTest {
               .setOccurredAt(issuedAt - TimeUnit.SECONDS.toMicros(lagSeconds)));
     }
     var _ = tablet.syncActions();
-
-    assertThat(visits.listFindings("a"))
-        .map(Fact::getValidFrom)
-        .containsExactly(issuedAt, issuedAt);
+    return visits.listFindings("a").stream().map(Fact::getValidFrom).toList();
   }
 
   @ParameterizedTest
