@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type ChartGroup, hasDisagreement } from "../main/shared/chart";
+import { type ChartGroup, hasDisagreement, listProducts } from "../main/shared/chart";
 import { createDisputeTest } from "../main/shared/recommendations";
 import type { Schemas } from "../main/shared/schemas";
 import {
@@ -13,6 +13,7 @@ import {
 } from "../main/tablet/findings";
 import type { OutboxEntry } from "../main/tablet/outbox";
 import type { MemberPackage } from "../main/tablet/packages";
+import { expectKnownIssue } from "./knownIssue";
 
 const EARLIER_TIME = "2027-01-06T10:00:00.000000Z";
 
@@ -145,6 +146,7 @@ test("a clinician's later answer disagrees only with other sources", () => {
 for (const [system, code, isShared] of [
   ["urn:cireda:local:", "uncoded", false],
   ["http://terminology.hl7.org/CodeSystem/v3-NullFlavor", "UNK", false],
+  ["http://www.nlm.nih.gov/research/umls/rxnorm", "OTH", false],
   ["http://www.nlm.nih.gov/research/umls/rxnorm", "5640", true],
 ] as const) {
   test(`an answer under the code ${code} applies to another text: ${isShared}`, () => {
@@ -206,3 +208,24 @@ test("a stop also names the clinician's own earlier code of the product, and is 
   ];
   assert.deepEqual(listAnswerFindings(group, findings, answer), findings.slice(2));
 });
+
+test(
+  "a stop also names the clinician's own earlier code if the fills have no display",
+  expectKnownIssue("WW3", "the stopped codes", () => {
+    const group = [
+      { type: "medicationDispense", system: "ndc", code: "2", codeName: "Warfarin" },
+      { type: "medicationStatement", system: "ndc", code: "1", display: "Warfarin", author: "ann" },
+    ] as unknown as ChartGroup;
+    const codes = listAnswerSubjects(group, "ann", true).map(({ code }) => code);
+    assert.deepEqual(codes, ["2", "1"], "the stopped codes");
+  }),
+);
+
+test(
+  "two drugs whose NDC is all zeros have separate answers",
+  expectKnownIssue("WW4", "the product count", () => {
+    const fill = { type: "medicationDispense", system: "ndc", code: "00000000000" };
+    const group = ["Advil", "Eliquis"].map((display) => ({ ...fill, display })) as ChartGroup;
+    assert.equal(listProducts(group).length, 2, "the product count");
+  }),
+);

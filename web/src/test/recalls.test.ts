@@ -100,3 +100,15 @@ test("a recall erases the alert keys of its member only", () => {
   const state = unlockState(createRecalledState("identityChanged"), PASSPHRASE_KEY);
   assert.deepEqual(getSession(state).data.knownAlertKeys, ["1 m-1:2:drug-allergy"]);
 });
+
+test("a repeated recall keeps the alert keys of the corrected package", () => {
+  const state = unlockState(createRecalledState("identityChanged"), PASSPHRASE_KEY);
+  const { download, data } = getSession(state);
+  download?.packages.push({ ...PACKAGE, packageId: "p-2", signed: createEntry(2) });
+  data.findingDrafts = [{ ...PACKAGE, identityVersion: 1, values: {} }];
+  data.knownAlertKeys = ["2 m-1:metformin-renal"];
+
+  recordRecalls(state, [{ packageId: PACKAGE.packageId, reason: "identityChanged" }]);
+
+  assert.deepEqual(data.knownAlertKeys, ["2 m-1:metformin-renal"]);
+});

@@ -63,10 +63,11 @@ export function hasSameSubject(
 ): boolean {
   const formatName = (fact: Partial<Schemas["Fact"]>) =>
     formatFactName({ ...fact, negated: false }).toLowerCase();
+  const isDrugCode = /rxnorm$|ndc$/i.test(first.system ?? "") && /^\d/.test(first.code ?? "");
   return (
     first.system === second.system &&
     first.code === second.code &&
-    (/rxnorm$|ndc$/i.test(first.system ?? "") || formatName(first) === formatName(second))
+    (isDrugCode || formatName(first) === formatName(second))
   );
 }
 

@@ -128,10 +128,15 @@ export function eraseMember(state: ActiveState, recalled: Schemas["Recall"]): vo
     }
   }
   if (erasesSummaries) {
-    const { data } = state.session;
-    data.knownAlertKeys = data.knownAlertKeys?.filter(
-      (key) => ALERT_KEY_PATTERN.exec(key)?.[1] !== recalled.memberId,
-    );
+    const { data, download } = state.session;
+    // A cited package is recalled again at every sync, also once its member has a corrected one.
+    if (
+      !download?.packages.some((item) => item.memberId === recalled.memberId && !isAffected(item))
+    ) {
+      data.knownAlertKeys = data.knownAlertKeys?.filter(
+        (key) => ALERT_KEY_PATTERN.exec(key)?.[1] !== recalled.memberId,
+      );
+    }
     data.findingDrafts = data.findingDrafts?.flatMap((draft) => {
       if (draft.isErased || !isAffected(draft)) {
         return draft;
