@@ -9,11 +9,13 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,7 +25,7 @@ class ResendAfterUpgradeTest {
 
   private ScenarioLedger scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
 
-  /** B is a bill, R its reversal and D an undated draft. */
+  /** B is a bill, R its reversal, C another bill and D an undated draft. */
   @ParameterizedTest
   @CsvSource({
     "BR, BR, -1, 0, 0",
@@ -94,6 +96,35 @@ class ResendAfterUpgradeTest {
     }
   }
 
+  /** Release 0.4.0 gave each row after the first reversal the next revision. */
+  @Test
+  @KnownIssue(value = "WU4", failure = "fills and items after the import")
+  void aRebillThatAResentReversalWithdrewIsRestoredOrFlagged() {
+    List<String> files = List.of("BR", "C", "BR");
+    long writtenAt = scenario.getTime() - TimeUnit.HOURS.toMicros(1);
+    var revisions = List.of(1, 3, 4, 5, 6).iterator();
+    storeAndUpgrade(String.join("", files), row -> row.setRevision(TIE_FROM + revisions.next()));
+
+    for (int index = 0; index < files.size(); index++) {
+      var rows = new ArrayList<Fact>();
+      for (char action : files.get(index).toCharArray()) {
+        Fact.Builder row = createRow(action);
+        row.getFilingBuilder()
+            .getDeliveryBuilder()
+            .setId("file" + index)
+            .setWrittenAt(writtenAt + index);
+        rows.add(row.build());
+      }
+      ingestRows(rows);
+    }
+
+    assertThat(
+            IdentityLedger.listEffective(readSnapshot(), "patient").size()
+                + IdentityLedger.listOpenItems(readSnapshot(), "clinic").size())
+        .as("fills and items after the import")
+        .isPositive();
+  }
+
   private static Fact.Builder convertToLine(Fact.Builder row) {
     boolean isReversal = row.getStatus() == Fact.Status.RETRACTED;
     row.getFilingBuilder().setTiePrefix("1/").setTieRule(Filing.TieRule.NEW_CONTENT);
@@ -150,7 +181,7 @@ class ResendAfterUpgradeTest {
         ? row.setRevision(TIE_FROM + 3).setStatus(Fact.Status.RETRACTED)
         : row.setRevision(TIE_FROM + 1)
             .setType(Fact.Type.MEDICATION_DISPENSE)
-            .setCode("D")
+            .setCode(action == 'C' ? "other" : "D")
             .setValidFrom(IdentityLedger.NOW - TimeUnit.DAYS.toMicros(9));
   }
 
