@@ -13,6 +13,8 @@
 
 **Fix:** A report counts as reinstated if its patient has left the member in which it came to stand again. A merged member's death counts as removed if its survivor was living at any time since the merge.
 
+**What failed:** The first fix also disputed a source's report of another date than the removed one. The random histories showed it, and `aReportOfAnotherDateThanTheRemovedOneOpensNoItemAfterASplit` guards it.
+
 **Cost:** A death that a steward did confirm on the merged member gets one item after such a split.
 
 **Test:** `EarlierIdentitiesTest.aRemovedReportThatAnotherDateOfASurvivorRevivedIsDisputedAfterTheSplit` and `aRemovedDeathThatASplitReinstatedIsDisputedAlthoughTheSurvivorHasDiedSince`. Both failed without the fix.

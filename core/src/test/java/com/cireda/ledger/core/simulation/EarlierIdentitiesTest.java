@@ -269,6 +269,19 @@ class EarlierIdentitiesTest {
   }
 
   @Test
+  void aReportOfAnotherDateThanTheRemovedOneOpensNoItemAfterASplit() {
+    storeReport("b", "clinic", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    removeDeath("a", "b");
+    var report = new Proposal();
+    addReport(report, "b", "clinic", SECOND_DATE);
+    storeMembers(report, withDeath(readSnapshot().getMember("a"), SECOND_DATE));
+    splitMembers(null, SECOND_DATE);
+
+    assertThat(upgradeCluster()).isEmpty();
+  }
+
+  @Test
   void aRemovedDeathThatASplitReinstatedIsDisputedAlthoughTheSurvivorHasDiedSince() {
     storeDeath("b", FIRST_DATE);
     mergeMembers(FIRST_DATE);

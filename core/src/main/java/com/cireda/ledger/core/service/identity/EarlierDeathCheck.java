@@ -187,8 +187,11 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
         .takeWhile(version ->
             DeathReports.isStanding(version)
                 && DeathReports.hasEqualDeaths(version.getCurrent(), report.getCurrent()))
-        .filter(version ->
-            findPrevious(version).getDeathStatus() == SourcePatient.DeathStatus.OVERRULED)
+        .filter(version -> {
+          SourcePatient previous = findPrevious(version);
+          return previous.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED
+              && DeathReports.hasEqualDeaths(previous.getCurrent(), report.getCurrent());
+        })
         .mapToLong(SourcePatient::getChangedAt)
         .anyMatch(time -> {
           String formerId = getDirectory().getLinkedMemberId(id, time - 1);
