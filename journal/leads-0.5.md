@@ -5,7 +5,9 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Part | Lead |
 |---|---|
 | Chart | A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
-| Identity | In 1,800 random histories that ran on 0.4.0 and on this release, some upgraded members still lacked a dispute of their death that this release opens, apart from REV2, and about five differed in being deceased. Those that were read had seven or more steps. Some rest on a steward's repeat, which 0.4.0 did not store. The check of a split skips a member that was merged away later. They were not traced one by one. |
+| Identity | Shrunk in process from 10,000 random histories that ran on 0.4.0 and on this release. A death stays undisputed if 0.4.0 made a removed report stand by a steward's later date, and the split follows the upgrade. Three histories of seven or more steps, with a split before and a merge or split after the upgrade, end deceased instead of living. Most other missing disputes have a later statement of the death. The check of a split skips a member that was merged away later. |
+| Links | An automatic link that a split leaves with the other member is checked only in that entry. So the upgrade misses one that 0.4.0 did not flag, as when both members have the number, and no later doubt opens an item. |
+| Bills | After the upgrade, a file that repeats a reversed bill gets a `resent-bill` item although a different rebill stands. |
 | Feeds | Read in the code: a refill approval shortly before a stated end that it repeats extends nothing (NF7). A laboratory's own placeholder in OBX-3.1 still joins two tests of one order (NF8). A fill that is resent without its directions and with another comment contradicts itself (YC1). |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
