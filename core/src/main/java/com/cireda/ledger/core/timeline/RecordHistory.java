@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
 import com.cireda.ledger.records.DetailVariants;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -232,7 +233,26 @@ public final class RecordHistory {
     return engineVersion < 5
         ? variants
         : DetailVariants.mergeVariants(
-            variants, fact -> normalizeContent(fact).clearFormerReading().build());
+            completeDirections(variants),
+            fact -> normalizeContent(fact).clearFormerReading().build());
+  }
+
+  /** Gives each copy of a fill that lacks directions those of another copy of its revision. */
+  private List<Fact> completeDirections(List<Fact> variants) {
+    Map<Long, String> directionsByRevision =
+        variants.stream()
+            .filter(fact -> Recodings.hasOptionalDirections(fact, engineVersion))
+            .collect(Collectors.toMap(Fact::getRevision, Fact::getDirections, Comparators::min));
+    return variants.stream()
+        .map(fact ->
+            fact.getDirections().isEmpty()
+                    && fact.getType() == Fact.Type.MEDICATION_DISPENSE
+                    && directionsByRevision.containsKey(fact.getRevision())
+                ? fact.toBuilder()
+                    .setDirections(directionsByRevision.get(fact.getRevision()))
+                    .build()
+                : fact)
+        .toList();
   }
 
   /** Whether another fact of the same revision replaces or withdraws {@code fact}. */

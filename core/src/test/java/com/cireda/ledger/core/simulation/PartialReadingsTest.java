@@ -13,6 +13,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.view.FactView;
+import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fuller reading of a record replaces the partial one, and neither repeats nor disputes it. */
 class PartialReadingsTest {
@@ -158,6 +160,58 @@ class PartialReadingsTest {
     sendRows(createRow(line).setNegated(true));
 
     assertThat(listFacts()).map(Fact::getNegated).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFillWithoutDirectionsAndWithAnotherCommentDoesNotContradictItself(boolean isReversed) {
+    upgradeEngine();
+    String fill = "RXD/1 fill rx:860975 9";
+    List<Fact.Builder> rows =
+        List.of(
+            createRow(fill).setDirections("Daily").setDetails("Pending"),
+            createRow(fill).setDetails("Called"));
+
+    (isReversed ? rows.reversed() : rows).forEach(this::sendRows);
+
+    assertThat(listFactViews()).hasSize(2).noneMatch(FactView::contradicted);
+  }
+
+  @Test
+  void replacesOnlyTheEarlierRecordOfAnUndatedMeasurement() {
+    String weight = " vital loinc:29463-7 9 value=80";
+    sendRows(
+        createRow("OBX/patient/2026-03-01/W/" + weight),
+        createRow("OBX/patient/2026-03-01/W/#2 vital loinc:29463-7 9 value=81"),
+        createRow("OBX/patient/2026-03-02/W/ vital loinc:29463-7 8 value=80"));
+    upgradeEngine();
+    Fact.Builder row = createEvent("OBX/patient/PV1-1/W/" + weight, RecordEvent.Kind.MEASUREMENT);
+    row.getFilingBuilder().getInstanceBuilder().setLabel("80");
+
+    sendRows(row);
+    sendRows(row);
+
+    assertThat(listFacts())
+        .map(Fact::getRecordId)
+        .containsExactlyInAnyOrder(
+            "OBX/patient/PV1-1/W/", "OBX/patient/2026-03-01/W/#2", "OBX/patient/2026-03-02/W/");
+  }
+
+  @Test
+  void replacesOnlyTheEarlierRecordOfAPlaceholdersTest() {
+    String result = " lab local:UNK 1 value=7";
+    sendRows(
+        createRow("OBX/1//UNK/" + result).setDisplay("Sodium"),
+        createRow("OBX/1//UNK/#2" + result).setDisplay("Potassium"));
+    upgradeEngine();
+    String recordId =
+        "OBX/1//UNK:" + Hashing.murmur3_32_fixed().hashUnencodedChars("POTASSIUM") + "/";
+
+    sendRows(createRow(recordId + result).setDisplay("Potassium"));
+
+    assertThat(listFacts())
+        .map(Fact::getRecordId)
+        .containsExactlyInAnyOrder("OBX/1//UNK/", recordId);
   }
 
   private static Fact.Builder createRow(String notation) {

@@ -20,12 +20,23 @@ final class DailyDoses {
         DoseUnits.normalizeUnits(dispense.getText(5), dispense.getText(5, 2));
     boolean hasSameUnit =
         doseUnits.isEmpty()
-            // Some senders state an order's daily dose in milligrams without saying so.
-            ? segment.name().equals("RXD") || dailyDose < amount
+            ? segment.name().equals("RXD")
+                || (dailyDose < amount && excludesGiveUnit(segment, dailyDose, dispensedUnits))
             : DoseUnits.isDispensedUnit(doseUnits, dispensedUnits);
     return amount > 0 && dailyDose > 0 && hasSameUnit
         ? Optional.of((int) Math.ceil(amount / dailyDose))
         : Optional.empty();
+  }
+
+  /**
+   * Some senders state RXE-19 in the unit of RXE-5, such as milligrams, without saying so. That is
+   * harmless if it is the dispensed unit, and impossible if {@code dailyDose} is below one dose.
+   */
+  private static boolean excludesGiveUnit(
+      Hl7Segment order, double dailyDose, Set<String> dispensedUnits) {
+    return dailyDose < parseQuantity(order.getText(3))
+        || DoseUnits.isDispensedUnit(
+            DoseUnits.normalizeUnits(order.getText(5), order.getText(5, 2)), dispensedUnits);
   }
 
   /** Returns 0 unless {@code text} is a number. */

@@ -90,6 +90,9 @@ final class ResultSegments {
   /** The comments on the current order. */
   private List<Hl7Segment> orderComments = List.of();
 
+  /** ORC-2 of the current order, or empty text. */
+  private String controlPlacerNumber = "";
+
   /** The values that may name an organism of the current order, by their OBX-4. */
   private final SetMultimap<String, String> isolates = LinkedHashMultimap.create();
 
@@ -102,6 +105,8 @@ final class ResultSegments {
   void translateOrder(Hl7Segment order, List<Hl7Segment> following) {
     timesByCode.clear();
     isolates.clear();
+    Optional<Hl7Segment> control = findOrderControl(following);
+    controlPlacerNumber = control.map(segment -> segment.getText(2)).orElse("");
     orderComments = following.stream().takeWhile(segment -> segment.name().equals("NTE")).toList();
     List<Hl7Segment> results =
         following.stream()
@@ -111,7 +116,7 @@ final class ResultSegments {
     results.forEach(result -> getTimes(result).add(result.getText(14)));
     boolean isCancelledByControl =
         STATUSES_WITHOUT_RESULTS.contains(order.getCode(25))
-            && findOrderControl(following).filter(OrderControl::isCancellation).isPresent();
+            && control.filter(OrderControl::isCancellation).isPresent();
     if (isCancelledByControl
         && results.stream().anyMatch(result -> !result.getCode(11).matches("[DINOWX]"))) {
       throw new InvalidRecordException(
@@ -386,11 +391,10 @@ final class ResultSegments {
     return order.getText(4).isEmpty() ? hashName(order, 4).orElse(null) : null;
   }
 
-  /** Hashes OBR-2, unless it is the order number. One accession may have several. */
+  /** Hashes OBR-2 or else ORC-2, unless it is the order number. One accession may have several. */
   private @Nullable String findPlacerNumber(Hl7Segment order) {
-    return (order.getText(2).isEmpty() || getOrderNumber().isPlacerNumber())
-        ? null
-        : hashText(order.getText(2));
+    String number = MessageContext.getFirstNonEmpty(order.getText(2), controlPlacerNumber);
+    return (number.isEmpty() || getOrderNumber().isPlacerNumber()) ? null : hashText(number);
   }
 
   private static String hashText(String text) {

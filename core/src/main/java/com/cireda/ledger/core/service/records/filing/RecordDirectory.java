@@ -6,6 +6,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.EarlierResultIds;
 import com.cireda.ledger.core.service.legacy.EncodedEvents;
 import com.cireda.ledger.core.service.records.PatientConflicts;
 import com.cireda.ledger.core.service.records.RecordEntries;
@@ -33,6 +34,7 @@ import com.cireda.ledger.records.versions.Reissues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -76,9 +78,13 @@ public final class RecordDirectory {
       List<Fact> facts =
           releases.adoptRecordIds(
               releases.convertEarlierRevisions(EncodedEvents.addEvents(rows)), entries);
+      List<Fact> retractions = EarlierResultIds.listRetractions(facts, releases, entries);
       facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
       events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
-      versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
+      versions =
+          Stream.concat(retractions.stream(), facts.stream())
+              .filter(row -> !row.getFiling().hasEvent())
+              .toList();
       versions = fileRows(snapshot, versions, entries, releases, zoneChanges, proposal);
     } else {
       versions = zoneChanges.compareWithStored(rows, proposal);
