@@ -2664,7 +2664,7 @@ components:
                 End stops an order at validTo, and has status retracted if it states no content. Cancel and clear (a whole list, except items with one of the row's qualifiers) require status
                 retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
                 A mention of an order changes it, but does not undo its end. A mention of a visit changes only one that exists. A change with role correction that makes an ended visit inpatient, without validTo, is disputed.
-                Plan and dispute require status retracted. After a plan, an update without validTo changes only a visit that exists. Dispute disputes a list's items until they are stated again.
+                Plan and dispute require status retracted. After a plan, an update with its validFrom and without validTo changes only a visit that exists. Dispute disputes a list's items until they are stated again.
               enum: [start, change, end, reopen, cancel, snapshot, mention, clear, plan, dispute]
             listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}
             sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}

@@ -42,6 +42,7 @@ final class VisitReducer extends NumberedRecordReducer {
         && plans.stream()
             .anyMatch(plan ->
                 context.isSameMember(plan.getPatientId(), event.getPatientId())
+                    && plan.hasSameStart(event)
                     && !event.key().precedes(plan.key()));
   }
 

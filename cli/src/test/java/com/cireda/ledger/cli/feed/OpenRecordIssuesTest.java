@@ -34,6 +34,45 @@ class OpenRecordIssuesTest {
   }
 
   @Test
+  @KnownIssue(value = "WF6", failure = "items of the emergency visit")
+  void aCancelledAdmissionLeavesTheDiagnosesOfItsEmergencyVisit() throws IOException {
+    importRecords(
+        feed,
+        "01 ADT^A04 a PV1 2=E 19=% 44=20260301 / DG1 3=I50.9^^I10",
+        "02 ADT^A01 a PV1 2=I 19=% 44=20260301 / DG1 3=I50.9^^I10",
+        "03 ADT^A11 a PV1 2=I 19=% 44=20260301");
+
+    assertThat(feed.readQuarantine()).as("items of the emergency visit").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "NF7", failure = "end after the approval")
+  void aRefillApprovalExtendsAnEndThatItRepeats() throws IOException {
+    String order = "%s RDE a ORC 1=%s 2=%% / RXE 2=met / TQ1 7=202603010800 8=202603100800";
+
+    importRecords(feed, order.formatted("01", "NW"), order.formatted("09", "AF"));
+
+    assertThat(feed.readFactField("@a", "validTo"))
+        .as("end after the approval")
+        .singleElement()
+        .asString()
+        .startsWith("2026-04");
+  }
+
+  @Test
+  @KnownIssue(value = "NF8", failure = "values of both tests")
+  void testsWithALaboratorysOwnPlaceholderAreSeparateResults() throws IOException {
+    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=SENDOUT^%s 5=%d 11=F";
+
+    importRecords(
+        feed, result.formatted("01", "Potassium", 7), result.formatted("02", "Sodium", 140));
+
+    assertThat(feed.readFactField("@a", "value"))
+        .as("values of both tests")
+        .containsExactlyInAnyOrder("7", "140");
+  }
+
+  @Test
   @KnownIssue(value = "RD43", failure = "items after the merge")
   void aResultThatIsResentBeforeItsMergeNeedsNoSteward() throws IOException {
     importRecords(

@@ -168,6 +168,18 @@ class UndetectedEarlierDataTest {
     assertCorrectedOrFlagged(_ -> listFacts().size(), 1);
   }
 
+  /** The revisions were the unverified readings of two days under one number. */
+  @Test
+  @KnownIssue(value = "ZC9", failure = FAILURE)
+  void eachUnverifiedReadingIsARecord() {
+    String reading =
+        "OBX/1//29463-7/ vital loinc:29463-7 %d value=%d unit=kg source=lab revision=%d";
+    scenario.ingestFacts("a", reading.formatted(2, 70, 1_000_000_000_004L));
+    scenario.ingestFacts("a", reading.formatted(1, 74, 1_000_000_000_008L));
+
+    assertCorrectedOrFlagged(_ -> listFacts().size(), 2);
+  }
+
   private static ScenarioLedger createScenario(int engineVersion) throws IOException {
     var created = new ScenarioLedger(engineVersion, BundleUpgradeTest.readRules("0.4.0"));
     created.enrollMember("a");

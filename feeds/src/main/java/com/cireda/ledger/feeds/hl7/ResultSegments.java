@@ -304,7 +304,8 @@ final class ResultSegments {
                       ? null
                       : findOrderTime(order),
                   findPanelLabel(order),
-                  findPlacerNumber(order)));
+                  // A result of the wrong patient is wrong under every request.
+                  status.equals("W") ? null : findPlacerNumber(order)));
       if (Set.of("C", "D").contains(status)) {
         // The corrected result may have another panel, sub-id or first coding, or a filler number.
         Coding coding = result.getCoding(3);

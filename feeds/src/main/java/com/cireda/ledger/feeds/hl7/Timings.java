@@ -39,13 +39,16 @@ final class Timings {
         .toList();
   }
 
-  /** Whether the last of the pharmacy's timings says that the order has no end. */
+  /** Whether the pharmacy's last statement on the order's duration is that it has no end. */
   static boolean isIndefinite(List<Hl7Segment> group) {
     return group.stream()
         .dropWhile(segment -> !segment.name().equals("RXE"))
         .flatMap(segment ->
             switch (segment.name()) {
-              case "TQ1" -> Stream.of(segment.getText(8).isEmpty() ? segment.getText(6) : "");
+              case "TQ1" ->
+                  segment.getText(8).isEmpty()
+                      ? Stream.of(segment.getText(6)).filter(duration -> !duration.isEmpty())
+                      : Stream.of("");
               case "RXE" ->
                   IntStream.range(0, segment.countRepetitions(1))
                       .mapToObj(index ->

@@ -114,6 +114,7 @@ final class VisitSegments {
         Observation.builder(
                 context.getPatientId(), "PV1/" + getVisitId(context), context.getEventRevision())
             .status("retracted")
+            .validFrom(visit.findTime(44).orElse(null))
             .namespace(context.getNamespace(visit.getAuthority(19, 0))),
         new Observation.Event("visit", "plan", null, null, null));
   }

@@ -126,8 +126,11 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   /**
    * Whether {@code fact}, the row, and the {@code record} are the provisional values of two
    * observations. No final need ever follow, so neither may replace the other.
+   *
+   * @param hasSpecimens whether the source's reports with one order time are of one specimen
    */
-  public boolean isOtherProvisionalResult(Fact fact, List<RecordInstance> record) {
+  public boolean isOtherProvisionalResult(
+      Fact fact, List<RecordInstance> record, boolean hasSpecimens) {
     Fact pending = fact.toBuilder().clearValue().clearValueText().build();
     if (row.getRole() != Role.PROVISIONAL || row.getContentDigest() == 0 || fact.equals(pending)) {
       return false;
@@ -143,7 +146,8 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
     // The readings of a device may share the time of their order, as a culture's reports do.
     Predicate<RecordInstance> isSameObservation =
         known ->
-            (!fact.hasValue() && getGroupTime(known) == getGroupTime(row))
+            ((!fact.hasValue() || (hasSpecimens && !isRecurring))
+                    && getGroupTime(known) == getGroupTime(row))
                 || (!(isRecurring && fact.hasValue()) && isNear(known) && hasContent(known, fact));
     return !values.isEmpty()
         && record.stream().noneMatch(this::hasSameTime)

@@ -85,9 +85,9 @@ public record WithdrawalMatcher(RecordInstance withdrawal, boolean isRecurring) 
             InstanceMatcher.select(instances, known -> !isWithdrawal(known)),
             known -> known.getRole() != Role.PROVISIONAL);
     return !withdrawal.getRequestId().isEmpty()
-        && reports.stream().anyMatch(known -> !known.getRequestId().isEmpty())
         && reports.stream()
-            .noneMatch(known -> known.getRequestId().equals(withdrawal.getRequestId()));
+            .map(RecordInstance::getRequestId)
+            .anyMatch(id -> !id.isEmpty() && !id.equals(withdrawal.getRequestId()));
   }
 
   /** An instance without {@code sentAt} was derived from a chart, possibly of another time zone. */

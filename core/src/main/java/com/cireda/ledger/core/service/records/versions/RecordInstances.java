@@ -158,8 +158,11 @@ public final class RecordInstances {
   /** A gateway of home devices has no specimens, and may send every reading under one number. */
   private boolean isRecurring(Fact row) {
     return row.getFiling().getInstance().getRecurring()
-        || (row.getFiling().getInstance().hasTime()
-            && snapshot.getSource(row.getSourceId()).getKind() == Source.Kind.HOME);
+        || (row.getFiling().getInstance().hasTime() && getSourceKind(row) == Source.Kind.HOME);
+  }
+
+  private Source.Kind getSourceKind(Fact row) {
+    return snapshot.getSource(row.getSourceId()).getKind();
   }
 
   private void fileRetraction(Fact retraction, String baseId, RecordInstance instance) {
@@ -345,7 +348,8 @@ public final class RecordInstances {
             .filter(candidate -> {
               List<RecordInstance> record = ownBySuffix.getOrDefault(candidate, List.of());
               return mayReplace(row, matcher, record)
-                  && !matcher.isOtherProvisionalResult(row, record)
+                  && !matcher.isOtherProvisionalResult(
+                      row, record, getSourceKind(row) == Source.Kind.LAB)
                   && fitsWithdrawal(matcher, record);
             })
             .collect(Collectors.toSet());
