@@ -34,7 +34,6 @@ import com.cireda.ledger.records.versions.Reissues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -81,11 +80,11 @@ public final class RecordDirectory {
       List<Fact> retractions = EarlierResultIds.listRetractions(facts, releases, entries);
       facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
       events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
+      versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
       versions =
-          Stream.concat(retractions.stream(), facts.stream())
-              .filter(row -> !row.getFiling().hasEvent())
-              .toList();
-      versions = fileRows(snapshot, versions, entries, releases, zoneChanges, proposal);
+          new ArrayList<>(fileRows(snapshot, versions, entries, releases, zoneChanges, proposal));
+      // Their revisions are final. Filing would dispute each with the revision of its second.
+      versions.addAll(retractions);
     } else {
       versions = zoneChanges.compareWithStored(rows, proposal);
     }
