@@ -8,6 +8,6 @@
 
 **Fix:** For a placeholder, it also has a hash of the alternate code or the text.
 
-**Cost:** Such results have other ids than in 0.4.0, so importing them again repeats them. A placeholder outside the list, such as a laboratory's own, still collides across messages.
+**Cost:** Such results have other ids than in 0.4.0 (WF1). A later report that adds the alternate code or omits the text is another result. A placeholder outside the list, such as a laboratory's own, still collides across messages.
 
 **Test:** `withdrawal-histories.txt`, seen to fail.

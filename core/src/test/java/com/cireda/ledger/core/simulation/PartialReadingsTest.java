@@ -181,7 +181,7 @@ class PartialReadingsTest {
   void replacesOnlyTheEarlierRecordOfAnUndatedMeasurement() {
     String weight = " vital loinc:29463-7 9 value=80";
     sendRows(
-        createRow("OBX/patient/2026-03-01/W/" + weight),
+        createRow("OBX/patient/2026-03-01/W/" + weight).setReissueRevision(100),
         createRow("OBX/patient/2026-03-01/W/#2 vital loinc:29463-7 9 value=81"),
         createRow("OBX/patient/2026-03-02/W/ vital loinc:29463-7 8 value=80"));
     upgradeEngine();

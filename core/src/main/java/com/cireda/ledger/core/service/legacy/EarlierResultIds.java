@@ -50,7 +50,8 @@ public final class EarlierResultIds {
                     .setSourceId(stored.getSourceId())
                     .setPatientId(stored.getPatientId())
                     .setRecordId(stored.getRecordId())
-                    .setRevision(stored.getRevision() + 1)
+                    // Below its reissue revision, an undated final would count as a new report.
+                    .setRevision(Math.max(stored.getRevision(), stored.getReissueRevision()) + 1)
                     .setStatus(Fact.Status.RETRACTED)
                     .build())
             .distinct()

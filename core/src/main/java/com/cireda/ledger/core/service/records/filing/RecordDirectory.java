@@ -83,7 +83,6 @@ public final class RecordDirectory {
       versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
       versions =
           new ArrayList<>(fileRows(snapshot, versions, entries, releases, zoneChanges, proposal));
-      // Their revisions are final. Filing would dispute each with the revision of its second.
       versions.addAll(retractions);
     } else {
       versions = zoneChanges.compareWithStored(rows, proposal);
