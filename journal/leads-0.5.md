@@ -8,7 +8,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Identity | Shrunk in process from 10,000 random histories that ran on 0.4.0 and on this release. A death stays undisputed if 0.4.0 made a removed report stand by a steward's later date, and the split follows the upgrade. Three histories of seven or more steps, with a split before and a merge or split after the upgrade, end deceased instead of living. Most other missing disputes have a later statement of the death. The check of a split skips a member that was merged away later. |
 | Links | An automatic link that a split leaves with the other member is checked only in that entry. So the upgrade misses one that 0.4.0 did not flag, as when both members have the number, and no later doubt opens an item. |
 | Bills | After the upgrade, a file that repeats a reversed bill gets a `resent-bill` item although a different rebill stands. |
-| Feeds | Read in the code: a refill approval shortly before a stated end that it repeats extends nothing (NF7). A laboratory's own placeholder in OBX-3.1 still joins two tests of one order (NF8). A fill that is resent without its directions and with another comment contradicts itself (YC1). |
+| Feeds | Seen once on a node, with an item or a contradiction: a final after OBX-11 `N` in a corrected report; an A05, A11 and A01 with one PV1-44; a cancelled duplicate's pending result that arrives after the other order's final; importing again after the upgrade, if a fill's supply, an order's end with only a date, or a disposition is now read otherwise. Without one: importing again does not restore a result that 0.4.0 withdrew by OBX-11 `X` for a duplicate order, or a correction with only a date. |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | Findings | Untried: "taking" and "not taking" on two tablets of one clinician are ordered by their clocks, so a slow one may leave the drug ended. A finding that confirms one strength or form of a drug, such as eye drops, may carry a decision over to another. |
