@@ -130,6 +130,17 @@ class BackupFaultTest {
     assertThat(runCommand(arguments.toArray()).errorOutput()).contains("already holds a cluster");
   }
 
+  @Test
+  void aRestoreDeletesTheTemporaryBackupOfAKilledOne() throws IOException {
+    Path own = Files.createDirectories(directory.resolve(".restored-replay-17/catalog"));
+    Path other = Files.createDirectory(directory.resolve(".restored-replay-1-replay-17"));
+
+    runCommand("cluster", "restore", "--backup", backups.resolve("daily"), "--dir", directory.resolve("restored"), "--nodes=1").requireSuccess();
+
+    assertThat(own.getParent()).doesNotExist();
+    assertThat(other).exists();
+  }
+
   private static void startNode(EmbeddedCluster cluster) throws IOException {
     cluster.configureCluster(
         1, "configure", "--partitions=1", "--memory-budget-mib=64", "--set=backupDir=" + backups);

@@ -6,11 +6,20 @@ import com.cireda.ledger.testing.Executables;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** Makes system calls of a child process fail, through the library {@code failing_io.c}. */
+/** Makes system calls of a child process fail or block, through a preloaded library. */
 record FaultInjector(Path library) {
   /** Skips the test if no C compiler is installed. */
   static FaultInjector compileLibrary(Path outputDirectory) throws Exception {
-    Path library = outputDirectory.resolve("failing_io.so");
+    return new FaultInjector(compileSource(outputDirectory, "failing_io"));
+  }
+
+  /** Lookups of paths that contain {@code pathPart} block while {@code trigger} exists. */
+  static Map<String, String> createHangEnvironment(Path outputDirectory, String pathPart, Path trigger) throws Exception {
+    return Map.of("LD_PRELOAD", compileSource(outputDirectory, "hanging_io").toString(), "FAULT_TRIGGER", trigger.toString(), "FAULT_PATH", pathPart);
+  }
+
+  private static Path compileSource(Path outputDirectory, String name) throws Exception {
+    Path library = outputDirectory.resolve(name + ".so");
     Process compiler =
         new ProcessBuilder(
                 Executables.findOrSkipTest("gcc", "cc").toString(),
@@ -18,10 +27,10 @@ record FaultInjector(Path library) {
                 "-fPIC",
                 "-o",
                 library.toString(),
-                Path.of(FaultInjector.class.getResource("failing_io.c").toURI()).toString())
+                Path.of(FaultInjector.class.getResource(name + ".c").toURI()).toString())
             .start();
     assertThat(compiler.waitFor()).as("the compiler's exit status").isZero();
-    return new FaultInjector(library);
+    return library;
   }
 
   /** The calls of {@code fault} fail on matching paths while {@code trigger} exists. */

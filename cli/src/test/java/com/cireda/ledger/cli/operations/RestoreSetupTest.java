@@ -380,15 +380,34 @@ class RestoreSetupTest {
     try (var cluster = new EmbeddedCluster(directory)) {
       cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
       NodeConfig config = cluster.readConfig("n1");
-      Files.createDirectories(
-          config
-              .backupDir()
-              .resolve(".incomplete-n1-" + config.resolveHistoryId())
-              .resolve("catalog"));
+      Path incomplete = config.backupDir().resolve(".incomplete-n1-" + config.resolveHistoryId());
+      Files.createDirectories(incomplete.resolve("catalog"));
 
       cluster.startNodes("n1");
 
+      EmbeddedCluster.POLLING.waitUntil("the files are deleted", () -> !Files.exists(incomplete));
       assertThat(config.backupDir()).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void theStatusWarnsWhileTheAccessFileCannotBeUpdated() throws IOException {
+    try (var cluster = new RestorableCluster(directory)) {
+      String backup = cluster.createBackup();
+      Path journal = findJournal(backup);
+      Path otherJournal = Files.copy(journal, Path.of(journal + "-other"));
+      // The node may rewrite its file between the two steps.
+      while (!journal.toFile().mkdir()) {
+        Files.delete(journal);
+      }
+      BooleanSupplier hasWarning = () -> cluster.getAdmin().get("/v1/status").required("warnings").toString().contains("access-changes@");
+
+      cluster.getAdmin().registerDevice("tablet", "first");
+
+      EmbeddedCluster.POLLING.waitUntil("the status warns", hasWarning);
+      Files.delete(journal);
+      EmbeddedCluster.POLLING.waitUntil("the warning ends", () -> !hasWarning.getAsBoolean());
+      assertThat(Files.mismatch(journal, otherJournal)).isNotNegative();
     }
   }
 

@@ -129,6 +129,15 @@ final class ArchiveSimulation {
     nodes.forEach(Node::startService);
   }
 
+  /** Lets a second writer append before the first knows of it, and returns the first's warnings. */
+  List<String> overlapWriters() throws InterruptedException {
+    Node first = findWriter().orElseThrow();
+    first.cutOff();
+    findWriter().orElseThrow().runTask(Task.LOG);
+    first.runTask(Task.LOG);
+    return first.service.listWarnings();
+  }
+
   /** Without faults, the archive must soon restore the present and have no warning. */
   void recoverArchive() throws Exception {
     nodes.forEach(Node::endFaults);

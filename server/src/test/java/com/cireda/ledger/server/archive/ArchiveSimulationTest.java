@@ -86,6 +86,16 @@ class ArchiveSimulationTest {
   }
 
   @Test
+  void aHandoverBetweenWritersIsNoWarning() throws Exception {
+    var simulation = new ArchiveSimulation(0, fixture, new MemoryObjectStore());
+    simulation.recoverArchive();
+
+    assertThat(simulation.overlapWriters()).isEmpty();
+
+    simulation.recoverArchive();
+  }
+
+  @Test
   void aNodeWithoutDiskSpaceWritesOnlyIfNoOtherCan() {
     var report = NodeReport.newBuilder().setArchiveState(NodeReport.ArchiveState.CURRENT);
     NodeReport healthy = report.setNodeId("healthy").build();
