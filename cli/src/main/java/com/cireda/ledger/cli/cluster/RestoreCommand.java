@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -96,28 +97,55 @@ final class RestoreCommand implements Callable<Integer> {
     if (keepsTokens && oldDefinitionFile == null) {
       throw new ParameterException(command.commandLine(), "--keep-tokens requires --definition");
     }
-    long accessChangeTime =
-        source.archive == null
-            ? restoreWithLaterChanges(Objects.requireNonNull(source.backup))
-            : restoreArchive(source.archive);
+    boolean isNewDirectory = !DurableFiles.exists(path);
+    ClusterDirectory directory = ClusterDirectory.create(path);
+    long accessChangeTime;
+    try (var _ = LocalCluster.lockDirectory(directory)) {
+      directory.discardIncompleteRestore();
+      deleteEarlierReplays();
+      accessChangeTime = restoreOrDelete(directory, isNewDirectory);
+    }
     printLine(
-        "Access is as of %s, so %s get 503 until you confirm the restore. Repeat every later %s, also those of any cluster that was restored since. Then call POST /v1/admin/restore/confirmation with adminToken."
+        "%nConfirm the restore after the start. Access is as of %s, so %s get 503 until then.%nFirst repeat every later %s, also those of any cluster that was restored since.%nThen call POST /v1/admin/restore/confirmation with the adminToken of %s."
             .formatted(
                 Transactions.formatTime(accessChangeTime),
                 keepsTokens ? "all tokens but adminToken" : "sign-ins through an identity provider",
                 keepsTokens
                     ? "revocation, change of role, reassignment, key rotation and change of clusterSecret"
-                    : "revocation of an account or sso: user"));
+                    : "revocation of an account or sso: user",
+                directory.getConnectionFile()));
     return 0;
   }
 
+  /** Returns what {@link #restoreWithLaterChanges} does. A failure leaves no new file. */
+  private long restoreOrDelete(ClusterDirectory directory, boolean isNewDirectory)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    if (directory.hasDefinition()) {
+      throw new IOException(path + " already holds a cluster; restore into a new directory");
+    }
+    List<Path> earlierFiles = DurableFiles.listFiles(path);
+    try {
+      return source.archive == null
+          ? restoreWithLaterChanges(directory, Objects.requireNonNull(source.backup))
+          : restoreArchive(directory, source.archive);
+    } catch (IOException | InterruptedException | GeneralSecurityException | RuntimeException e) {
+      directory.discardIncompleteRestore();
+      for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
+        if (!earlierFiles.contains(file)) {
+          StoreDirectory.deleteRecursively(file);
+        }
+      }
+      throw e;
+    }
+  }
+
   /** Returns the system time through which the new cluster has every access change. */
-  private long restoreWithLaterChanges(Path backup)
+  private long restoreWithLaterChanges(ClusterDirectory directory, Path backup)
       throws IOException, InterruptedException, GeneralSecurityException {
     AccessJournals.LaterChanges later =
         AccessJournals.findLaterChanges(backup, this::printWarning).orElse(null);
     if (later == null) {
-      restoreBackup(backup);
+      restoreBackup(directory, backup);
       return BackupManifest.read(backup).logState().systemTimeMicros();
     }
     if (keepsTokens && oldDefinitionFile != null) {
@@ -126,32 +154,36 @@ final class RestoreCommand implements Callable<Integer> {
     }
     List<AccessChange> changes = later.listChanges(keepsTokens);
     if (changes.isEmpty()) {
-      restoreBackup(backup);
+      restoreBackup(directory, backup);
       return later.journal().getSystemTime();
     }
-    return restoreReplayed(directory -> {
-      ArchiveRestore.appendChanges(backup, changes, directory);
-      return later.journal().getSystemTime();
-    });
+    return restoreReplayed(
+        directory,
+        replayDirectory -> {
+          ArchiveRestore.appendChanges(backup, changes, replayDirectory);
+          return later.journal().getSystemTime();
+        });
   }
 
   /** Returns what {@link #restoreWithLaterChanges} does. */
-  private long restoreArchive(ArchiveOptions options)
+  private long restoreArchive(ClusterDirectory directory, ArchiveOptions options)
       throws IOException, InterruptedException, GeneralSecurityException {
     try (Archive archive = options.openArchive(oldDefinitionFile)) {
       RestorePlan plan = options.readPlan(archive);
       if (keepsTokens && oldDefinitionFile != null) {
         checkDefinition(oldDefinitionFile, plan);
       }
-      return restoreReplayed(directory -> {
-        ArchiveRestore.Result result =
-            ArchiveRestore.writeBackup(archive, plan, keepsTokens, directory);
-        result.warnings().forEach(this::printWarning);
-        printLine(
-            "Replayed the archive into a backup as of "
-                + Transactions.formatTime(plan.systemTime()));
-        return result.accessChangeTime();
-      });
+      return restoreReplayed(
+          directory,
+          replayDirectory -> {
+            ArchiveRestore.Result result =
+                ArchiveRestore.writeBackup(archive, plan, keepsTokens, replayDirectory);
+            result.warnings().forEach(this::printWarning);
+            printLine(
+                "Replayed the archive into a backup as of "
+                    + Transactions.formatTime(plan.systemTime()));
+            return result.accessChangeTime();
+          });
     }
   }
 
@@ -161,24 +193,35 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Restores the temporary backup that {@code writer} creates, and returns its result. */
-  private long restoreReplayed(BackupWriter writer)
+  private long restoreReplayed(ClusterDirectory directory, BackupWriter writer)
       throws IOException, InterruptedException, GeneralSecurityException {
-    var existing = new ClusterDirectory(path);
-    if (!DurableFiles.exists(existing.getRestoreMarker())) {
-      requireNoCluster(existing);
-    }
-    Path target = path.toAbsolutePath().normalize();
-    Path backup =
-        Files.createTempDirectory(
-            Files.createDirectories(target.resolve("..").normalize()),
-            "." + target.getFileName() + "-replay-");
+    Path backup = Files.createTempDirectory(getParentDirectory(), getReplayPrefix());
     try {
       long accessChangeTime = writer.writeBackup(backup);
-      restoreBackup(backup);
+      restoreBackup(directory, backup);
       return accessChangeTime;
     } finally {
       StoreDirectory.deleteRecursively(backup);
     }
+  }
+
+  /** Deletes the unencrypted temporary backups of killed restores. The caller holds the lock. */
+  private void deleteEarlierReplays() throws IOException {
+    if (Files.isReadable(getParentDirectory())) {
+      for (Path file : DurableFiles.listFiles(getParentDirectory())) {
+        if (String.valueOf(file.getFileName()).matches(Pattern.quote(getReplayPrefix()) + "\\d+")) {
+          StoreDirectory.deleteRecursively(file);
+        }
+      }
+    }
+  }
+
+  private Path getParentDirectory() {
+    return path.toAbsolutePath().resolve("..").normalize();
+  }
+
+  private String getReplayPrefix() {
+    return "." + path.toAbsolutePath().normalize().getFileName() + "-replay-";
   }
 
   private void printLine(String line) {
@@ -205,42 +248,9 @@ final class RestoreCommand implements Callable<Integer> {
     plan.requireCurrentSecret(definition.clusterSecret());
   }
 
-  private void requireNoCluster(ClusterDirectory directory) throws IOException {
-    if (directory.hasDefinition()) {
-      throw new IOException(path + " already holds a cluster; restore into a new directory");
-    }
-  }
-
-  private void restoreBackup(Path backup) throws IOException, GeneralSecurityException {
+  private void restoreBackup(ClusterDirectory directory, Path backup)
+      throws IOException, GeneralSecurityException {
     BackupManifest manifest = BackupFiles.verifyBackup(backup);
-    boolean isNewDirectory = !DurableFiles.exists(path);
-    ClusterDirectory directory = ClusterDirectory.create(path);
-    try (var _ = LocalCluster.lockDirectory(directory)) {
-      directory.discardIncompleteRestore();
-      restoreOrDelete(directory, backup, manifest, isNewDirectory);
-    }
-  }
-
-  private void restoreOrDelete(
-      ClusterDirectory directory, Path backup, BackupManifest manifest, boolean isNewDirectory)
-      throws IOException, GeneralSecurityException {
-    requireNoCluster(directory);
-    List<Path> earlierFiles = DurableFiles.listFiles(path);
-    try {
-      restoreCluster(directory, backup, manifest);
-    } catch (IOException | GeneralSecurityException | RuntimeException e) {
-      directory.discardIncompleteRestore();
-      for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
-        if (!earlierFiles.contains(file)) {
-          StoreDirectory.deleteRecursively(file);
-        }
-      }
-      throw e;
-    }
-  }
-
-  private void restoreCluster(ClusterDirectory directory, Path backup, BackupManifest manifest)
-      throws IOException, GeneralSecurityException {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
     ClusterDefinition generated = ClusterDefinition.create(nodes, Map.of());

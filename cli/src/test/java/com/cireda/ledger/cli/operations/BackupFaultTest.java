@@ -135,7 +135,15 @@ class BackupFaultTest {
     Path own = Files.createDirectories(directory.resolve(".restored-replay-17/catalog"));
     Path other = Files.createDirectory(directory.resolve(".restored-replay-1-replay-17"));
 
-    runCommand("cluster", "restore", "--backup", backups.resolve("daily"), "--dir", directory.resolve("restored"), "--nodes=1").requireSuccess();
+    runCommand(
+            "cluster",
+            "restore",
+            "--backup",
+            backups.resolve("daily"),
+            "--dir",
+            directory.resolve("restored"),
+            "--nodes=1")
+        .requireSuccess();
 
     assertThat(own.getParent()).doesNotExist();
     assertThat(other).exists();

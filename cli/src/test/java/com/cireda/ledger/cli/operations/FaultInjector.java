@@ -14,8 +14,15 @@ record FaultInjector(Path library) {
   }
 
   /** Lookups of paths that contain {@code pathPart} block while {@code trigger} exists. */
-  static Map<String, String> createHangEnvironment(Path outputDirectory, String pathPart, Path trigger) throws Exception {
-    return Map.of("LD_PRELOAD", compileSource(outputDirectory, "hanging_io").toString(), "FAULT_TRIGGER", trigger.toString(), "FAULT_PATH", pathPart);
+  static Map<String, String> createHangEnvironment(
+      Path outputDirectory, String pathPart, Path trigger) throws Exception {
+    return Map.of(
+        "LD_PRELOAD",
+        compileSource(outputDirectory, "hanging_io").toString(),
+        "FAULT_TRIGGER",
+        trigger.toString(),
+        "FAULT_PATH",
+        pathPart);
   }
 
   private static Path compileSource(Path outputDirectory, String name) throws Exception {

@@ -400,7 +400,14 @@ class RestoreSetupTest {
       while (!journal.toFile().mkdir()) {
         Files.delete(journal);
       }
-      BooleanSupplier hasWarning = () -> cluster.getAdmin().get("/v1/status").required("warnings").toString().contains("access-changes@");
+      BooleanSupplier hasWarning =
+          () ->
+              cluster
+                  .getAdmin()
+                  .get("/v1/status")
+                  .required("warnings")
+                  .toString()
+                  .contains("access-changes@");
 
       cluster.getAdmin().registerDevice("tablet", "first");
 

@@ -19,26 +19,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the access changes in a file beside this node's backups, so that a restore does not undo
  * those after its backup.
  */
 public final class AccessJournals {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessJournals.class);
+
   /** No backup's name has an at sign. */
   private static final String FILE_PREFIX = "access-changes@";
 
   /** Limits the scans of all credentials to a twentieth of a thread. */
   private static final int REST_FACTOR = 20;
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration UPDATE_TIMEOUT = Duration.ofMinutes(1);
 
   /** The newest journal beside a backup, with only the changes after that backup. */
   public record LaterChanges(AccessJournal journal) {
@@ -58,6 +66,8 @@ public final class AccessJournals {
   private @Nullable Credentials savedCredentials;
   private long savedChangeCount;
   private List<Long> savedFingerprints = List.of();
+  private volatile @Nullable String failure;
+  private volatile OptionalLong updateStartNanos = OptionalLong.empty();
 
   public AccessJournals(NodeConfig config, LocalReplicas replicas) {
     this.replicas = replicas;
@@ -90,7 +100,31 @@ public final class AccessJournals {
 
   /** Rewrites the file after a change, and then rests. */
   public void updateFile() throws IOException, InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(REST_FACTOR * writeChanges());
+    Duration rest = RETRY_DELAY;
+    updateStartNanos = OptionalLong.of(System.nanoTime());
+    try {
+      rest = Duration.ofNanos(REST_FACTOR * writeChanges());
+      failure = null;
+    } catch (IOException e) {
+      if (failure == null) {
+        LOG.warn("Cannot update {}", file, e);
+      }
+      failure = e.toString();
+    } finally {
+      updateStartNanos = OptionalLong.empty();
+    }
+    Thread.sleep(rest);
+  }
+
+  /** Returns a warning while the last update has failed, or the current one hangs. */
+  public Optional<String> findWarning() {
+    boolean isHung =
+        updateStartNanos.stream()
+            .anyMatch(start -> System.nanoTime() - start > UPDATE_TIMEOUT.toNanos());
+    return Optional.ofNullable(isHung ? "backupDir does not respond" : failure)
+        .map(cause ->
+            "cannot update %s, so a restore would lack the later changes of access: %s"
+                .formatted(file, cause));
   }
 
   /** Returns the duration of its scan in nanoseconds. */

@@ -174,6 +174,9 @@ public final class ArchiveService implements AutoCloseable {
       }
       failuresByTask.remove(LOG_TASK);
       saveProgressIfDue(progress);
+    } catch (SupersededHeadException _) {
+      // If this node is still the writer, its next run checks that head and continues from it.
+      closeArchiver();
     } catch (IOException | CompletionException e) {
       hasFailedWrite = true;
       closeArchiver();

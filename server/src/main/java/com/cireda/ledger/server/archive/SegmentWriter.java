@@ -22,7 +22,9 @@ record SegmentWriter(Archive archive, int retentionWeeks) {
       throws IOException {
     ArchiveHead stored = archive.findHead().orElse(ArchiveHead.getDefaultInstance());
     if (!stored.getSegmentName().equals(head.getSegmentName())) {
-      throw new IOException("its head was removed, or replaced by another writer");
+      throw stored.getLastSystemTime() >= head.getLastSystemTime()
+          ? new SupersededHeadException()
+          : new IOException("its head was removed, or replaced by an earlier one");
     }
     ArchiveEntry last = entries.getLast();
     int generation = Generations.computeNumber(last.getSystemTime());

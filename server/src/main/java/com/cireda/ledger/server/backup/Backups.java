@@ -15,13 +15,18 @@ import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
+import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Lock;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,10 @@ import org.slf4j.LoggerFactory;
 public final class Backups implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Keeps {@link #deleteIncompleteBackup} from deleting the files of a new backup. */
+  private static final Striped<Lock> DIRECTORY_LOCKS = Striped.lazyWeakLock(1 << 16);
 
   public enum State {
     RUNNING,
@@ -136,13 +145,27 @@ public final class Backups implements AutoCloseable {
     return config.backupDir().resolve(name);
   }
 
-  /** Deletes the files of a backup during which this node was killed. */
+  /**
+   * Deletes the files of a backup during which this node was killed. It returns at once, because
+   * {@code backupDir} may hang.
+   */
   public static void deleteIncompleteBackup(NodeConfig config) {
-    try {
-      StoreDirectory.deleteRecursively(getIncompleteDirectory(config));
-    } catch (IOException e) {
-      LOG.warn("Cannot delete the incomplete backup in {}: {}", config.backupDir(), e.toString());
-    }
+    Path incomplete = getIncompleteDirectory(config);
+    Thread.ofPlatform()
+        .name("backup-cleanup")
+        .daemon()
+        .start(() -> {
+          Lock lock = DIRECTORY_LOCKS.get(incomplete);
+          lock.lock();
+          try {
+            StoreDirectory.deleteRecursively(incomplete);
+          } catch (IOException | UncheckedIOException e) {
+            LOG.warn(
+                "Cannot delete the incomplete backup in {}: {}", config.backupDir(), e.toString());
+          } finally {
+            lock.unlock();
+          }
+        });
   }
 
   /** No backup's name starts with a dot, and clusters may share {@code backupDir}. */
@@ -155,6 +178,8 @@ public final class Backups implements AutoCloseable {
 
   private Status runBackup(Path directory) {
     Path incomplete = getIncompleteDirectory(config);
+    Lock lock = DIRECTORY_LOCKS.get(incomplete);
+    lock.lock();
     try {
       try {
         StoreDirectory.deleteRecursively(incomplete);
@@ -176,6 +201,8 @@ public final class Backups implements AutoCloseable {
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       LOG.warn("Backup to {} failed", directory, e);
       return new Status(directory, State.FAILED, 0, e.toString());
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -237,9 +264,12 @@ public final class Backups implements AutoCloseable {
     return new Status(directory, State.COMPLETE, manifest.logState().systemTimeMicros(), null);
   }
 
+  /** Abandons a backup whose {@code backupDir} hangs, which ignores interrupts. */
   @Override
   public void close() {
     thread.shutdownNow();
-    thread.close();
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(thread, CLOSE_TIMEOUT)) {
+      LOG.warn("The backup did not end within {}", CLOSE_TIMEOUT);
+    }
   }
 }

@@ -473,7 +473,8 @@ final class NodeServices implements NodeRuntime {
 
   @Override
   public List<String> listArchiveWarnings() {
-    return archive.listWarnings();
+    return Stream.concat(archive.listWarnings().stream(), accessJournals.findWarning().stream())
+        .toList();
   }
 
   @Override
