@@ -214,8 +214,15 @@ public final class SyncService {
    * Runs after the sync, so that a refused one applies nothing. A failure makes the client resend.
    */
   private SyncReply runCheck(SequenceReuseCheck check, SyncReply reply) {
-    check.raiseReview(
-        cluster, transactions.beginRead(Principal.ROOT, OptionalLong.of(reply.systemTime())));
+    try {
+      check.raiseReview(
+          cluster, transactions.beginRead(Principal.ROOT, OptionalLong.of(reply.systemTime())));
+    } catch (LedgerException e) {
+      // After an incomplete reply the client keeps its cursors, so its next sync is checked too.
+      if (reply.complete()) {
+        throw e;
+      }
+    }
     return reply;
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
@@ -165,6 +167,38 @@ class RepeatedSyncTest {
         .isPositive()
         .as("acknowledgedThrough beside a halted partition")
         .isEqualTo(2);
+  }
+
+  @Test
+  void theCheckForReusedSequencesAfterARestoreWaitsForAHaltedPartition() {
+    Device device = addDeviceWithSavedFinding();
+    scenario.ledger.getSetup().recordRestore(scenario.getTime(), Credential.Hold.NOT_HELD);
+    for (String code : List.of("1191", "2670")) {
+      device.recordFinding("a", "allergy rx:" + code + " 0");
+      var _ = device.syncActions();
+    }
+    var resend = new SyncService.Request(device.actions.subList(2, 3), List.of(), true);
+    int partition = scenario.cluster.pickNode().getCatalog().getPartition("a");
+
+    assertThat(
+            new Ledger(createFailingGateway(partition, /* isHalted= */ true))
+                .getSync()
+                .startSync(device.principal, resend, _ -> {}, Runnable::run)
+                .join()
+                .unavailableCount())
+        .hasValue(1);
+
+    var _ =
+        scenario
+            .ledger
+            .getSync()
+            .startSync(device.principal, resend, _ -> {}, Runnable::run)
+            .join();
+    assertThat(scenario.cluster.getLog().listEntries())
+        .flatMap(entry -> entry.slices().values())
+        .flatMap(slice -> slice.getAccessReview().getItemsList())
+        .extracting(ReviewItem::getCause)
+        .containsExactly(ReviewItem.Cause.SEQUENCE_REUSE);
   }
 
   /** Returns a device whose own record is not in the partition of member "a". */
