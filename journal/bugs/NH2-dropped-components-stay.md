@@ -8,6 +8,6 @@
 
 **Fix:** It is also sent with a dated version that has neither components nor a value, or whose `versionId` is above 1. [NH3](NH3-single-value-keeps-components.md) remains.
 
-**Cost:** One more row for each such version. They count towards a chart's limit and are not archived.
+**Cost:** One more row for each such version. They count towards a chart's limit until they are [archived](WH1-versioned-readings-fill-a-chart.md).
 
 **Test:** `FhirElementsTest#aLaterVersionRetractsEarlierComponents`, seen to fail.

@@ -6,7 +6,7 @@
 
 **Cause:** The reader cannot tell that version from the ordinary result that never had components, and sends no prefix retraction for it.
 
-**Fix:** None yet. Sending one with every result was rejected on reading `ArchivePolicy`, which never archives a prefix retraction without records: a long feed of vitals would fill its chart. Sending one with every panel that has `issued` failed `SampleFilesTest`: ordinary panels got a second row. Untried: the ledger derives the retraction when the directory has a group under the record's id, in both orders of arrival.
+**Fix:** None yet. Sending one with every result was rejected on reading `ArchivePolicy`, which then archived no prefix retraction without records. Since [WH1](WH1-versioned-readings-fill-a-chart.md) it does, but every result would still count twice. Sending one with every panel that has `issued` failed `SampleFilesTest`: ordinary panels got a second row. Untried: the ledger derives the retraction when the directory has a group under the record's id, in both orders of arrival.
 
 **Cost:** None.
 

@@ -8,6 +8,6 @@
 
 **Fix:** `ResourceFacts.getEventTime` gives such a period's end and a timing's first event. A statement starts no later than it ends. A procedure in progress with only an end is still quarantined, because that end may be planned.
 
-**Cost:** What 0.4.0 stored keeps its time, of which nothing shows the origin, until the resource is imported again.
+**Cost:** What 0.4.0 stored keeps its time, of which nothing shows the origin, until a later version arrives. Importing the same version again [leaves both times](WH2-reimport-keeps-both-dates.md).
 
 **Test:** `FhirReaderTest.aStatedTimeWithoutAStartPrecedesTheTimeOfRecording`, seen failing. The tester's script passes.

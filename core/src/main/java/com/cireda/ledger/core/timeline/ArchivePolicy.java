@@ -69,7 +69,7 @@ public final class ArchivePolicy {
 
   /** Returns the series of each record to archive. No revised or cited record is among them. */
   static Map<RecordKey, Series> selectRecords(
-      Iterable<Fact> facts, Iterable<String> citedRecordIds) {
+      Iterable<Fact> facts, Iterable<String> citedRecordIds, int engineVersion) {
     var firstByKey = new TreeMap<RecordKey, Fact>(KEY_ORDER);
     var uncitedIds = new HashSet<String>();
     var revisedKeys = new HashSet<RecordKey>();
@@ -92,7 +92,7 @@ public final class ArchivePolicy {
         .filter(Fact::getPrefix)
         .map(RecordKey::of)
         .filter(key -> listArchivablePrefixes(key.recordId()).contains(key.recordId()))
-        .forEach(key -> addPrefixRetraction(key, firstByKey, selected));
+        .forEach(key -> addPrefixRetraction(key, firstByKey, selected, engineVersion));
     return selected;
   }
 
@@ -121,15 +121,27 @@ public final class ArchivePolicy {
     return selected;
   }
 
-  /** A report's prefix retraction is archived once all its records are, unless it withdraws one. */
+  /**
+   * A report's prefix retraction is archived once all its records are, unless it withdraws one.
+   * From engine version 5, that of a reading without components is archived with the reading.
+   */
   private static void addPrefixRetraction(
-      RecordKey prefix, NavigableMap<RecordKey, Fact> records, Map<RecordKey, Series> selected) {
+      RecordKey prefix,
+      NavigableMap<RecordKey, Fact> records,
+      Map<RecordKey, Series> selected,
+      int engineVersion) {
     long revision = Objects.requireNonNull(records.get(prefix)).getRevision();
     var end =
         new RecordKey(
             prefix.sourceId(), prefix.patientId(), prefix.recordId() + Character.MAX_VALUE);
     NavigableMap<RecordKey, Fact> covered = records.subMap(prefix, false, end, false);
-    if (!covered.isEmpty()
+    if (engineVersion >= 5 && covered.isEmpty() && prefix.recordId().endsWith("#")) {
+      String readingId = prefix.recordId().substring(0, prefix.recordId().length() - 1);
+      Series series = selected.get(new RecordKey(prefix.sourceId(), prefix.patientId(), readingId));
+      if (series != null) {
+        selected.put(prefix, series);
+      }
+    } else if (!covered.isEmpty()
         && selected.keySet().containsAll(covered.keySet())
         && covered.values().stream().allMatch(fact -> fact.getRevision() >= revision)) {
       selected.put(prefix, Objects.requireNonNull(selected.get(covered.firstKey())));

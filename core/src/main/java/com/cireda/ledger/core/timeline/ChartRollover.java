@@ -67,13 +67,15 @@ final class ChartRollover {
   }
 
   /** Writes the archives, and returns whether the chart needs a new generation. */
-  boolean archiveReadings(Iterable<String> citedRecordIds, Predicate<String> isArchivableSource) {
+  boolean archiveReadings(
+      Iterable<String> citedRecordIds, Predicate<String> isArchivableSource, int engineVersion) {
     List<StoredFact> facts =
         listLinkedFacts().stream()
             .filter(fact -> isArchivableSource.test(fact.content.getSourceId()))
             .toList();
     Map<RecordKey, Series> selected =
-        ArchivePolicy.selectRecords(Lists.transform(facts, StoredFact::content), citedRecordIds);
+        ArchivePolicy.selectRecords(
+            Lists.transform(facts, StoredFact::content), citedRecordIds, engineVersion);
     var factsBySeries = new LinkedHashMap<Series, Map<Fact, StoredFact>>();
     for (StoredFact fact : facts) {
       Series series = selected.get(RecordKey.of(fact.content));

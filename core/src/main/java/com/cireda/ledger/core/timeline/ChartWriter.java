@@ -80,7 +80,13 @@ public final class ChartWriter {
                           .getIndex(),
                       StoredChart.listBlocks(suffix).getFirst())
               ? rollOverChart(
-                  holder, systemTime, suffix, citedRecordIds, isArchivableSource, writer)
+                  holder,
+                  systemTime,
+                  suffix,
+                  citedRecordIds,
+                  isArchivableSource,
+                  engineVersion,
+                  writer)
               : new Appended(appendChecked(holder, suffix, true, writer), false);
       List<Fact> refused = appended.refused();
       quarantineFacts(
@@ -100,6 +106,7 @@ public final class ChartWriter {
       byte[] suffix,
       Iterable<String> citedRecordIds,
       Predicate<String> isArchivableSource,
+      int engineVersion,
       KeyValueWriter writer) {
     byte[] key = Keys.encode(holder);
     byte[] tail = ChartHandle.readTail(reader, key);
@@ -111,7 +118,8 @@ public final class ChartWriter {
                   ChartHandle.open(reader, holder),
                   StoredChart.listBlocks(suffix).getFirst(),
                   writer);
-          boolean hasRolledOver = rollover.archiveReadings(citedRecordIds, isArchivableSource);
+          boolean hasRolledOver =
+              rollover.archiveReadings(citedRecordIds, isArchivableSource, engineVersion);
           var refused = new ArrayList<Fact>();
           ChartCompactor compactor =
               hasRolledOver

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.legacy.EarlierTexts;
 import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -100,6 +101,20 @@ class TextsAfterUpgradeTest {
             EarlierTexts.mayHaveSameInput(
                 statement.toBuilder().addQualifiers("gap:2/3").build(),
                 statement.toBuilder().addQualifiers("gap:1/4").build()))
+        .isTrue();
+  }
+
+  @Test
+  @KnownIssue(value = "WH2", failure = "the stated time replaces the time of issue")
+  void replacesTheTimeOfAResultThatWasDatedByItsIssue() {
+    Fact.Builder result =
+        FactNotation.parseFact("r lab loinc:2823-3 1 value=4").toBuilder()
+            .setRecordId("Observation/1");
+    Fact stored = result.build();
+    result.setValidFrom(stored.getValidFrom() - TimeUnit.DAYS.toMicros(19));
+
+    assertThat(EarlierTexts.mayHaveSameInput(stored, result.build()))
+        .as("the stated time replaces the time of issue")
         .isTrue();
   }
 

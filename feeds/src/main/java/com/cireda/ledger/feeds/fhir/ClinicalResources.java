@@ -99,8 +99,8 @@ final class ClinicalResources {
   }
 
   /**
-   * A chart never archives a prefix retraction without records, so a single value gets one only if
-   * its versionId shows an earlier version.
+   * A prefix retraction counts towards a chart's limit, so a single value gets one only if its
+   * versionId shows an earlier version.
    */
   private static boolean mayDropComponents(
       org.hl7.fhir.r4.model.Observation result, ResourceFacts facts) {
