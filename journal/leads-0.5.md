@@ -14,6 +14,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Findings | Untried: "taking" and "not taking" on two tablets of one clinician are ordered by their clocks, so a slow one may leave the drug ended. A finding that confirms one strength or form of a drug, such as eye drops, may carry a decision over to another. |
 | Java tablet | `Finding` has no qualifiers or other codings, so it cannot state that an allergen is no drug or that a drug is topical. |
 | Signals | One recorded run on overloaded CPUs missed three signals. The pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md) would explain them; the run was not repeated after that fix. |
+- FHIR, seen once on a cluster: a `quantity` of 1 without a unit, at one tablet a day, is a supply of one day, although it may be a pack. A `focus` on both the patient and a relative states no fact. After the upgrade, a dated Condition that 0.4.0 ended keeps its end when it is imported again, although its item says that it is current; and repeating an undated claim and its cancellation revives its line as `contradicted`, with an item.
 
 ## Work that the checks still need
 
