@@ -10,7 +10,7 @@
 
 **Still open.** A source that is lost between that read and the import. An entry that cancels the merge comes too late, because the catalog and any replica that had reached the source have applied it, and may have answered from it.
 
-**Built, and not part of this release: [inline-imports.patch](../inline-imports.patch).** The gateway reads the moved facts and actions, and puts them into the entry (`MemberUpdate.Import.rows`, engine version 5), so no replica applies or replays it from the source.
+**Built, and not part of this release: [inline-imports.patch](../inline-imports.patch)**, for `git apply --3way`. The gateway reads the moved facts and actions, and puts them into the entry (`MemberUpdate.Import.rows`, engine version 5), so no replica applies or replays it from the source.
 They are right only if the giver does not change before the commit. The log can already check that: for a member with the guard and lease of a previewed split (`SplitGuard`), and for an unlinked patient with the enrolment's claims. A reviewer's filing now declares its facts to that guard too.
 
 | With the patch | |
