@@ -20,8 +20,8 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 
 ## Work that the checks still need
 
-- The verifier of recorded histories models 0.4.0. It must carry a merged member's death to the survivor, follow the new `delivered`, and require the flags of findings in review. One `WRITE_AUDIT` report and some on advice and claims disputes are untraced.
-- `FixtureWorkload` must write the new stored fields before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
+- [The adapted verifier](release-0.5.0-verifier.patch) has not run its whole `run-all.sh`. Its rule that an author may repeat an affirmation has had no second reader.
+- `FixtureWorkload` must write the new stored fields, which `FixtureCoverage` names, before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's [partial dates](bugs/RC15-checker-tolerates-needless-flags.md) and [late confirmations](bugs/RC16-late-recall-confirmation.md) are tightened; about one random chart in 6,000 still has a flag that the model cannot explain.
 - `FixtureGenerator` still depends on races. The [stricter K21 and O5, and L9 without its timeout](release-0.5.0-controls.patch), have not run, and the cause of L9's timeouts is not proven.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.

@@ -14,6 +14,7 @@ import com.cireda.ledger.core.service.outbound.FeedCursor;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,18 @@ class RepeatedCorrectionTest {
 
   @Test
   void eachCorrectionGivesANoticeForEachActionAndAnEventForTheNewest() {
+    assertThat(listEventSequencesOfLateCorrections()).containsExactly(2L, 2L, 2L);
+  }
+
+  @Test
+  @KnownIssue(value = "RD32", failure = "the actions that have an event")
+  void eachCorrectionGivesAnEventForAnOlderAction() {
+    assertThat(listEventSequencesOfLateCorrections())
+        .as("the actions that have an event")
+        .contains(1L);
+  }
+
+  private List<Long> listEventSequencesOfLateCorrections() {
     acceptAlert();
     var _ = correctResult(20);
     acceptAlert();
@@ -121,12 +134,10 @@ class RepeatedCorrectionTest {
           .containsExactly(revision, revision);
     }
 
-    assertThat(
-            new EventFeed(scenario.cluster.connectGateway(_ -> {}))
-                .listEvents(ROOT, OptionalLong.empty(), query)
-                .items())
-        .map(item -> item.event().findAction().action().getSequence())
-        .containsExactly(2L, 2L, 2L);
+    return new EventFeed(scenario.cluster.connectGateway(_ -> {}))
+        .listEvents(ROOT, OptionalLong.empty(), query).items().stream()
+            .map(item -> item.event().findAction().action().getSequence())
+            .toList();
   }
 
   @ParameterizedTest

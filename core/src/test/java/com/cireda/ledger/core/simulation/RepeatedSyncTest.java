@@ -201,6 +201,28 @@ class RepeatedSyncTest {
         .containsExactly(ReviewItem.Cause.SEQUENCE_REUSE);
   }
 
+  @Test
+  @KnownIssue(value = "WL1", failure = "a sync that names no halted member")
+  void aSyncThatNeedsAHaltedPartitionOnlyForThatCheckIsAnswered() {
+    Device device = addDeviceWithSavedFinding();
+    scenario.ledger.getSetup().recordRestore(scenario.getTime(), Credential.Hold.NOT_HELD);
+    device.recordFinding("a", "allergy rx:1191 0");
+    var _ = device.syncActions();
+    int partition = scenario.cluster.pickNode().getCatalog().getPartition("a");
+    var request = new SyncService.Request(List.of(), List.of(), false);
+
+    Throwable failure =
+        catchThrowable(() -> {
+          var _ =
+              new Ledger(createFailingGateway(partition, /* isHalted= */ true))
+                  .getSync()
+                  .startSync(device.principal, request, _ -> {}, Runnable::run)
+                  .join();
+        });
+
+    assertThat(failure).as("a sync that names no halted member").isNull();
+  }
+
   /** Returns a device whose own record is not in the partition of member "a". */
   private Device addDeviceWithSavedFinding() {
     Catalog catalog = scenario.cluster.pickNode().getCatalog();
