@@ -8,6 +8,6 @@
 
 **Fix.** The two texts are separate parts, so an added comment replaces the first copy. Variants that differ only in `details` all stay effective, because their order is unknown and one may have the worse reaction. They are not `contradicted`, all support an alert, and a chart shows one item with the parts of all (`DetailVariants`). The reducers merge such versions of an order or an allergy in the same way. A fill with directions replaces its copy without them.
 
-**Cost.** `GET …/facts` still lists each copy of a result or a fill. A changed comment gives a citing alert a new version. A copy of a fill without directions is compared as if it had those of another copy.
+**Cost.** `GET …/facts` still lists each copy of a result or a fill. A changed comment gives a citing alert a new version. A copy of a fill without directions is compared as if it had those of an otherwise equal copy.
 
 **Test.** `PartialReadingsTest`, `ChartCompletenessTest#showsARevisionOnceWithTheDetailsOfEachCopy` and `withdrawal-histories.txt`, which were seen to fail.

@@ -237,22 +237,29 @@ public final class RecordHistory {
             fact -> normalizeContent(fact).clearFormerReading().build());
   }
 
-  /** Gives each copy of a fill that lacks directions those of another copy of its revision. */
+  /** Gives each copy of a fill that lacks directions those of an otherwise equal copy. */
   private List<Fact> completeDirections(List<Fact> variants) {
-    Map<Long, String> directionsByRevision =
+    Map<Fact, String> directionsByContent =
         variants.stream()
             .filter(fact -> Recodings.hasOptionalDirections(fact, engineVersion))
-            .collect(Collectors.toMap(Fact::getRevision, Fact::getDirections, Comparators::min));
+            .collect(
+                Collectors.toMap(
+                    RecordHistory::removeTexts, Fact::getDirections, Comparators::min));
+    if (directionsByContent.isEmpty()) {
+      return variants;
+    }
     return variants.stream()
         .map(fact ->
             fact.getDirections().isEmpty()
-                    && fact.getType() == Fact.Type.MEDICATION_DISPENSE
-                    && directionsByRevision.containsKey(fact.getRevision())
                 ? fact.toBuilder()
-                    .setDirections(directionsByRevision.get(fact.getRevision()))
+                    .setDirections(directionsByContent.getOrDefault(removeTexts(fact), ""))
                     .build()
                 : fact)
         .toList();
+  }
+
+  private static Fact removeTexts(Fact fact) {
+    return normalizeContent(fact).clearFormerReading().clearDirections().clearDetails().build();
   }
 
   /** Whether another fact of the same revision replaces or withdraws {@code fact}. */
