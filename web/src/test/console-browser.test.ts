@@ -87,6 +87,8 @@ describe("the console", { concurrency: 3 }, () => {
     await page.goto(`${page.url()}#token=${token}`);
     await waitForText(page, "Leader");
     await callAsAdmin(page, "/v1/credentials/revocations", { kind: "user", id: userId });
+    // The overview's next two polls are both refused.
+    await waitForText(page, "Your session has ended");
     await page.goto(`${page.url()}#/reviews`);
     await waitForText(page, "Admin, auditor or steward token");
   });

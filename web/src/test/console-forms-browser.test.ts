@@ -199,8 +199,11 @@ describe("the console's forms", { concurrency: 3 }, () => {
   test("a revoked session returns to the form with a reason", async (context) => {
     const { page, callApi } = await openAsAdmin(context, () => "users");
     const id = (await page.getByTitle("Signed in").innerText()).split(/\s/)[0];
+    const url = page.url();
+    // A request of the open page could get the 401 first, and a reload discards the shown reason.
+    await page.goto(new URL("/health", url).href);
     await callApi("/v1/credentials/revocations", { kind: "user", id });
-    await page.reload();
+    await page.goto(url);
     await waitForText(page, "Cireda Ledger console");
     assert.match(await page.locator("main").innerText(), /revoked|ended/);
   });

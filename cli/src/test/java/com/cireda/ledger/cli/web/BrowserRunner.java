@@ -9,12 +9,16 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.simulator.cluster.PortRange;
 import com.cireda.ledger.testing.Executables;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Runs files of {@code web/src/test} in Chromium. */
 public final class BrowserRunner {
@@ -28,8 +32,34 @@ public final class BrowserRunner {
     builder.environment().putAll(variables);
     builder.environment().put("CIREDA_CHROMIUM", chromium.toString());
     Process tests = builder.redirectErrorStream(true).start();
-    tests.inputReader().lines().forEach(System.out::println);
-    assertThat(tests.waitFor()).as("the exit status of %s", name).isZero();
+    var lines = new ArrayList<String>();
+    tests
+        .inputReader()
+        .lines()
+        .forEach(line -> {
+          System.out.println(line);
+          lines.add(line);
+        });
+    assertThat(tests.waitFor())
+        .as("the exit status of %s (%s)", name, summarizeFailures(lines))
+        .isZero();
+  }
+
+  /**
+   * Returns the names and errors of the failed tests in {@code outputLines} of Node.js's spec
+   * reporter, or the last lines if it lists none. The result is one line, which survives a filter
+   * of Maven's output.
+   */
+  private static String summarizeFailures(List<String> outputLines) {
+    int headingIndex = Iterables.indexOf(outputLines, line -> line.endsWith("failing tests:"));
+    int startIndex = headingIndex < 0 ? Math.max(0, outputLines.size() - 30) : headingIndex + 1;
+    return outputLines.stream()
+        .skip(startIndex)
+        .map(String::strip)
+        .filter(line -> !line.isEmpty() && !line.matches("at .*node(:|_modules).*"))
+        .map(line -> Ascii.truncate(line, 400, "..."))
+        .limit(100)
+        .collect(Collectors.joining(" | "));
   }
 
   /** Runs a file that starts, kills or restores a cluster of its own. */
