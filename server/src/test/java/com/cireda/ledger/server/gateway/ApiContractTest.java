@@ -8,6 +8,7 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -304,10 +305,15 @@ class ApiContractTest {
         .isEqualTo("unlinkedPatient");
     assertThat(node.get("/v1/members?name=okafor%20ro", ADMIN).listTexts("/members", "memberId"))
         .containsExactly("rosa");
-    assertThat(
-            node.get("/v1/identity/candidates?sourceId=contract-lab&grade=probable", ADMIN)
-                .getText("/candidates/0/patient/patientId"))
-        .isEqualTo("namesake");
+    // The list does not wait for a matcher that is 2 s behind.
+    Response candidates =
+        new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
+            .waitForValue(
+                "the matcher has graded the patient",
+                () ->
+                    node.get("/v1/identity/candidates?sourceId=contract-lab&grade=probable", ADMIN),
+                page -> page.json().required("candidates").has(0));
+    assertThat(candidates.getText("/candidates/0/patient/patientId")).isEqualTo("namesake");
     assertThat(node.get("/v1/identity/counts", ADMIN).listTexts("/sources", "probableCount"))
         .contains("1");
     assertThat(
