@@ -12,3 +12,5 @@ A node whose running backup hung did not exit on SIGTERM, also in 0.4.0.
 **Cost.** An abandoned backup's files stay until the next start. `RestoreSetupTest#aStartDeletesTheFilesOfAKilledBackup` now waits for the deletion.
 
 **Test.** `HungBackupDirectoryTest`, which was seen to fail.
+
+A backup that outlasts the stop's 20 s cannot harm a store: `Database` refuses every native call once it is closed. That was read in the code, not run.
