@@ -27,6 +27,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CompatibilityTest {
   private static final String FIXTURES = "com.cireda.ledger.cli.operations.Fixture#listAll";
 
+  /** Since 0.5.0, the cause of a doubted link or death ends with the id of its quarantine item. */
+  private static final List<String> RELEASES_WITHOUT_ITEM_IDS =
+      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
+
   @TempDir Path directory;
   private EmbeddedCluster cluster;
 
@@ -88,6 +92,9 @@ class CompatibilityTest {
           JsonNode actual = answer.fetchActual(http, clusterFile);
           if (!answer.path().contains("asOf=")) {
             removeAddedFields(actual, answer.expected());
+            if (RELEASES_WITHOUT_ITEM_IDS.contains(fixture.directory().getFileName().toString())) {
+              removeItemIds(actual);
+            }
           }
           assertThat(actual).as(answer.path()).isEqualTo(answer.expected());
         }
@@ -95,18 +102,19 @@ class CompatibilityTest {
     }
   }
 
-  /**
-   * A later release may add fields to a reply that is not as of an earlier time. Since 0.5.0, the
-   * cause of a doubted link or death also ends with the id of the item that the ledger has opened.
-   */
+  private static void removeItemIds(JsonNode node) {
+    if (node instanceof ObjectNode object && object.path("cause").isTextual()) {
+      object.put(
+          "cause",
+          object.get("cause").asText().replaceFirst(" \\(see item (link|death)-\\w+\\)$", ""));
+    }
+    node.forEach(CompatibilityTest::removeItemIds);
+  }
+
+  /** A later release may add fields to a reply that is not as of an earlier time. */
   private static void removeAddedFields(JsonNode actual, JsonNode expected) {
     if (actual instanceof ObjectNode object) {
       object.properties().removeIf(field -> !expected.has(field.getKey()));
-      if (object.path("cause").isTextual()) {
-        object.put(
-            "cause",
-            object.get("cause").asText().replaceFirst(" \\(see item (link|death)-\\w+\\)$", ""));
-      }
       object.forEachEntry((name, value) -> removeAddedFields(value, expected.get(name)));
     } else {
       for (int index = 0; index < actual.size(); index++) {

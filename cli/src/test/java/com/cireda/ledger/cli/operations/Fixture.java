@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -72,8 +73,12 @@ record Fixture(Path directory) {
     if (!command[0].equals("restore")) {
       config = config.withSetting("historyId", HISTORY_ID);
     }
-    Files.writeString(cluster.getDirectory().resolve(NODE_ID, "node.json"), config.toJson());
+    writeConfig(cluster, config);
     return cluster.readConfig(NODE_ID).dataDir();
+  }
+
+  static void writeConfig(EmbeddedCluster cluster, NodeConfig config) throws IOException {
+    Files.writeString(cluster.getDirectory().resolve(NODE_ID, "node.json"), config.toJson());
   }
 
   void archivePart(Part part, Path source) throws IOException {

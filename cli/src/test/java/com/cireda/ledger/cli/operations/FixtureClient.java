@@ -73,9 +73,13 @@ final class FixtureClient {
     transport.execute(Request.of(method, path, cluster.adminToken(), body));
   }
 
+  JsonNode post(String path, String token, Object body) {
+    return transport.execute(Request.of("POST", path, token, body)).parseBody(JsonNode.class);
+  }
+
   /** Posts {@code body} with the token of a source or device. */
-  void postAs(String id, String path, Object body) {
-    transport.execute(Request.of("POST", path, tokensById.get(id), body));
+  JsonNode postAs(String id, String path, Object body) {
+    return post(path, tokensById.get(id), body);
   }
 
   void recordPostAs(String id, String path, Object body) {

@@ -44,6 +44,7 @@ import com.cireda.ledger.core.model.RefusalCount;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.model.RowWrite;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Source;
@@ -111,12 +112,11 @@ final class FixtureCoverage {
           "cireda.RecordInstance.recurring",
           "cireda.Action.was_conflict",
           "cireda.Fact.code_name",
-          "cireda.Filing.clock",
-          "cireda.Filing.delivery",
+          "cireda.Delivery.row_index",
           "cireda.Filing.earlier_reading",
-          "cireda.Filing.order",
           "cireda.Filing.restatement_revision",
           "cireda.InheritedActions.incomplete",
+          "cireda.InheritedActions.waiting_versions",
           "cireda.Severity.UNKNOWN",
           "cireda.UnknownRecords.Item.Reason.UNLINKED_PATIENT",
           "cireda.CatalogChange.engine_version");
@@ -125,10 +125,14 @@ final class FixtureCoverage {
   private static final Set<String> OVERSIZED_NAMES =
       Set.of("cireda.ReviewItem.Cause.INCOMPLETE_SCAN");
 
-  /** A fixture's cluster is never restored from a backup, and has no damaged archive. */
+  /**
+   * A fixture's cluster is never restored, because its log must replay from the first entry. Its
+   * archive is not damaged.
+   */
   private static final Set<String> RESTORE_ONLY_NAMES =
       Set.of(
           "LOST_INTERVALS",
+          "cireda.Action.author",
           "cireda.ArchiveProgress.damage_index",
           "cireda.ArchiveProgress.damage_time",
           "cireda.Subscription.lost_after",
@@ -142,13 +146,6 @@ final class FixtureCoverage {
           "cireda.ReviewItem.Cause.SEQUENCE_REUSE",
           "cireda.ReviewItem.Cause.UNDECRYPTABLE");
 
-  /** A fixture's cluster has no identity provider. */
-  private static final Set<String> PROVIDER_ONLY_NAMES =
-      Set.of(
-          "PROVIDER_GRANTS",
-          "cireda.RowWrite.Target.PROVIDER_GRANTS",
-          "cireda.Credential.signed_out");
-
   /** Only a defect in apply stores these. */
   private static final Set<String> DEFECT_ONLY_NAMES =
       Set.of("cireda.Cause.SUSPENSION", "cireda.Verdict.Reason.MEMBER_SUSPENDED");
@@ -160,16 +157,26 @@ final class FixtureCoverage {
           "RECENT_ACCESSES",
           "cireda.RecentAccesses.device_id",
           "cireda.RecordHolders.restatement_start_stated",
+          "cireda.SourcePatient.DeathStatus.REDUNDANT",
+          "cireda.SourcePatient.confirmed_deceased_at",
+          "cireda.SourcePatient.death_reversed_at",
           "cireda.ActionBatch.citations",
           "cireda.ActionBatch.columns",
           "cireda.MemberSync.actions",
           "cireda.MemberSync.requested_package");
 
-  /** Only a cluster that was upgraded from an earlier release stores these. */
+  /**
+   * Only a cluster that was upgraded from an earlier release stores these. Any other has a
+   * MatchTask only in a row, until the matcher deletes it.
+   */
   private static final Set<String> UPGRADE_ONLY_FIELDS =
       Set.of(
           "cireda.ChartIndex.streamed_legacy_bytes",
+          "cireda.DeathStatements.retained",
           "cireda.Fact.former_reading",
+          "cireda.MatchTask.member_ids",
+          "cireda.MatchTask.patients",
+          "cireda.MatchTask.strong_ids",
           "cireda.Slice.list_index_keys",
           "cireda.IndexBuild.next_key",
           "cireda.MatchProgress.earlier_member_ids",
@@ -178,12 +185,17 @@ final class FixtureCoverage {
 
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
   private final Set<String> found = new HashSet<>();
+  private long scannedIndex;
+
+  boolean hasFound(String name) {
+    return found.contains(name);
+  }
 
   List<String> listMissing() {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !OVERSIZED_NAMES.contains(name))
-        .filter(name -> !DEFECT_ONLY_NAMES.contains(name) && !PROVIDER_ONLY_NAMES.contains(name))
+        .filter(name -> !DEFECT_ONLY_NAMES.contains(name))
         .filter(
             name -> !EARLIER_RELEASE_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
         .toList();
@@ -228,14 +240,20 @@ final class FixtureCoverage {
             directory,
             node.tls(),
             LogState.INITIAL);
+    try (ReplicatedLog log = RatisLog.open(config.withBindHost(node.bindHost()))) {
+      scanLog(log, lastIndex);
+    }
+  }
+
+  /** Continues after the entries that an earlier call has scanned. */
+  void scanLog(ReplicatedLog log, long lastIndex) throws Exception {
     Set<Integer> partitions =
         IntStream.range(0, Fixture.PARTITION_COUNT).boxed().collect(Collectors.toSet());
-    try (ReplicatedLog log = RatisLog.open(config.withBindHost(node.bindHost()));
-        LogTail tail = log.openTail(1, partitions)) {
-      for (long index = 0; index < lastIndex; ) {
+    try (LogTail tail = log.openTail(scannedIndex + 1, partitions)) {
+      while (scannedIndex < lastIndex) {
         for (CommittedEntry entry : tail.poll(Duration.ofSeconds(1))) {
           scanEntry(entry);
-          index = entry.index();
+          scannedIndex = entry.index();
         }
       }
     }
@@ -368,6 +386,9 @@ final class FixtureCoverage {
       ActionBatches.unpackActions("member", event).forEach(this::scanMessage);
     } else if (message instanceof HolderFacts facts) {
       scanMessage(Messages.parse(ChartBlock.parser(), facts.getBlock()));
+    } else if (message instanceof RowWrite write && write.hasValue()) {
+      var row = new Row(write.getKey().toByteArray(), write.getValue().toByteArray());
+      parseRow(Table.valueOf(write.getTarget().name()), row).forEach(this::scanMessage);
     }
   }
 

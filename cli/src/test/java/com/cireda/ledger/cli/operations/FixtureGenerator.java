@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.operations.Fixture.AnswerFile;
@@ -27,13 +28,16 @@ class FixtureGenerator {
         Fixture.ROOT.resolve(Objects.requireNonNull(System.getProperty("release"), "-Drelease"));
     assertThat(outputDirectory).doesNotExist();
     var fixture = new Fixture(Files.createDirectory(directory.resolve("fixture")));
-    try (var cluster = new EmbeddedCluster(directory.resolve("cluster"))) {
+    try (var cluster = new EmbeddedCluster(directory.resolve("cluster"));
+        var peers = new FixturePeers()) {
       Path dataDirectory = Fixture.configureNode(cluster, "configure");
+      NodeConfig config = cluster.readConfig(Fixture.NODE_ID);
+      Fixture.writeConfig(cluster, addExternalServices(config, peers));
       cluster.startNodes(Fixture.NODE_ID);
       cluster.waitUntilHealthy();
       ClusterFile clusterFile = ClusterFile.read(cluster.getDirectory());
       var client = new FixtureClient(cluster.getTransport(), clusterFile);
-      var workload = new FixtureWorkload(client);
+      var workload = new FixtureWorkload(client, new FixtureNode(cluster), peers);
       workload.writeHistory();
       fixture.writeAnswers(AnswerFile.HISTORY, client.drainAnswers());
       workload.markMembersPending();
@@ -41,6 +45,7 @@ class FixtureGenerator {
       fixture.archivePart(Part.STORES, dataDirectory.resolve("stores"));
       fixture.archivePart(Part.LOG, dataDirectory.resolve("log"));
 
+      Fixture.writeConfig(cluster, config);
       cluster.startNodes(Fixture.NODE_ID);
       cluster.waitUntilHealthy();
       EmbeddedCluster.POLLING.waitUntil(
@@ -59,9 +64,19 @@ class FixtureGenerator {
       fixture.archivePart(Part.BACKUP, takeBackup(cluster, clusterFile.adminToken()));
       cluster.stopNode(Fixture.NODE_ID);
 
-      checkCoverage(fixture, cluster.readConfig(Fixture.NODE_ID));
+      checkCoverage(fixture, config);
     }
     Fixture.copyTree(fixture.directory(), outputDirectory);
+  }
+
+  /** Only the history is written with an identity provider and an archive. */
+  private NodeConfig addExternalServices(NodeConfig config, FixturePeers peers) throws IOException {
+    Path keyFile = directory.resolve("archive.key");
+    runCommand("cluster", "archive", "create-key", keyFile).requireSuccess();
+    return config
+        .withSetting("oidcFile", peers.writeOidcFile(directory.resolve("oidc.json")))
+        .withSetting("archiveKeyFile", keyFile)
+        .withSetting("archiveUrl", Files.createDirectory(directory.resolve("archive")).toString());
   }
 
   private static Path takeBackup(EmbeddedCluster cluster, String adminToken) throws IOException {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.Source;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,6 +49,7 @@ record FixtureMatchWorkload(FixtureClient client, FixtureFacts facts) {
         "the matcher has regraded a patient",
         () -> readCounts().path("probableCount").asInt() == 1);
     recordReads();
+    doubtLinkAndDeath();
   }
 
   /** The link opens a stored item, and the statement contradicts a stored automatic link. */
@@ -115,6 +117,45 @@ record FixtureMatchWorkload(FixtureClient client, FixtureFacts facts) {
                         "multipleBirth",
                         true))
                 .toList()));
+  }
+
+  /** Also links a patient to a merged member. */
+  private void doubtLinkAndDeath() {
+    client.putSource("registry", new Source("clinic", null, "linked", "UTC"));
+    editMember(createPerson("memberId", "doubted", "Søs Holm", "1945-09-10", "404-55-1624"));
+    Map<String, Object> patient =
+        createPerson("patientId", "doubted", "Søs Holm", "1945-09-10", "404-55-1624");
+    var alias = Map.of("name", "Kim Lund", "socialSecurityNumber", "405-66-2735");
+    var unlinked = Map.of("patientId", "renamed", "name", "Kim Berg", "aliases", List.of(alias));
+    client.postAs(
+        "registry",
+        "/v1/sources/registry/patients",
+        Map.of("patients", List.of(patient, unlinked)));
+    client.sendFacts("registry", facts.createMetforminOrder("doubted"));
+    editMember(Map.of("memberId", "doubted", "removeNumbers", List.of("socialSecurityNumber")));
+    editMember(Map.of("memberId", "doubted", "deceasedAt", "1980-01-01"));
+    Instant doubtedAt = client.readSystemTime();
+    editMember(Map.of("memberId", "doubted", "alive", true));
+
+    editMember(createPerson("memberId", "absorbed", "Søs Holm", "1945-09-10", null));
+    client.getAdmin().mergeMembers(new Merge("merge-absorbed", "absorbed", "doubted", "same"));
+    var link = Map.of("memberId", "absorbed", "sourceId", "registry", "patientId", "absorbed");
+    client.sendFacts("registry", facts.createMetforminOrder("absorbed"));
+    client
+        .getAdmin()
+        .post("/v1/identity/links", Map.of("links", List.of(link), "reason", "a crosswalk"));
+    for (Instant asOf : List.of(doubtedAt, client.readSystemTime())) {
+      Stream.of(
+              "/v1/members/doubted?",
+              "/v1/members/doubted/recommendations?",
+              "/v1/members?name=Sos&",
+              "/v1/sources/registry/quarantine?")
+          .forEach(path -> client.recordRead(path + "asOf=" + asOf));
+    }
+  }
+
+  private void editMember(Map<String, Object> member) {
+    client.getAdmin().post("/v1/members", Map.of("members", List.of(member)));
   }
 
   private void distinguishMember(String memberId, Map<String, String> other) {

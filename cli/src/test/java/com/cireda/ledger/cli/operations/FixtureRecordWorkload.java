@@ -5,34 +5,33 @@ import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.tablet.Tablet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** The part of {@link FixtureWorkload} in which the ledger derives, disputes and restores facts. */
-record FixtureRecordWorkload(FixtureClient client, FixtureFacts facts) {
+record FixtureRecordWorkload(FixtureClient client, FixtureNode node, FixtureFacts facts) {
   private static final String SOURCE_ID = "ward";
   private static final String CLAIMS_ID = "payer";
   private static final List<String> MEMBER_IDS =
       List.of("admitted", "unordered", "restored", "withdrawing", "billed", "rebilled", "third");
   private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
-  private static final int SPLIT_COUNT = 10;
 
-  void writeHistory() throws InterruptedException, ExecutionException {
+  void writeHistory() {
     client.putSource(SOURCE_ID, new Source("clinic", null, "linked", "America/Denver"));
     client.putSource(CLAIMS_ID, new Source("claims", null, "linked", "UTC"));
     enrollMembers(MEMBER_IDS);
     sendEvents();
     sendListEvents();
     sendFiledEvents();
+    sendRelatedEvents();
     disputeOrder();
     restoreBySplit();
     recordReads();
@@ -102,6 +101,45 @@ record FixtureRecordWorkload(FixtureClient client, FixtureFacts facts) {
     }
   }
 
+  /** A row log also keeps the relation of each row, which no other stored row has. */
+  private void sendRelatedEvents() {
+    var relations =
+        List.of(
+            Observation.Relation.of("sibling", "related/"),
+            Observation.Relation.ofChange("related/", List.of("860975")),
+            Observation.Relation.of("line", "related/"),
+            new Observation.Relation(
+                "version",
+                "related/",
+                null,
+                List.of("urn:ward|1"),
+                List.of("urn:ward|2"),
+                1L,
+                getTime(0).toString(),
+                List.of("kept/")));
+    for (Observation.Relation relation : relations) {
+      client.sendFacts(
+          SOURCE_ID,
+          createRow("billed", "related/" + relation.role(), 0)
+              .type("medicationOrder")
+              .code(RXNORM, "860975")
+              .event(new Observation.Event("order", "start", null, "east", null, "20260101", 30))
+              .tie(new Observation.Tie(1, 100, "transaction"))
+              .relation(relation)
+              .build());
+    }
+    client.sendFacts(
+        SOURCE_ID,
+        createEvent("billed", "visit", "plan", 1).status("retracted").build(),
+        createRow("billed", "weight", 0)
+            .type("vital")
+            .code("http://loinc.org", "29463-7")
+            .value(80, "kg")
+            .instance(Observation.Instance.of("original", "", "80 kg"))
+            .event(new Observation.Event("measurement", "start", null, "east", null))
+            .build());
+  }
+
   /** The first item precedes the list's row log, which starts from it. */
   private void sendListEvents() {
     client.sendFacts(
@@ -112,12 +150,14 @@ record FixtureRecordWorkload(FixtureClient client, FixtureFacts facts) {
         SOURCE_ID,
         createListItem("first", "snapshot", 1).withDelivery(delivery),
         createListItem("second", "snapshot", 1).withDelivery(delivery));
-    client.sendFacts(
-        SOURCE_ID,
-        createAllergy("none", 2)
-            .event(new Observation.Event("list", "clear", "allergies/", "east", null))
-            .status("retracted")
-            .build());
+    for (String action : List.of("dispute", "clear")) {
+      client.sendFacts(
+          SOURCE_ID,
+          createAllergy("none", 2)
+              .event(new Observation.Event("list", action, "allergies/", "east", null))
+              .status("retracted")
+              .build());
+    }
   }
 
   /** The version with the higher counter has the earlier time. */
@@ -196,26 +236,33 @@ record FixtureRecordWorkload(FixtureClient client, FixtureFacts facts) {
   }
 
   /** Only a previewed split that a concurrent write has voided takes a lease. */
-  private void splitDuringWrites() throws InterruptedException, ExecutionException {
+  private void splitDuringWrites() {
     enrollMembers(List.of("leased", "leasing", "updated"));
+    client.registerDevice("leasing", "lessee");
+    Tablet tablet = client.createTablet("leasing");
     var isDone = new AtomicBoolean();
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> writes =
-          executor.submit(() -> {
-            for (int revision = 1; !isDone.get(); revision++) {
-              client.sendFacts(SOURCE_ID, facts.createEgfr("updated", revision, 70));
-            }
+    CompletableFuture<?> writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int revision = 1; !isDone.get(); revision++) {
+                client.sendFacts(SOURCE_ID, facts.createEgfr("updated", revision, 70));
+              }
+            },
+            Thread::startVirtualThread);
+    try {
+      node.repeatUntilLogged(
+          "cireda.SplitLease.PackageHolders.device_ids",
+          index -> {
+            client
+                .getAdmin()
+                .mergeMembers(new Merge("lease-" + index, "leased", "leasing", "same"));
+            tablet.syncWithAccess("leasing", "a visit");
+            splitMember("lease-split-" + index, "leasing", "leased");
           });
-      try {
-        for (int index = 0; index < SPLIT_COUNT; index++) {
-          client.getAdmin().mergeMembers(new Merge("lease-" + index, "leased", "leasing", "same"));
-          splitMember("lease-split-" + index, "leasing", "leased");
-        }
-      } finally {
-        isDone.set(true);
-      }
-      writes.get();
+    } finally {
+      isDone.set(true);
     }
+    writes.join();
   }
 
   private void splitMember(String changeId, String memberId, String patientId) {

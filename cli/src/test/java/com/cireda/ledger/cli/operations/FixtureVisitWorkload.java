@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Coding;
 import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -22,11 +23,12 @@ import java.util.stream.IntStream;
 /** The part of {@link FixtureWorkload} with charts, findings and the event feed. */
 record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
   private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
+  private static final Coding LOCAL_DRUG = new Coding("urn:local", "2", null);
 
   /** Enough for a checkpoint of the chart. */
   private static final int RESULT_COUNT = 600;
 
-  /** The members "examined" and "twin" must be enrolled. */
+  /** The members "examined", "twin" and "referred" must be enrolled. */
   void writeHistory() {
     Instant start = client.readSystemTime();
     // No event is that late, so no cluster calls the receiver.
@@ -40,6 +42,8 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
             List.of("action.applied"),
             "sourceId",
             "clinic",
+            "skipEventId",
+            "skipped",
             "since",
             "2200-01-01T00:00:00Z"));
     client.sendFacts(
@@ -51,6 +55,11 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
             .directions("Twice daily")
             .prescriber("The family doctor")
             .details("Hold before a scan with contrast")
+            .build(),
+        Observation.builder("examined", "local-examined", 1)
+            .type("medicationOrder")
+            .code(LOCAL_DRUG.system(), LOCAL_DRUG.code())
+            .validFrom(start.minusSeconds(60).toString())
             .build());
     client.sendFacts("lab", facts.createEgfr("examined", 1, 24));
     client.sendFacts(
@@ -66,9 +75,12 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
     Tablet tablet = client.createTablet("examining");
     tablet.syncWithAccess("examined", "a visit");
     recordFindings(tablet, start);
+    retractAmbiguousFinding(tablet);
     fileConflicts(tablet);
     readNotices(tablet);
     relayAction();
+    referFinding();
+    reportErasure();
 
     Instant end = client.readSystemTime();
     String packageId = tablet.findPackage("examined").orElseThrow().payload().packageId();
@@ -86,10 +98,57 @@ record FixtureVisitWorkload(FixtureClient client, FixtureFacts facts) {
         shown,
         Finding.ofTaking(new Coding(RXNORM, "860975", null), start.plus(Duration.ofDays(30)))
             .withDefaultTime(start));
+    tablet.recordFinding(shown, Finding.ofTaking(LOCAL_DRUG, start.plus(Duration.ofDays(30))));
     tablet.recordFinding(shown, createPulse(60));
     tablet.retractFinding(shown, createPulse(60));
     tablet.retractFinding(shown, createPulse(61));
     tablet.sync();
+  }
+
+  /** The retraction states no time, so it fits both readings. */
+  private void retractAmbiguousFinding(Tablet tablet) {
+    MemberPackage shown = tablet.findPackage("examined").orElseThrow().payload();
+    Instant now = client.readSystemTime();
+    tablet.recordFinding(shown, createPulse(65).withDefaultTime(now.minus(Duration.ofHours(2))));
+    Action meant =
+        tablet.recordFinding(
+            shown, createPulse(65).withDefaultTime(now.minus(Duration.ofHours(1))));
+    tablet.retractFinding(shown, createPulse(65));
+    tablet.sync();
+    AdminClient admin = client.getAdmin();
+    String reviewId =
+        admin.get("/v1/reviews?memberId=examined").requiredAt("/items/0/reviewId").asText();
+    admin.post(
+        "/v1/reviews/" + reviewId + "/resolution",
+        Map.of(
+            "note", "asked", "fileUnder", "examined", "recordId", "examining/" + meant.sequence()));
+  }
+
+  /** A finding for a member that was merged since its package flags the survivor. */
+  private void referFinding() {
+    client.registerDevice("referring", "examiner");
+    Tablet tablet = client.createTablet("referring");
+    tablet.syncWithAccess("referred", "a visit");
+    tablet.recordFinding(tablet.findPackage("referred").orElseThrow().payload(), createPulse(90));
+    client
+        .getAdmin()
+        .mergeMembers(new Merge("merge-referred", "referred", "examined", "duplicate"));
+    tablet.sync();
+    client.recordRead("/v1/reviews?memberId=examined&asOf=" + client.readSystemTime());
+  }
+
+  private void reportErasure() {
+    JsonNode keys = client.postAs("examining", "/v1/devices/examining/storage-key", Map.of());
+    client.post(
+        "/v1/sealed-actions",
+        null,
+        Map.of(
+            "uploadGrant",
+            keys.required("uploadGrant"),
+            "actions",
+            List.of(),
+            "packagesErased",
+            true));
   }
 
   private void fileConflicts(Tablet tablet) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.runAsync;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.cireda.ledger.client.AdminClient;
@@ -29,9 +30,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,26 +49,33 @@ final class FixtureWorkload {
   private static final int PENDING_MEMBER_COUNT = 200;
 
   private final FixtureClient client;
+  private final FixtureNode node;
+  private final FixturePeers peers;
   private final AdminClient admin;
   private final Instant start;
   private final FixtureFacts facts;
   private final FixtureSourceWorkload sourceWorkload;
   private final FixtureMatchWorkload matchWorkload;
   private final FixtureRecordWorkload recordWorkload;
+  private final FixtureRelationWorkload relationWorkload;
   private List<MemberPackage> firstPackages;
 
-  FixtureWorkload(FixtureClient client) {
+  FixtureWorkload(FixtureClient client, FixtureNode node, FixturePeers peers) {
     this.client = client;
+    this.node = node;
+    this.peers = peers;
     admin = client.getAdmin();
     start = client.readSystemTime();
     facts = new FixtureFacts(start);
     sourceWorkload = new FixtureSourceWorkload(client, facts);
     matchWorkload = new FixtureMatchWorkload(client, facts);
-    recordWorkload = new FixtureRecordWorkload(client, facts);
+    recordWorkload = new FixtureRecordWorkload(client, node, facts);
+    relationWorkload = new FixtureRelationWorkload(client, facts);
   }
 
   /** Records answers of which none depends on the time at which it is requested. */
-  void writeHistory() throws Exception {
+  void writeHistory() {
+    node.waitUntilLogged("cireda.ArchiveProgress.restorable_time");
     registerAll();
     sendOriginalFacts();
     decideOnTwoDevices();
@@ -90,10 +96,11 @@ final class FixtureWorkload {
     writeLongHistories();
     changeCredentials();
     misuseDevice();
-    sendFactsDuringLinkChanges();
+    enrollMembers(List.of("routed"));
+    node.repeatUntilLogged("cireda.Slice.routed_by_catalog", this::sendFactsDuringLinkChanges);
     syncPendingMember();
     renewPackages();
-    enrollMembers(List.of("examined", "twin"));
+    enrollMembers(List.of("examined", "twin", "referred"));
     new FixtureVisitWorkload(client, facts).writeHistory();
     recordCatalog();
 
@@ -128,16 +135,20 @@ final class FixtureWorkload {
     sourceWorkload.writeHistory();
     matchWorkload.writeHistory();
     recordWorkload.writeHistory();
+    relationWorkload.writeHistory();
     new FixtureChartWorkload(client, facts).writeHistory();
     updateAndResolveReview();
+    repeatCorrection();
     undermineManyActions();
     exceedActionLimit();
     exceedNoticeLimit();
+    new FixtureAccessWorkload(client, node, peers).writeHistory();
     recordDecisionCounts();
   }
 
-  /** The caller stops the node before recomputation has reached all of these members. */
-  void markMembersPending() {
+  /** The caller must then stop the node. */
+  void markMembersPending() throws ReflectiveOperationException {
+    node.stopRecomputation();
     List<String> memberIds =
         IntStream.range(0, PENDING_MEMBER_COUNT).mapToObj(index -> "pending-" + index).toList();
     enrollMembers(memberIds);
@@ -159,6 +170,7 @@ final class FixtureWorkload {
     sourceWorkload.writeFollowUp();
     matchWorkload.writeFollowUp();
     recordWorkload.writeFollowUp();
+    relationWorkload.writeFollowUp();
   }
 
   void readFollowUp() {
@@ -169,6 +181,7 @@ final class FixtureWorkload {
     sourceWorkload.readFollowUp();
     matchWorkload.readFollowUp();
     recordWorkload.readFollowUp();
+    relationWorkload.readFollowUp();
   }
 
   /** Seals a chart segment and archives a member's earlier versions. */
@@ -410,6 +423,16 @@ final class FixtureWorkload {
     client.recordRead("/v1/reviews?status=all&limit=1000&asOf=" + client.readSystemTime());
   }
 
+  /** From the fourth correction on, an action's notices derive from the series. */
+  private void repeatCorrection() {
+    acceptRecommendation("recorrected", "recorrected", 2, "");
+    for (int revision = 2; revision <= 6; revision++) {
+      client.sendFacts("lab", facts.createEgfr("recorrected", revision, 24 - revision));
+      waitUntilEvaluated("recorrected");
+    }
+    client.recordRead("/v1/reviews?memberId=recorrected&asOf=" + client.readSystemTime());
+  }
+
   /** Past 1 MiB of actions, a merge and a review abridge the notes of the earlier ones. */
   private void undermineManyActions() {
     acceptRecommendation("decided", "busy", 70, "n".repeat(16_000));
@@ -469,6 +492,7 @@ final class FixtureWorkload {
   }
 
   private void recordDecisionCounts() {
+    node.waitUntilLogged("cireda.DecisionCounts.Count.reason");
     client.recordRead("/v1/reports/decisions?asOf=" + client.readSystemTime());
   }
 
@@ -546,22 +570,20 @@ final class FixtureWorkload {
   }
 
   /** Only a batch that link changes have voided twice is routed by the catalog. */
-  private void sendFactsDuringLinkChanges() throws InterruptedException, ExecutionException {
+  private void sendFactsDuringLinkChanges(int round) {
     List<String> memberIds =
-        IntStream.range(0, RACE_COUNT).mapToObj(index -> "duplicate-" + index).toList();
+        IntStream.range(round * RACE_COUNT, (round + 1) * RACE_COUNT)
+            .mapToObj(index -> "duplicate-" + index)
+            .toList();
     enrollMembers(memberIds);
-    enrollMembers(List.of("routed"));
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<?>> writes = new ArrayList<>();
-      for (String id : memberIds) {
-        writes.add(executor.submit(() -> admin.mergeMembers(new Merge(id, id, "routed", "same"))));
-        Observation claim = facts.createDiabetesClaim(id, "claim-" + id, 1);
-        writes.add(executor.submit(() -> client.sendFacts("claims", claim)));
-      }
-      for (Future<?> write : writes) {
-        write.get();
-      }
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (String id : memberIds) {
+      var merge = new Merge(id, id, "routed", "same");
+      writes.add(runAsync(() -> admin.mergeMembers(merge), Thread::startVirtualThread));
+      Observation claim = facts.createDiabetesClaim(id, "claim-" + id, 1);
+      writes.add(runAsync(() -> client.sendFacts("claims", claim), Thread::startVirtualThread));
     }
+    writes.forEach(CompletableFuture::join);
   }
 
   /** A sync evaluates a member only if it overtakes the background recomputation. */
