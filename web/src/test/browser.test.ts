@@ -9,10 +9,11 @@ import {
   issueSignInFragment,
   launchBrowser,
   openConsole,
+  openRoute,
   saveScreenshot,
   startTabletLink,
 } from "./demo";
-import { clickButton, openPage, waitForText } from "./pages";
+import { clickButton, openPage, waitForText, waitUntilIdle } from "./pages";
 import { editState } from "./passphrase";
 
 const MARKUP = '<img src="x" alt="injected"><b>bold</b> &amp;';
@@ -27,6 +28,7 @@ async function openTablet(context: TestContext) {
   await tablet.goto(tablet.url() + (await issueSignInFragment(tablet, "device", "demo-tablet")));
   await waitForText(tablet, "Signature verified");
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
+  await waitUntilIdle(tablet);
   assert.equal(new URL(tablet.url()).hash, "");
   return { tablet, link };
 }
@@ -78,6 +80,7 @@ test("an offline decision survives a reload, and conflicts with a split", async 
   await waitForText(tablet, "Conflict: your decision for Maria Alvarez was not applied");
   await waitForText(tablet, "Package recalled: Maria Alvarez");
   await tablet.getByText("Not synced").waitFor({ state: "detached" });
+  await waitUntilIdle(tablet);
   assert.equal(await tablet.getByRole("article", { name: "metformin-renal" }).count(), 0);
   await saveScreenshot(tablet, "tablet");
   await clickButton(page, "Refresh");
@@ -200,7 +203,7 @@ test("a steward resolves a review and a quarantined row", async (context) => {
   await waitForText(page, "Leader");
   await waitForText(page.getByRole("row", { name: "riverside-pharmacy" }), "Behind");
   await saveScreenshot(page, "overview");
-  await page.goto(new URL("#/members/demo-2", page.url()).href);
+  await openRoute(page, "members/demo-2");
   await waitForText(
     page.getByRole("region", { name: "Timeline" }).getByRole("table"),
     "6.3 mmol/L",
@@ -210,7 +213,7 @@ test("a steward resolves a review and a quarantined row", async (context) => {
     ["reviews/demo-2", "Mild elevation", "/v1/reviews?memberId=demo-2"],
     ["quarantine/county-claims", "is not a date", "/v1/sources/county-claims/quarantine"],
   ] as const) {
-    await page.goto(new URL(`#/${route}`, page.url()).href);
+    await openRoute(page, route);
     const row = page.getByRole("row").filter({ hasText: rowText });
     await row.getByRole("textbox").fill("Checked by phone");
     await saveScreenshot(page, route.replace("/", "-"));

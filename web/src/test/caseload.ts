@@ -3,7 +3,7 @@ import type { TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { callAsAdmin, issueSignInFragment, startTabletLink, TABLET_URL } from "./demo";
-import { clickButton, openPage, waitForText } from "./pages";
+import { clickButton, openPage, waitForText, waitUntilIdle } from "./pages";
 
 export const HOUR_MS = 3_600_000;
 
@@ -101,6 +101,7 @@ export async function openCaseload(context: TestContext, browser: Browser, visit
   const card = tablet.getByRole("article", { name: "metformin-renal" });
   await card.waitFor();
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
+  await waitUntilIdle(tablet);
   return {
     ...caseload,
     tablet,
@@ -159,5 +160,6 @@ export async function openDecided(context: TestContext, browser: Browser, isOffl
   await card.getByLabel("Note").fill("Called the prescriber");
   await clickButton(card, "Confirm");
   await waitForText(card, isOffline ? "waiting to sync" : "Last accepted");
+  await waitUntilIdle(tablet);
   return caseload;
 }

@@ -8,7 +8,7 @@ import type { TestContext } from "node:test";
 import { promisify } from "node:util";
 import { chromium, type Page, request } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { clickButton, TIMEOUT_MS, waitForSync, waitForText } from "./pages";
+import { clickButton, TIMEOUT_MS, waitForAssertion, waitForSync, waitForText } from "./pages";
 import { unlockAutomatically } from "./passphrase";
 
 interface ClusterFile {
@@ -218,6 +218,32 @@ export async function launchForRestores(context: TestContext, cluster: TestClust
     page.setDefaultTimeout(TIMEOUT_MS);
     return page;
   };
+}
+
+/**
+ * Gives `device` an expiry in the near future, and returns once the cluster's time has passed it.
+ * `callApi` posts as the admin, or sends a GET without a body.
+ */
+export async function expireDevice(
+  callApi: <Reply>(path: string, body?: object) => Promise<Reply>,
+  device: { deviceId: string; clinicianId: string },
+): Promise<void> {
+  const readTimeMs = async () =>
+    Date.parse((await callApi<Schemas["SourceList"]>("/v1/sources")).asOf);
+  for (let lifetimeMs = 2000; ; lifetimeMs *= 2) {
+    const expiryMs = (await readTimeMs()) + lifetimeMs;
+    const expiresAt = new Date(expiryMs).toISOString();
+    const isSaved = await callApi("/v1/devices", { ...device, expiresAt }).then(
+      () => true,
+      // The cluster refuses an expiry that has passed during the request.
+      async (error) => ((await readTimeMs()) > expiryMs ? false : Promise.reject(error)),
+    );
+    if (isSaved) {
+      return waitForAssertion(async () =>
+        assert((await readTimeMs()) > expiryMs, `the system time is not after ${expiresAt}`),
+      );
+    }
+  }
 }
 
 /** Returns a number below `limit` that depends only on `seed`. */

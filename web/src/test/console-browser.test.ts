@@ -11,9 +11,10 @@ import {
   checkLayout,
   launchBrowser,
   openConsole,
+  openRoute,
   saveScreenshot,
 } from "./demo";
-import { clickButton, openPage, waitForText } from "./pages";
+import { clickButton, openPage, waitForAssertion, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -142,9 +143,9 @@ describe("the console", { concurrency: 3 }, () => {
     await waitForText(page, new RegExp(`Signature verified Issued .* to ${id} on ${id}`));
     await waitForText(page.getByRole("article", { name: "metformin-renal" }), "24 mL/min");
     await saveScreenshot(page, "package");
-    await page.goto(new URL(`#/devices/${id}`, page.url()).href);
+    await openRoute(page, `devices/${id}`);
     await page.getByRole("row", { name: new RegExp(`successor from .* ${id} from`) }).waitFor();
-    await page.goto(new URL(`#/audit/${id}`, page.url()).href);
+    await openRoute(page, `audit/${id}`);
     await page.getByRole("row", { name: /user:auditor.* Read package/ }).waitFor();
     await saveScreenshot(page, "audit");
   });
@@ -156,7 +157,7 @@ describe("the console", { concurrency: 3 }, () => {
     await session.send("Emulation.setTimezoneOverride", { timezoneId: "Asia/Kolkata" });
     await page.waitForTimeout(1000); // The correction must arrive in a later second.
     await sendEgfr(2, 19);
-    await page.goto(`${page.url()}/${id}`);
+    await openRoute(page, `members/${id}`);
     const timeline = page.getByRole("region", { name: "Timeline" });
     await timeline.getByLabel("List every revision").check();
     const shownTime = await timeline
@@ -260,7 +261,7 @@ test("the rule editor keeps edits, previews all effects and loses no update", as
   await second.getByText("Activation issues").scrollIntoViewIfNeeded();
   await saveScreenshot(second, "rules");
   await second.getByRole("link", { name: id }).click();
-  await waitForText(second, "Ruth Berger");
+  await second.getByRole("heading", { name: "Ruth Berger" }).waitFor();
   await second.goBack();
   assert.equal(await second.getByLabel("Bundle").inputValue(), edited);
 
@@ -289,7 +290,10 @@ test("the rule editor keeps edits, previews all effects and loses no update", as
   await checkLayout(third, "rules-outdated");
   await clickButton(third, "Apply my edits");
   const rebased = await third.getByLabel("Bundle").inputValue();
-  assert.equal(rebased, `# A comment\n${await first.getByLabel("Bundle").inputValue()}`);
+  // The first page loads the active bundle again after it has reported the activation.
+  await waitForAssertion(async () =>
+    assert.equal(rebased, `# A comment\n${await first.getByLabel("Bundle").inputValue()}`),
+  );
   await previewBundle(third, rebased.replace(unusedRule, ""));
   await waitForText(third, "Removes added");
   await waitForText(third, "No recommendation changes");

@@ -57,7 +57,10 @@ for (const [signal, victim] of [
     const id = `${signal}-${victim}`;
     await cluster.createCaseload(id);
     const page = await openTab(context, origin + (await issueLink(id)));
-    const status: Schemas["Status"] = await (await page.waitForResponse("**/v1/status")).json();
+    const reply = await page.waitForResponse(
+      (response) => response.url().endsWith("/v1/status") && response.ok(),
+    );
+    const status: Schemas["Status"] = await reply.json();
     const node = cluster.readClusterFile().nodes.find((item) => item.id === status[victim]);
     assert(node);
     await page.goto(`${origin}/console/#/split/${id}`);

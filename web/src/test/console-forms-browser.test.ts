@@ -5,9 +5,9 @@ import type { Page } from "playwright-core";
 import { sumEffects } from "../main/console/RulePreview";
 import type { Schemas } from "../main/shared/schemas";
 import { createCaseload, openCaseload } from "./caseload";
-import { checkLayout, launchBrowser, openConsole } from "./demo";
+import { checkLayout, launchBrowser, openConsole, openRoute } from "./demo";
 import { expectKnownIssue } from "./knownIssue";
-import { clickButton, waitForText } from "./pages";
+import { clickButton, waitForAssertion, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -67,12 +67,12 @@ describe("the console's forms", { concurrency: 3 }, () => {
       /in the past.*No tablet is enrolled/s,
     );
 
-    await page.goto(page.url().replace(`/N${id}`, `/${id}`));
+    await openRoute(page, `visits/${id}`);
     await waitForText(page, `Schedule a visit for ${id}`);
     await page.getByLabel("Member id").fill(id);
     await page.getByLabel("Start").fill("2100-01-01T09:00");
     await clickButton(page, "Schedule");
-    await waitForText(page.getByRole("table"), "2100");
+    await waitForText(page.getByRole("table"), "2100-01-01");
     await clickButton(page, "Schedule");
     await waitForText(page, "This visit is already scheduled");
   });
@@ -110,16 +110,21 @@ describe("the console's forms", { concurrency: 3 }, () => {
     );
     await page.getByRole("link", { name: "Overview" }).click();
     const notice = page.getByRole("region", { name: "Cluster" }).getByRole("alert");
-    assert.match(await notice.innerText(), /waits for a log leader/);
+    await waitForText(notice, /waits for a log leader/);
   });
 
   test("the worklist flags a stale alert, and Filter refreshes it", async (context) => {
     const { page, callApi, sendEgfr, id } = await openAsAdmin(context, () => "users");
     await callApi(`/v1/sources/pharmacy-${id}`, { maxLag: "PT1S" }, { method: "PUT" });
-    await callApi(`/v1/members/${id}/recommendations`);
-    await page.goto(
-      page.url().replace(/#.*/, "#/worklist?severity=critical&disposition=open&delivered=false"),
-    );
+    // The source is behind only once its watermark is older than maxLag.
+    await waitForAssertion(async () => {
+      const advice = await callApi<Schemas["Advice"]>(`/v1/members/${id}/recommendations`);
+      assert(
+        advice.recommendations.some(({ stale }) => stale),
+        "no recommendation is stale",
+      );
+    });
+    await openRoute(page, "worklist?severity=critical&disposition=open&delivered=false");
     const row = page.getByRole("row").filter({ has: page.locator(`a[href$="${id}"]`) });
     await waitForText(row, `The feed pharmacy-${id} is behind`);
     await waitForText(page, "This list may be incomplete");
@@ -139,7 +144,7 @@ describe("the console's forms", { concurrency: 3 }, () => {
       { token: sourceTokens.get("lab") },
     );
     await callApi("/v1/identity/distinctions", { memberId: id, ...patient, reason: "Twins" });
-    await page.goto(page.url().replace(/#.*/, `#/match/${id}?${new URLSearchParams(patient)}`));
+    await openRoute(page, `match/${id}?${new URLSearchParams(patient)}`);
     await page.getByLabel("How you know").fill("A guess");
     assert.match(await declineConfirmation(page, "Same person: link"), /Override this/);
     await waitForText(page, "Not linked");
@@ -180,6 +185,7 @@ describe("the console's forms", { concurrency: 3 }, () => {
     await tablet.getByRole("tab", { name: "Vitals" }).click();
     await tablet.getByRole("textbox", { name: "Weight" }).fill("160");
     await clickButton(tablet, "Save vitals");
+    await waitForText(tablet, "1 finding to send");
     await mergeIntoStranger(`${id}-b`);
     link.setConnected(true);
     await waitForText(tablet, "Nothing to send");
@@ -217,7 +223,7 @@ describe("the console's forms", { concurrency: 3 }, () => {
     await waitForText(page, "Outcome unknown");
     await page.getByLabel("Start").fill("2101-01-01T09:00");
     await clickButton(page, "Schedule");
-    await waitForText(page.getByRole("table"), "2101");
+    await waitForText(page.getByRole("table"), "2101-01-01");
     const { visits } = await callApi<Schemas["VisitPage"]>(
       `/v1/visits?clinicianId=${id}&since=2099-01-01T00:00:00Z`,
     );

@@ -71,11 +71,12 @@ describe("a member in the console", { concurrency: 3 }, () => {
   });
 
   test("reads a typed date as the end of that day", async (context) => {
-    const { id, getTime } = await createStewardCase(context, browser);
+    const { id, getTime, callApi } = await createStewardCase(context, browser);
+    const { asOf } = await callApi<Schemas["SourceList"]>("/v1/sources");
     const page = await openConsole(context, browser, "auditor", `members/${id}`);
     const session = await page.context().newCDPSession(page);
     await session.send("Emulation.setTimezoneOverride", { timezoneId: "UTC" });
-    await page.getByLabel("Known as of").fill(getTime(0).slice(0, 10));
+    await page.getByLabel("Known as of").fill(asOf.slice(0, 10));
     await page.getByLabel("True at").fill(getTime(-48).slice(0, 10));
     await clickButton(page, "Apply");
 

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, describe, type TestContext, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
-import { checkLayout, launchBrowser, openConsole } from "./demo";
+import { checkLayout, launchBrowser, openConsole, openRoute } from "./demo";
 import { clickButton, waitForText } from "./pages";
 import { createStewardCase } from "./steward";
 
@@ -32,7 +32,7 @@ async function prepareWithdrawal(context: TestContext) {
   }
 
   async function openHistory() {
-    await page.goto(new URL(`#/members/${id}`, page.url()).href);
+    await openRoute(page, `members/${id}`);
     await page.getByLabel("List every revision").check();
     const table = page.getByRole("region", { name: "Timeline" }).getByRole("table");
     await waitForText(table, "24 mL");
@@ -110,7 +110,7 @@ describe("a steward's queues", { concurrency: 3 }, () => {
     const page = await openConsole(context, browser, "steward", `reviews/${id}`);
 
     for (const route of ["reviews", "members"]) {
-      await page.goto(new URL(`#/${route}/${id}`, page.url()).href);
+      await openRoute(page, `${route}/${id}`);
       await waitForText(
         page.getByRole("row", { name: `bob-${id}` }),
         `Dismissed by clinician ann-${id}`,

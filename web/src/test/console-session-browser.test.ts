@@ -4,7 +4,14 @@ import { after, describe, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { createCaseload, openCaseload } from "./caseload";
-import { callAsAdmin, checkLayout, issueSignInFragment, launchBrowser, openConsole } from "./demo";
+import {
+  callAsAdmin,
+  checkLayout,
+  issueSignInFragment,
+  launchBrowser,
+  openConsole,
+  openRoute,
+} from "./demo";
 import { clickButton, waitForSync, waitForText } from "./pages";
 import { createStewardCase } from "./steward";
 
@@ -96,7 +103,7 @@ describe("a session of the console", { concurrency: 3 }, () => {
         ["rules", "metformin-renal"],
         [role === "auditor" ? `split/${id}` : "audit", "cannot use this page"],
       ] as const) {
-        await page.goto(new URL(`#/${route}`, page.url()).href);
+        await openRoute(page, route);
         await waitForText(page, text);
         assert.deepEqual(await page.getByText(forbidden).allInnerTexts(), []);
       }

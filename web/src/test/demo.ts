@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { createHash, randomUUID, X509Certificate } from "node:crypto";
+import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
@@ -56,14 +56,18 @@ export function launchBrowser(): Promise<Browser> {
   return chromium.launch(LAUNCH_OPTIONS);
 }
 
+function waitUntilLoaded(page: Page): Promise<void> {
+  return page.getByText("Loading…").first().waitFor({ state: "detached" });
+}
+
 export async function saveScreenshot(page: Page, name: string): Promise<void> {
-  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+  await waitUntilLoaded(page);
   await page.screenshot({ path: `target/screenshots/${name}.png` });
 }
 
 /** Saves the whole page at desktop and phone widths, and checks that it fits a phone. */
 export async function checkLayout(page: Page, name: string): Promise<void> {
-  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+  await waitUntilLoaded(page);
   for (const width of [390, 1360]) {
     await page.setViewportSize({ width, height: 800 });
     await page.screenshot({ path: `target/screenshots/${name}-${width}.png`, fullPage: true });
@@ -98,6 +102,21 @@ export async function issueSignInFragment(page: Page, kind: "user" | "device", i
   return `#code=${code}`;
 }
 
+/** Returns once the console has replaced its previous page by that of `route`, and has loaded it. */
+export async function openRoute(page: Page, route: string): Promise<void> {
+  await page.evaluate(async (hash) => {
+    const previousHash = location.hash;
+    location.hash = hash;
+    if (location.hash !== previousHash) {
+      // The console's own listener is the earlier one.
+      await new Promise((resolve) => addEventListener("hashchange", resolve, { once: true }));
+    }
+  }, `#/${route}`);
+  await waitUntilLoaded(page);
+}
+
+let userCount = 0;
+
 /** Opens `route` of the console as a new user who has `role`. */
 export async function openConsole(
   test: TestContext,
@@ -106,12 +125,12 @@ export async function openConsole(
   route: string,
 ): Promise<Page> {
   const page = await openPage(test, browser, new URL("/console/", CONSOLE_URL));
-  const user = { userId: `${role}-${randomUUID().slice(0, 4)}`, role };
+  const user = { userId: `${role}-${1000 + ++userCount}`, role };
   await callAsAdmin(page, "/v1/users", user);
   await page.goto(page.url() + (await issueSignInFragment(page, "user", user.userId)));
   await waitForText(page, "Leader");
   assert.equal(new URL(page.url()).hash, "");
-  await page.goto(`${page.url()}#/${route}`);
+  await openRoute(page, route);
   return page;
 }
 

@@ -7,7 +7,7 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { chromium, type Page } from "playwright-core";
 import { Wire } from "../main/tablet/wire";
 import { getVariable, recordDecision, runProgram, submitDecision, TestCluster } from "./cluster";
-import { clickButton, TIMEOUT_MS, waitForText } from "./pages";
+import { clickButton, TIMEOUT_MS, waitForText, waitUntilIdle } from "./pages";
 import { unlockAutomatically } from "./passphrase";
 
 const PUBLIC_NAME = "127.0.0.2";
@@ -55,6 +55,7 @@ async function openTablet(context: TestContext, id: string, url = origin): Promi
   await tablet.goto(`${url}/tablet/${await cluster.registerDevice(id, id)}`);
   await tablet.getByRole("article").first().waitFor();
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
+  await waitUntilIdle(tablet);
   return tablet;
 }
 

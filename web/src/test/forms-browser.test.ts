@@ -1,15 +1,14 @@
 // Started by TabletAppFormTest in the cli module.
 import assert from "node:assert/strict";
 import { after, describe, type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { recordDecision } from "./cluster";
 import { checkLayout, issueSignInFragment, launchBrowser } from "./demo";
 import { expectKnownIssue } from "./knownIssue";
-import { clearSiteData, clickButton, waitForSync, waitForText } from "./pages";
-import { editState, stopUnlocking } from "./passphrase";
+import { clearSiteData, clickButton, waitForAssertion, waitForSync, waitForText } from "./pages";
+import { editState, readState, stopUnlocking } from "./passphrase";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -79,16 +78,17 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
 
   for (const origin of ["three days ago", "an earlier release"]) {
     test(`a draft of ${origin} is saved only after a confirmation`, async (context) => {
-      const { tablet, saveForm, listFindings } = await openVisit(context);
+      const { tablet, syncTablet, listFindings } = await openVisit(context);
       await openTab(tablet, "Vitals");
       await tablet.getByLabel("Systolic").fill("190");
       await tablet.getByLabel("Diastolic").fill("110");
-      await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+      await syncTablet();
       if (origin === "an earlier release") {
         await editState(tablet, ({ session }) => delete session.data.findingDrafts?.[0]?.edits);
       } else {
-        await tablet.clock.setSystemTime(Date.now() + 72 * HOUR_MS);
+        // A sync would correct the tablet's estimate of the time.
         await tablet.route("**/sync", (route) => route.abort());
+        await tablet.clock.setSystemTime(Date.now() + 72 * HOUR_MS);
       }
       await tablet.reload();
       await openTab(tablet, "Vitals");
@@ -101,8 +101,10 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
       );
       await checkLayout(tablet, "tablet-outdated-draft");
       await clickButton(tablet, origin === "an earlier release" ? "These are true now" : "Discard");
+      await clickButton(tablet, "Save vitals");
+      await waitForText(tablet, "Weight 160 lb");
       await tablet.unroute("**/sync");
-      await saveForm("Save vitals");
+      await syncTablet();
       assert.deepEqual(
         (await listFindings()).map((finding) => finding.split(" ")[1]).sort(),
         origin === "an earlier release" ? ["110", "160", "190"] : ["160"],
@@ -221,7 +223,8 @@ describe("the forms of a visit", { concurrency: 3 }, () => {
       const row = tablet.getByRole("region", { name: "Warfarin" });
       await waitForSync(tablet, () => clickButton(row, "Stopped"));
       // The tablet's estimate of system time is ahead by the duration of its last sync.
-      await sleep(3000);
+      const stop = (await readState(tablet))?.outboxes[0]?.entries.at(-1)?.action.observation;
+      await waitForAssertion(async () => assert(Date.now() > Date.parse(stop?.validFrom ?? "")));
       const validFrom = new Date().toISOString();
       await sendFacts("clinic", { ...order, recordId: "restart", validFrom });
       await syncTablet();

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
-import { launchBrowser, openConsole } from "./demo";
+import { launchBrowser, openConsole, openRoute } from "./demo";
 import { clearSiteData, clickButton, signOut, waitForText } from "./pages";
 
 const browser = await launchBrowser();
@@ -210,7 +210,7 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
       `members/${id}-b?asOf=${systemTime}`,
     );
     await waitForText(page, `belonged to member ${id}`);
-    await page.goto(new URL(`#/identity/${id}`, page.url()).href);
+    await openRoute(page, `identity/${id}`);
     await waitForText(page, `Not yet corrected: ${id}`);
   });
 

@@ -11,6 +11,7 @@ import {
   signOut,
   waitForSync,
   waitForText,
+  waitUntilIdle,
 } from "./pages";
 
 const SEEDS = (process.env.CIREDA_SEEDS ?? "1,2,3").split(",");
@@ -143,6 +144,7 @@ class HandoverSequence {
   async #finishSync(): Promise<void> {
     await clickButton(this.tablet, "Work offline");
     await waitForText(this.tablet, "Go online");
+    await waitUntilIdle(this.tablet);
     await clickButton(this.tablet, "Recent decisions");
     if (!(await this.#findSurvivorId())) {
       await this.#checkAbsent(`Result of ${this.#clinicianId}-stranger`);

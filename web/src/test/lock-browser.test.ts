@@ -4,11 +4,10 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, describe, type TestContext, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { createCaseload, openCaseload, openDecided } from "./caseload";
-import { recordDecision } from "./cluster";
+import { expireDevice, recordDecision } from "./cluster";
 import {
   CONSOLE_URL,
   issueSignInFragment,
@@ -25,8 +24,10 @@ import {
   signOut,
   TIMEOUT_MS,
   unlockTablet,
+  waitForAssertion,
   waitForSync,
   waitForText,
+  waitUntilIdle,
 } from "./pages";
 import { PASSPHRASE, stopUnlocking, waitForState } from "./passphrase";
 
@@ -56,7 +57,9 @@ function findInFiles(directory: string, texts: string[]): string[] {
 async function openProfile(context: TestContext) {
   const directory = mkdtempSync(join(tmpdir(), "cireda-profile-"));
   const profile = await chromium.launchPersistentContext(directory, LAUNCH_OPTIONS);
-  context.after(() => profile.close().then(() => rmSync(directory, { recursive: true })));
+  context.after(() =>
+    profile.close().then(() => rmSync(directory, { recursive: true, maxRetries: 5 })),
+  );
   profile.setDefaultTimeout(TIMEOUT_MS);
   return { directory, profile, page: await profile.newPage() };
 }
@@ -224,11 +227,7 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
       await recordDecision(tablet, NOTE);
       await lockTablet(tablet);
       if (cause === "expiry") {
-        const expiresAt = new Date(
-          Date.parse((await registerDevice(id)).systemTime) + 4000,
-        ).toISOString();
-        await callApi("/v1/devices", { deviceId: id, clinicianId: id, expiresAt });
-        await setTimeout(4500);
+        await expireDevice(callApi, { deviceId: id, clinicianId: id });
       } else {
         await registerDevice(`${id}-successor`);
       }
@@ -251,6 +250,7 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     const { tablet, callApi, id } = await openDecided(context, browser, true);
     await lockTablet(tablet);
     await waitForText(tablet, "once the tablet is unlocked and online: 1 unsent decision");
+    await waitUntilIdle(tablet);
     await callApi("/v1/credentials/revocations", { kind: "device", id });
     await tablet.reload();
     await waitForText(tablet, "This tablet needs a new token");
@@ -262,6 +262,7 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     test(`an unlock asks a reachable cluster ${isLate ? "also after its timeout" : "before it shows a patient"}`, async (context) => {
       const { tablet, callApi, id } = await openDecided(context, browser, true);
       await Promise.all([tablet.waitForResponse("**/sealed-actions"), lockTablet(tablet)]);
+      await waitUntilIdle(tablet);
       await callApi("/v1/credentials/revocations", { kind: "device", id });
       const releaseLock = await tablet.evaluateHandle(
         () =>
@@ -292,7 +293,7 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     await tablet.context().route("**/sealed-actions", (route) => route.fulfill({ json }));
     const upload = tablet.waitForRequest((request) => !!request.postData()?.includes('sealed"'));
     await Promise.all([upload, lockTablet(tablet)]);
-    await tablet.evaluate(() => navigator.locks.request("cireda-tablet", () => {}));
+    await waitUntilIdle(tablet);
     assert.match(await tablet.locator("main").innerText(), /1 unsent decision/);
   });
 
@@ -358,9 +359,7 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
         link.setConnected(true);
       }
 
-      for (const deadlineMs = Date.now() + TIMEOUT_MS; await isDelivered(); await setTimeout(200)) {
-        assert(Date.now() < deadlineMs, "the alert stays delivered");
-      }
+      await waitForAssertion(async () => assert.equal(await isDelivered(), false));
     });
   }
 

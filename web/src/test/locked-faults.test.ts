@@ -4,7 +4,13 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { drawNumber, launchForRestores, recordDecision, TestCluster } from "./cluster";
+import {
+  drawNumber,
+  expireDevice,
+  launchForRestores,
+  recordDecision,
+  TestCluster,
+} from "./cluster";
 import {
   clickButton,
   dumpStorage,
@@ -13,12 +19,12 @@ import {
   unlockTablet,
   waitForSync,
   waitForText,
+  waitUntilIdle,
 } from "./pages";
 
 const SEEDS = (process.env.CIREDA_SEEDS ?? "1,2,3").split(",");
 const ROUND_COUNT = 2;
 const STEPS_PER_PHASE = 12;
-const EXPIRY_DELAY_MS = 3000;
 const UNSENT_COUNT_PATTERN = /(\d+) (?:unsent decision|(?:decision|finding)s? (?:and|to send))/g;
 
 const cluster = new TestCluster();
@@ -153,7 +159,7 @@ class LockSequence {
     await task();
     this.#isConnected = false;
     // A request that is still running would change the counts during their check.
-    await this.tablet.evaluate(() => navigator.locks.request("cireda-tablet", () => {}));
+    await waitUntilIdle(this.tablet);
   }
 
   async #signIn(): Promise<void> {
@@ -193,10 +199,7 @@ class LockSequence {
 
   async #expireToken(): Promise<void> {
     const device = { deviceId: this.#deviceIds[0], clinicianId: this.#clinicianIds[0] };
-    const { systemTime } = await cluster.callApi("/v1/devices", device);
-    const expiresAt = new Date(Date.parse(systemTime) + EXPIRY_DELAY_MS).toISOString();
-    await cluster.callApi("/v1/devices", { ...device, expiresAt });
-    await setTimeout(EXPIRY_DELAY_MS + 500);
+    await expireDevice((path, body) => cluster.callApi(path, body), device);
   }
 
   async #endAccess(changeCredential: () => Promise<unknown>): Promise<void> {

@@ -66,6 +66,8 @@ test("a steward links and merges until the alert appears", async (context) => {
   await waitForText(page.getByRole("row", { name: "1950-03-02" }), "Day and month swapped");
 
   await page.getByRole("link", { name: "Members" }).click();
+  // The previous page has a field of the same label.
+  await page.getByRole("heading", { name: "Members", exact: true }).waitFor();
   await page.getByLabel("Name", { exact: true }).fill("okafor ru");
   await page.getByLabel("Birth date").fill("1941-11-23");
   await clickButton(page, "Search");

@@ -12,6 +12,7 @@ import {
   syncUntilVisible,
   waitForSync,
   waitForText,
+  waitUntilIdle,
 } from "./pages";
 
 const browser = await launchBrowser();
@@ -110,9 +111,12 @@ describe("a clinician's notices", { concurrency: 4 }, () => {
     await waitForText(second, /Corrected: .*24 mL.*→.*19 mL/);
     await saveScreenshot(second, "tablet-other-device");
     await clickButton(tablet, "Sync now");
-    const readMark = second.waitForResponse("**/sync");
-    await clickButton(second, "Mark as read");
-    assert.equal((await readMark).status(), 200);
+    await waitUntilIdle(second);
+    const [readMark] = await Promise.all([
+      second.waitForResponse("**/sync"),
+      clickButton(second, "Mark as read"),
+    ]);
+    assert.equal(readMark.status(), 200);
     assert.doesNotMatch(await (await openOtherTablet(`${id}-3`)).content(), /was not applied/);
     assert.doesNotMatch(await tablet.content(), /Berger/);
   });

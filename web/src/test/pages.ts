@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Locator, Page } from "playwright-core";
 import { PASSPHRASE, readState, stopUnlocking, unlockAutomatically } from "./passphrase";
 
 export const TIMEOUT_MS = 90_000;
+const POLL_INTERVAL_MS = 100;
 
 /** Opens `url` in a new profile. A script error or a CSP violation in any tab fails the test. */
 export async function openPage(test: TestContext, browser: Browser, url: URL, width = 1360) {
@@ -36,12 +38,43 @@ export function clickButton(scope: Page | Locator, name: string): Promise<void> 
   return scope.getByRole("button", { name }).first().click();
 }
 
+/** Polls `check` while one of its assertions fails, and throws that failure after `TIMEOUT_MS`. */
+export async function waitForAssertion(check: () => Promise<void>): Promise<void> {
+  for (const deadlineMs = Date.now() + TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (!(error instanceof assert.AssertionError) || Date.now() > deadlineMs) {
+        throw error;
+      }
+    }
+  }
+}
+
+/**
+ * Returns once the tablet app runs no sync and has requested none, apart from a retry after a
+ * failure. The screen shows a sync's results before it ends, and a further sync may be queued.
+ */
+export function waitUntilIdle(tablet: Page): Promise<void> {
+  return tablet.evaluate(async (lockName) => {
+    // about:blank has no lock manager.
+    for (let isBusy = location.protocol === "https:"; isBusy;) {
+      await navigator.locks.request(lockName, () => {});
+      // Timers fire in order, so a sync that the app has scheduled without a delay starts first.
+      await new Promise((resolve) => setTimeout(resolve, 20));
+      const { held = [], pending = [] } = await navigator.locks.query();
+      isBusy = [...held, ...pending].some(({ name }) => name === lockName);
+    }
+  }, "cireda-tablet");
+}
+
 /** For a notice about a member outside the sync, which the cluster indexes a moment later. */
 export async function syncUntilVisible(target: Locator): Promise<void> {
   const deadlineMs = Date.now() + TIMEOUT_MS;
   while (!(await target.isVisible())) {
     assert(Date.now() < deadlineMs, `${target} did not appear`);
     await clickButton(target.page(), "Sync now");
+    await waitUntilIdle(target.page());
   }
 }
 
@@ -55,9 +88,15 @@ export async function dumpStorage(tablet: Page): Promise<string> {
 
 /** Returns once `trigger` has caused a complete sync that left nothing unsent. */
 export async function waitForSync(tablet: Page, trigger: () => Promise<unknown>): Promise<void> {
-  await Promise.all([tablet.waitForResponse("**/sync"), trigger()]);
+  // The reply of an earlier sync must not count.
+  await waitUntilIdle(tablet);
+  await Promise.all([
+    tablet.waitForResponse((response) => response.url().endsWith("/sync") && response.ok()),
+    trigger(),
+  ]);
   await tablet.getByRole("button", { name: "Sync now", disabled: false }).waitFor();
   await waitForText(tablet, "Nothing to send");
+  await waitUntilIdle(tablet);
 }
 
 export async function clearSiteData(tablet: Page, storageTypes = "all"): Promise<void> {

@@ -8,7 +8,14 @@ import type { ActiveState } from "../main/tablet/state";
 import { HOUR_MS, openCaseload, openDecided } from "./caseload";
 import { launchBrowser, saveScreenshot, startTabletLink } from "./demo";
 import { expectKnownIssue } from "./knownIssue";
-import { clearSiteData, clickButton, dumpStorage, signOut, waitForText } from "./pages";
+import {
+  clearSiteData,
+  clickButton,
+  dumpStorage,
+  signOut,
+  waitForText,
+  waitUntilIdle,
+} from "./pages";
 import { readState } from "./passphrase";
 
 const PATIENT_DATA = /Berger|etformin|Called the prescriber/;
@@ -115,7 +122,7 @@ describe("the tablet's session", { concurrency: 4 }, () => {
       tablet.waitForResponse("**/v1/sealing-key"),
       downgradeDatabase(tablet, true),
     ]);
-    await tablet.evaluate(() => navigator.locks.request("cireda-tablet", () => {}));
+    await waitUntilIdle(tablet);
     assert.doesNotMatch(await dumpStorage(tablet), PATIENT_DATA);
     await signIn(`${id}-b`);
     await waitForText(tablet, "Nothing to send");
@@ -194,6 +201,9 @@ describe("the tablet's session", { concurrency: 4 }, () => {
 
   test("a reload keeps the selected visit and a typed reason", async (context) => {
     const { tablet, card } = await openCaseload(context, browser, [2, 30]);
+    // A selection ends at midnight. While the clock is being installed, the app can read 1970.
+    await tablet.clock.setFixedTime(Date.now());
+    await tablet.reload();
     const secondVisit = tablet.getByRole("navigation").getByRole("button").nth(1);
     await secondVisit.click();
     await clickButton(card, "Dismiss");

@@ -6,7 +6,7 @@ import type { Locator, Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { HOUR_MS, openCaseload } from "./caseload";
 import { launchBrowser, saveScreenshot } from "./demo";
-import { clickButton, waitForText } from "./pages";
+import { clickButton, TIMEOUT_MS, waitForSync, waitForText, waitUntilIdle } from "./pages";
 import { editState } from "./passphrase";
 
 const browser = await launchBrowser();
@@ -146,7 +146,7 @@ describe("the tablet app", { concurrency: 4 }, () => {
     const packageCount = await countPackages();
     const paths: string[] = [];
     tablet.on("request", (request) => paths.push(new URL(request.url()).pathname));
-    await Promise.all([tablet.waitForResponse("**/sync"), clickButton(tablet, "Sync now")]);
+    await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
     assert.equal(await countPackages(), packageCount);
     assert.deepEqual(
       paths.filter((path) => !path.endsWith("/news")),
@@ -226,6 +226,7 @@ describe("the tablet app", { concurrency: 4 }, () => {
     await waitForText(tablet, "The sign-in link was not used");
     await confirmDecision(card, "Defer");
     await waitForText(card, "Last deferred");
+    await waitUntilIdle(tablet);
 
     await callApi("/v1/credentials/revocations", { kind: "device", id });
     await confirmDecision(card, "Accept");
@@ -334,6 +335,8 @@ describe("the tablet app", { concurrency: 4 }, () => {
   ]) {
     test(`drains ${name}`, async (context) => {
       const { tablet, card } = await openCaseload(context, browser);
+      // One wait covers the whole upload, which is up to 9 MB.
+      tablet.setDefaultTimeout(4 * TIMEOUT_MS);
       await clickButton(tablet, "Work offline");
       await confirmDecision(card, "Accept");
       await editStoredState(

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { after, describe, type TestContext, test } from "node:test";
 import type { Schemas } from "../main/shared/schemas";
 import { openCaseload, openDecided } from "./caseload";
-import { checkLayout, launchBrowser, openConsole } from "./demo";
+import { checkLayout, launchBrowser, openConsole, openRoute } from "./demo";
 import { clickButton, dumpStorage, waitForSync, waitForText } from "./pages";
 
 const browser = await launchBrowser();
@@ -142,7 +142,7 @@ describe("an offline visit", { concurrency: 2 }, () => {
     await checkLayout(page, "console-decisions");
     assert.match(await downloadText("Download CSV"), /^period,ruleId.*,metformin-renal,[1-9]/s);
     await sendEgfr(2, 71);
-    await page.goto(page.url().replace(/#.*/, `#/members/${id}`));
+    await openRoute(page, `members/${id}`);
     assert.match(
       await downloadText("Export"),
       /"value": 24,.*"value": 71,.*Called the prescriber/s,
