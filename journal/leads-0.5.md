@@ -11,7 +11,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Feeds | Seen once on a node, with an item or a contradiction: a final after OBX-11 `N` in a corrected report; an A05, A11 and A01 with one PV1-44; a cancelled duplicate's pending result that arrives after the other order's final; importing again after the upgrade, if a fill's supply, an order's end with only a date, or a disposition is now read otherwise. Without one: importing again does not restore a result that 0.4.0 withdrew by OBX-11 `X` for a duplicate order, or a correction with only a date. |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | | Read in the code: beside a halt, a tablet's batches of over 96 KiB can cut an earlier sync, which no digest then confirms. Seen once: a node took 2 minutes to recover from a rolling halt on overloaded CPUs. |
-| Latest fixes | Read in the code: after an A05 without PV1-44, an A08 with a past expected time opens a stay (`VisitReducer`). A result under an earlier id is retracted even if its replacement is quarantined (`RecordDirectory`). The verifier still excuses `NOTICE_NOT_DELIVERED` after three corrections, and `RepeatedCorrectionTest` does not count the reads of notices. YF2's rebill is flagged, but stays withdrawn. |
+| Latest fixes | Read in the code: after an A05 without PV1-44, an A08 with a past expected time opens a stay (`VisitReducer`). A result under an earlier id is retracted even if its replacement is quarantined (`RecordDirectory`). `RepeatedCorrectionTest` does not count the reads of notices. YF2's rebill is flagged, but stays withdrawn. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | | Seen once: an importer and a listener that start during the hold of a restore print nothing until its confirmation, and no metric or line of the node's log names the hold. Read in the code: a checkpoint fails without a change of writer if one of its four concurrent files fits above the disk reserve, but not all do. |
 | Findings | Untried: "taking" and "not taking" on two tablets of one clinician are ordered by their clocks, so a slow one may leave the drug ended. A finding that confirms one strength or form of a drug, such as eye drops, may carry a decision over to another. |
@@ -21,7 +21,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 
 ## Work that the checks still need
 
-- [The adapted verifier](release-0.5.0-verifier.patch) has not run its whole `run-all.sh`. Its rule that an author may repeat an affirmation has had no second reader.
+- [The adapted verifier](release-0.5.0-verifier.patch) has run each step of `run-all.sh`, but not all in one invocation. It reassigns no device.
 - `FixtureWorkload` must write the new stored fields, which `FixtureCoverage` names, before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's [partial dates](bugs/RC15-checker-tolerates-needless-flags.md) and [late confirmations](bugs/RC16-late-recall-confirmation.md) are tightened; about one random chart in 6,000 still has a flag that the model cannot explain.
 - `FixtureGenerator` still depends on races. The [stricter K21 and O5, and L9 without its timeout](release-0.5.0-controls.patch), have not run, and the cause of L9's timeouts is not proven.
