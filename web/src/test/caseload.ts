@@ -1,9 +1,10 @@
+import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import type { TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { callAsAdmin, issueSignInFragment, startTabletLink, TABLET_URL } from "./demo";
-import { clickButton, openPage, waitForText, waitUntilIdle } from "./pages";
+import { clickButton, openPage, waitForAssertion, waitForText, waitUntilIdle } from "./pages";
 
 export const HOUR_MS = 3_600_000;
 
@@ -88,6 +89,14 @@ export async function createCaseload(context: TestContext, browser: Browser, vis
     getTime,
     sendFacts,
     sendEgfr,
+    /** Outside a sync, the rules evaluate a new fact in the background. */
+    waitUntilEvaluated: () =>
+      waitForAssertion(async () => {
+        const { staleReasons } = await callApi<Schemas["Advice"]>(
+          `/v1/members/${id}/recommendations`,
+        );
+        assert.doesNotMatch(JSON.stringify(staleReasons), /pendingRecompute/);
+      }),
   };
 }
 

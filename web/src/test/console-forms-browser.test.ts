@@ -114,7 +114,10 @@ describe("the console's forms", { concurrency: 3 }, () => {
   });
 
   test("the worklist flags a stale alert, and Filter refreshes it", async (context) => {
-    const { page, callApi, sendEgfr, id } = await openAsAdmin(context, () => "users");
+    const { page, callApi, sendEgfr, waitUntilEvaluated, id } = await openAsAdmin(
+      context,
+      () => "users",
+    );
     await callApi(`/v1/sources/pharmacy-${id}`, { maxLag: "PT1S" }, { method: "PUT" });
     // The source is behind only once its watermark is older than maxLag.
     await waitForAssertion(async () => {
@@ -130,7 +133,7 @@ describe("the console's forms", { concurrency: 3 }, () => {
     await waitForText(page, "This list may be incomplete");
     await checkLayout(page, "console-stale-worklist");
     await sendEgfr(2, 90);
-    await callApi(`/v1/members/${id}/recommendations`);
+    await waitUntilEvaluated();
     await clickButton(page, "Filter");
     await row.waitFor({ state: "detached" });
   });
