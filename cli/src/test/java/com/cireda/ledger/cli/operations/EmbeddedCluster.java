@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 
+import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Reply;
@@ -43,9 +44,10 @@ final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Runs the result of {@link #createCommand}. */
-  void configureCluster(int nodeCount, Object... arguments) throws IOException {
-    runCommand(createCommand(nodeCount, arguments)).requireSuccess();
+  CommandResult configureCluster(int nodeCount, Object... arguments) throws IOException {
+    CommandResult result = runCommand(createCommand(nodeCount, arguments)).requireSuccess();
     openTransport();
+    return result;
   }
 
   /** Returns {@code cluster ARGUMENTS} with this directory and the hosts of n1 to nodeCount. */

@@ -329,7 +329,9 @@ class RestoreSetupTest {
       backup = cluster.createBackup();
     }
     try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
-      restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64");
+      CommandResult result =
+          restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64");
+      assertThat(result.output()).contains("https-cert.pem", "https-ca.pem");
       NodeConfig config = restored.readConfig("n1");
       Path data = Files.move(config.dataDir().resolve("restored"), directory.resolve("data"));
 

@@ -27,6 +27,8 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class Backups implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration REQUEST_LOCK_TIMEOUT = Duration.ofSeconds(5);
 
   /** Keeps {@link #deleteIncompleteBackup} from deleting the files of a new backup. */
   private static final Striped<Lock> DIRECTORY_LOCKS = Striped.lazyWeakLock(1 << 16);
@@ -67,6 +70,7 @@ public final class Backups implements AutoCloseable {
   private final Runnable journalStarter;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("backup").daemon().factory());
+  private final Lock requestLock = new ReentrantLock(true);
   private volatile @Nullable Status latest;
 
   /** {@code journalStarter} writes the access changes beside a backup, before that is complete. */
@@ -88,8 +92,31 @@ public final class Backups implements AutoCloseable {
   }
 
   /** Starts the backup {@code name}, unless it is running or complete. */
-  public synchronized Status startBackup(String name) {
-    Optional<Status> existing = findBackup(name).filter(status -> status.state() != State.FAILED);
+  public Status startBackup(String name) {
+    return callExclusively(() -> startIfAbsent(name));
+  }
+
+  public Optional<Status> findBackup(String name) {
+    return callExclusively(() -> readStatus(name));
+  }
+
+  /** At most one request reads {@code backupDir}, which would keep its thread while it hangs. */
+  private <T> T callExclusively(Supplier<T> request) {
+    if (!Uninterruptibles.tryLockUninterruptibly(requestLock, REQUEST_LOCK_TIMEOUT)) {
+      throw new LedgerException(
+          LedgerException.Code.UNAVAILABLE,
+          "backupDir %s has not answered an earlier request for %d s"
+              .formatted(config.backupDir(), REQUEST_LOCK_TIMEOUT.toSeconds()));
+    }
+    try {
+      return request.get();
+    } finally {
+      requestLock.unlock();
+    }
+  }
+
+  private Status startIfAbsent(String name) {
+    Optional<Status> existing = readStatus(name).filter(status -> status.state() != State.FAILED);
     if (existing.isPresent()) {
       return existing.get();
     }
@@ -102,7 +129,7 @@ public final class Backups implements AutoCloseable {
     return status;
   }
 
-  public Optional<Status> findBackup(String name) {
+  private Optional<Status> readStatus(String name) {
     Path directory = getDirectory(name);
     Status status = latest;
     if (status != null

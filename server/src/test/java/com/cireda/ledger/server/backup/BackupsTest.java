@@ -17,9 +17,13 @@ import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.testing.Polling;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,18 +43,7 @@ class BackupsTest {
                   case 2 -> 0L;
                   default -> throw new LogTruncatedException(0, 5);
                 });
-    var address = new NodeAddress("n1", "zone", "127.0.0.1", 1, 2, 3);
-    NodeConfig config =
-        NodeConfig.withDefaults(
-                address,
-                directory,
-                List.of(address),
-                List.of("n1"),
-                new TlsFiles(directory, directory, directory),
-                "s".repeat(32),
-                "a".repeat(32))
-            .withSetting("partitionCount", 8)
-            .withSetting("backupDir", directory.resolve("backups"));
+    NodeConfig config = createConfig(directory);
     try (var engine = new StorageEngine(64 << 20, 1, () -> {}, directory)) {
       var source =
           new CheckpointSource() {
@@ -81,5 +74,47 @@ class BackupsTest {
         assertThat(backups.findBackup("daily").orElseThrow().error()).contains("logRetentionMiB");
       }
     }
+  }
+
+  /** A FIFO in place of the manifest blocks its reader, as a hung network volume does. */
+  @Test
+  @SuppressWarnings("NullAway")
+  void onlyOneRequestWaitsForAHungDirectory(@TempDir Path directory) throws Exception {
+    Path manifest =
+        Files.createDirectories(directory.resolve("backups/daily"))
+            .resolve(BackupManifest.FILE_NAME);
+    assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor()).isZero();
+    try (var backups = new Backups(createConfig(directory), null, null, null, null, null, null);
+        var threads = Executors.newCachedThreadPool()) {
+      var _ = threads.submit(() -> backups.startBackup("daily"));
+      // Returns once that request has opened the file, which it then reads until this closes.
+      try (var _ = Files.newOutputStream(manifest)) {
+        List<Future<?>> requests =
+            List.of(
+                threads.submit(() -> backups.startBackup("hourly")),
+                threads.submit(() -> backups.findBackup("hourly")));
+
+        for (Future<?> request : requests) {
+          assertThat(request)
+              .failsWithin(Duration.ofMinutes(1))
+              .withThrowableOfType(ExecutionException.class)
+              .withMessageContaining("backupDir");
+        }
+      }
+    }
+  }
+
+  private static NodeConfig createConfig(Path directory) throws IOException {
+    var address = new NodeAddress("n1", "zone", "127.0.0.1", 1, 2, 3);
+    return NodeConfig.withDefaults(
+            address,
+            directory,
+            List.of(address),
+            List.of("n1"),
+            new TlsFiles(directory, directory, directory),
+            "s".repeat(32),
+            "a".repeat(32))
+        .withSetting("partitionCount", 8)
+        .withSetting("backupDir", directory.resolve("backups"));
   }
 }
