@@ -7,9 +7,8 @@
 **Cause:** Notices and events came only from stored causes.
 
 **Fix:** An action that stops storing a series' causes gets one row in `SERIES_ACTIONS`, and each later correction's row of reviews names the series. A sync and the indexer derive one notice per action from the two.
-The newest action stores every cause, so each correction gives an event.
+The newest action stores every cause, so each correction has a key in the feed, which [derives the other events](RD32-each-correction-undermines-all-actions.md).
 
-**Cost:** An older action still has events for only three corrections of a series while its review is open: n²/2 events cannot be linear. Its Task is already `on-hold` or `cancelled` by then.
-A sync reads and explains one notice per action and correction again, 500 at a time, as in 0.4.0; apply does not. Engine version 5 has the table and `ReviewItems.series_ids`.
+**Cost:** A sync reads and explains one notice per action and correction again, 500 at a time, as in 0.4.0; apply does not. Engine version 5 has the table and `ReviewItems.series_ids`.
 
 **Test:** `RepeatedCorrectionTest`, seen failing. `ReviewPropertiesTest` compares each step's notices with those that engine version 4 stores.

@@ -16,23 +16,30 @@ import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the cost of a correction independent of the actions that its predecessors undermined, for
@@ -43,7 +50,8 @@ import java.util.stream.Stream;
  * has one row in {@link Table#CORRECTION_SERIES}. An action stores only the first {@link
  * #MAX_STORED_CAUSE_COUNT} of them. The last of those names the series, from which readers take the
  * later causes of its open review, and adds the action to {@link Table#SERIES_ACTIONS}, from which
- * they take its notices. The newest action of a series stores every cause, so each gives an event.
+ * they take its notices and events. The newest action of a series stores every cause, so that each
+ * correction has a key in the feed.
  */
 public final class RepeatedCorrections {
   private static final int MAX_STORED_CAUSE_COUNT = 3;
@@ -52,6 +60,19 @@ public final class RepeatedCorrections {
 
   /** The series id of the rows that record the member's resolutions. */
   private static final long RESOLUTIONS_ID = 0;
+
+  /** A row of {@link Table#SERIES_ACTIONS}. */
+  private record SeriesAction(ByteString key, long systemTime, ReviewItem item) {
+    static final Comparator<SeriesAction> ORDER =
+        Comparator.comparing(SeriesAction::key, KEY_ORDER)
+            .thenComparingLong(SeriesAction::systemTime);
+
+    static SeriesAction of(String memberId, Row row) {
+      ReviewItem item = Messages.parse(ReviewItem.parser(), row.value());
+      return new SeriesAction(
+          encodeActionKey(memberId, item), ReviewIndex.decodeTime(row.key()), item);
+    }
+  }
 
   private final KeyValueReader reader;
   private final String memberId;
@@ -75,17 +96,46 @@ public final class RepeatedCorrections {
   }
 
   /**
-   * Streams the updates that {@code row} gives through its series. An action can recur, here and
-   * among the row's stored items, and its last occurrence has the id of its review.
+   * Iterates over the updates that {@code row} gives through its series, oldest action first: one
+   * for each action that has no stored cause in the row. Holds one batch of each series at a time.
    */
-  public static Stream<ReviewItem> streamDerivedUpdates(
+  public static Iterator<ReviewItem> iterateDerivedUpdates(
       ReviewItems row, int partition, Function<Read, List<Row>> executor) {
-    return row.getSeriesIdsList().stream()
-        .map(
-            seriesId -> planActionRead(partition, row.getMemberId(), seriesId, row.getSystemTime()))
-        .flatMap(scan -> Streams.stream(RowScanner.scanRows(scan, executor)))
-        .filter(stored -> ReviewIndex.decodeTime(stored.key()) < row.getSystemTime())
-        .map(stored -> Messages.parse(ReviewItem.parser(), stored.value()));
+    if (row.getSeriesIdsCount() == 0) {
+      return Collections.emptyIterator();
+    }
+    String memberId = row.getMemberId();
+    Set<ByteString> storedActionKeys =
+        Stream.concat(row.getItemsList().stream(), row.getUpdatesList().stream())
+            .filter(ActionReviews::isUndermined)
+            .map(item -> encodeActionKey(memberId, item))
+            .collect(Collectors.toSet());
+    List<Iterator<SeriesAction>> series =
+        row.getSeriesIdsList().stream()
+            .map(seriesId -> planActionRead(partition, memberId, seriesId, row.getSystemTime()))
+            .map(scan ->
+                FluentIterable.from(RowScanner.scanRows(scan, executor))
+                    .transform(stored -> SeriesAction.of(memberId, stored))
+                    .filter(action ->
+                        action.systemTime() < row.getSystemTime()
+                            && !storedActionKeys.contains(action.key()))
+                    .iterator())
+            .toList();
+    PeekingIterator<SeriesAction> actions =
+        Iterators.peekingIterator(Iterators.mergeSorted(series, SeriesAction.ORDER));
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable ReviewItem computeNext() {
+        while (actions.hasNext()) {
+          SeriesAction action = actions.next();
+          // An action's last row has the id of its open review.
+          if (!actions.hasNext() || !actions.peek().key().equals(action.key())) {
+            return action.item();
+          }
+        }
+        return endOfData();
+      }
+    };
   }
 
   /** Makes the member's next corrections examine every action, of which one has no open review. */
@@ -148,7 +198,7 @@ public final class RepeatedCorrections {
           Messages.parseAll(
               ReviewItem.parser(),
               reader.scan(Table.SERIES_ACTIONS, prefix, Keys.getPrefixEnd(prefix), 1, true))) {
-        ByteString actionKey = encodeActionKey(item);
+        ByteString actionKey = encodeActionKey(memberId, item);
         if (seriesIdsByAction.entries().stream()
             .filter(entry -> entry.getValue() == seriesId)
             .allMatch(entry -> KEY_ORDER.compare(entry.getKey(), actionKey) <= 0)) {
@@ -160,7 +210,10 @@ public final class RepeatedCorrections {
     return items;
   }
 
-  /** Makes the later corrections of the series give a notice for the action of {@code item}. */
+  /**
+   * Makes the later corrections of the series give a notice and an event for the action of {@code
+   * item}.
+   */
   void putSeriesAction(
       long seriesId, ReviewItem item, String reviewId, long systemTime, KeyValueWriter writer) {
     byte[] key = Keys.append(Keys.encode(memberId, seriesId), item.getActionTime());
@@ -181,7 +234,7 @@ public final class RepeatedCorrections {
     return item.getCause() == ReviewItem.Cause.RETRACTION
         && item.getOmittedCount() == 0
         && !seriesIds.isEmpty()
-        && !newestActionKeys.contains(encodeActionKey(item))
+        && !newestActionKeys.contains(encodeActionKey(memberId, item))
         && lastCause.getSeriesIdsList().containsAll(seriesIds);
   }
 
@@ -205,10 +258,10 @@ public final class RepeatedCorrections {
   }
 
   private Set<Long> getSeriesIds(ReviewItem item) {
-    return seriesIdsByAction.get(encodeActionKey(item));
+    return seriesIdsByAction.get(encodeActionKey(memberId, item));
   }
 
-  private ByteString encodeActionKey(ReviewItem item) {
+  private static ByteString encodeActionKey(String memberId, ReviewItem item) {
     return ByteString.copyFrom(ActionReviews.encodePrefix(memberId, item));
   }
 

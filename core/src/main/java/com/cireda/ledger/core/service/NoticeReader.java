@@ -7,7 +7,6 @@ import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.partition.FlatState;
-import com.cireda.ledger.core.partition.RepeatedCorrections;
 import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Row;
@@ -169,16 +168,11 @@ final class NoticeReader {
     return List.copyOf(lastBySubject.values());
   }
 
-  /**
-   * Streams the items and updates of {@code row} that give a notice, with its clinician. The stored
-   * ones come last, and so replace a derived update of their action.
-   */
+  /** Streams the items and updates of {@code row} that give a notice, with its clinician. */
   static Stream<ReviewView> streamActionReviews(Snapshot snapshot, ReviewItems row) {
     var authorsByDevice = new HashMap<String, ActionAuthors>();
     return Streams.concat(
-            RepeatedCorrections.streamDerivedUpdates(
-                    row, snapshot.catalog().getPartition(row.getMemberId()), snapshot::readRows)
-                .map(update -> ReviewView.ofUpdate(row, update)),
+            Streams.stream(StoredReview.iterateDerivedUpdates(snapshot, row)),
             IntStream.range(0, row.getItemsCount())
                 .filter(index ->
                     ActionReviews.isUndermined(row.getItems(index))

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.OpenReviewRow;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.partition.RepeatedCorrections;
 import com.cireda.ledger.core.partition.ReviewRows;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -13,6 +14,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -50,6 +52,14 @@ public record StoredReview(ReviewItems row, int index, @Nullable ReviewResolutio
   public static Read.Get planRowRead(Snapshot snapshot, String memberId, long systemTime) {
     byte[] key = Keys.append(Keys.encode(systemTime), memberId);
     return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
+  }
+
+  /** Iterates over the updates that {@code row} gives without storing them. */
+  public static Iterator<ReviewView> iterateDerivedUpdates(Snapshot snapshot, ReviewItems row) {
+    return Iterators.transform(
+        RepeatedCorrections.iterateDerivedUpdates(
+            row, snapshot.catalog().getPartition(row.getMemberId()), snapshot::readRows),
+        update -> ReviewView.ofUpdate(row, update));
   }
 
   /** For the id of a duplicate, which a notice may have, returns the review that it updated. */

@@ -9,17 +9,14 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.outbound.EventFeed;
 import com.cireda.ledger.core.service.outbound.FeedCursor;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.core.view.SyncReply;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,30 +100,14 @@ class RepeatedCorrectionTest {
         .hasSize(roundCount * (roundCount + 1) / 2);
   }
 
-  @Test
-  void eachCorrectionGivesANoticeForEachActionAndAnEventForTheNewest() {
-    assertThat(listEventSequencesOfLateCorrections()).containsExactly(2L, 2L, 2L);
-  }
-
-  @Test
-  @KnownIssue(value = "RD32", failure = "the actions that have an event")
-  void eachCorrectionGivesAnEventForAnOlderAction() {
-    assertThat(listEventSequencesOfLateCorrections())
-        .as("the actions that have an event")
-        .contains(1L);
-  }
-
-  private List<Long> listEventSequencesOfLateCorrections() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void eachCorrectionGivesANoticeAndAnEventForEachAction(int pageLimit) {
     acceptAlert();
     var _ = correctResult(20);
     acceptAlert();
     IntStream.range(21, 24).forEach(this::correctResult);
-    var query =
-        new EventFeed.Query(
-            FeedCursor.ofTime(scenario.getTime() + 1),
-            Set.of(FeedEvent.Type.ACTION_UNDERMINED),
-            "",
-            100);
+    FeedCursor cursor = FeedCursor.ofTime(scenario.getTime() + 1);
 
     for (int value = 24; value < 27; value++) {
       assertThat(correctResult(value))
@@ -134,10 +115,11 @@ class RepeatedCorrectionTest {
           .containsExactly(revision, revision);
     }
 
-    return new EventFeed(scenario.cluster.connectGateway(_ -> {}))
-        .listEvents(ROOT, OptionalLong.empty(), query).items().stream()
-            .map(item -> item.event().findAction().action().getSequence())
-            .toList();
+    List<FeedEvent> events = scenario.listUnderminedEvents(cursor, pageLimit);
+    assertThat(events).map(FeedEvent::eventId).doesNotHaveDuplicates();
+    assertThat(events)
+        .map(event -> event.findAction().action().getSequence())
+        .containsExactly(2L, 1L, 2L, 1L, 2L, 1L);
   }
 
   @ParameterizedTest

@@ -13,15 +13,21 @@ import com.cireda.ledger.core.service.ReviewService;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.outbound.FeedCursor;
 import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
+import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
@@ -39,29 +45,30 @@ class ReviewPropertiesTest {
   /** {@code reviewStep} is the step that opened the review that the notice names. */
   private record Notice(long sequence, ReviewItem.Cause cause, int reviewStep) {}
 
+  private record Step(List<Notice> notices, Multiset<Notice> events) {}
+
   private ScenarioLedger scenario;
 
   /**
    * An action is in the queue, once, exactly if its device has a notice after its resolution.
-   * Engine version 4 stores each cause with its notice, and so is the reference for the derived
-   * notices.
+   * Engine version 4 stores each cause with its notice and event, and so is the reference for the
+   * derived ones.
    */
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, true", "6, true"})
   void actionHasOneOpenReviewWithItsLatestCause(long seed, boolean correctsDuringResolutions)
       throws IOException {
     scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
-    List<List<Notice>> expected = runSteps(seed, correctsDuringResolutions);
+    List<Step> expected = runSteps(seed, correctsDuringResolutions);
     scenario = new ScenarioLedger();
 
     assertThat(runSteps(seed, correctsDuringResolutions)).containsExactlyElementsOf(expected);
   }
 
-  /** Returns the notices of each step. */
-  private List<List<Notice>> runSteps(long seed, boolean correctsDuringResolutions) {
+  private List<Step> runSteps(long seed, boolean correctsDuringResolutions) {
     ReviewService reviews = scenario.ledger.getReviews();
     var stepsByStartTime = new TreeMap<Long, Integer>();
-    var noticesByStep = new ArrayList<List<Notice>>();
+    var steps = new ArrayList<Step>();
     var random = new Random(seed);
     var indexer = new ReviewIndexer(scenario.cluster.connectGateway(_ -> {}));
     var noticesBySequence = new TreeMap<Long, ExplainedReview>();
@@ -106,17 +113,14 @@ class ReviewPropertiesTest {
           .getNodes()
           .forEach(node -> node.advanceCatalog(scenario.cluster.getLastPosition().index()));
       indexer.indexNewItems();
-      noticesByStep.add(new ArrayList<>());
+      steps.add(new Step(new ArrayList<>(), HashMultiset.create()));
       for (ExplainedReview notice : scenario.syncDevice("tablet", List.of(), startTime).notices()) {
         noticesBySequence.put(getSequence(notice), notice);
-        long raisedAt = Long.parseLong(notice.review().reviewId().split("\\.", 2)[0], 16);
-        noticesByStep
-            .getLast()
-            .add(
-                new Notice(
-                    getSequence(notice),
-                    notice.review().cause(),
-                    stepsByStartTime.lowerEntry(raisedAt).getValue()));
+        steps.getLast().notices().add(createNotice(notice.review(), stepsByStartTime));
+      }
+      for (FeedEvent event : scenario.listUnderminedEvents(FeedCursor.ofTime(startTime + 1), 3)) {
+        ReviewView review = ((FeedEvent.Reviewed) event.content()).review();
+        steps.getLast().events().add(createNotice(review, stepsByStartTime));
       }
 
       Map<Long, Long> updateTimes = collectUpdateTimes(scenario.listOpenReviews());
@@ -132,7 +136,16 @@ class ReviewPropertiesTest {
     assertThat(scenario.cluster.getNodes().stream().map(SimulatedNode::dumpRows).distinct().count())
         .as("distinct replica contents")
         .isOne();
-    return noticesByStep;
+    return steps;
+  }
+
+  private static Notice createNotice(
+      ReviewView review, NavigableMap<Long, Integer> stepsByStartTime) {
+    long raisedAt = Long.parseLong(review.reviewId().split("\\.", 2)[0], 16);
+    return new Notice(
+        review.action().action().getSequence(),
+        review.cause(),
+        stepsByStartTime.lowerEntry(raisedAt).getValue());
   }
 
   private void correctResult(int revision) {

@@ -17,8 +17,11 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.outbound.EventFeed;
+import com.cireda.ledger.core.service.outbound.FeedCursor;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.SyncReply;
@@ -29,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -199,5 +203,21 @@ final class ScenarioLedger {
     return ledger.getReviews().listReviews(Principal.ROOT, "", true, FIRST_PAGE).items().stream()
         .map(ExplainedReview.class::cast)
         .toList();
+  }
+
+  /** Reads the feed to its end, in pages of {@code pageLimit} events. */
+  List<FeedEvent> listUnderminedEvents(FeedCursor after, int pageLimit) {
+    var feed = new EventFeed(cluster.connectGateway(_ -> {}));
+    var events = new ArrayList<FeedEvent>();
+    FeedCursor cursor = after;
+    EventFeed.EventPage page;
+    do {
+      var query =
+          new EventFeed.Query(cursor, Set.of(FeedEvent.Type.ACTION_UNDERMINED), "", pageLimit);
+      page = feed.listEvents(Principal.ROOT, OptionalLong.empty(), query);
+      page.items().forEach(item -> events.add(item.event()));
+      cursor = page.cursor();
+    } while (page.hasMore());
+    return events;
   }
 }

@@ -19,6 +19,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.FeedEvent;
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -190,7 +191,7 @@ public final class DecisionReport {
       endTime = targetTime;
       while (scan.hasNext()) {
         List<Row> rows = scan.takeRows(ROWS_PER_ROUND);
-        Iterator<List<FeedEvent>> syncs =
+        Iterator<Iterator<FeedEvent>> syncs =
             new FeedRows(snapshot).expandRows(rows.stream().filter(Totals::isSync).toList());
         for (Row row : rows) {
           long time = Keys.decodeNumber(row.key());
@@ -198,7 +199,7 @@ public final class DecisionReport {
             return workCount;
           }
           if (isSync(row)) {
-            List<FeedEvent> actions = syncs.next();
+            List<FeedEvent> actions = ImmutableList.copyOf(syncs.next());
             actions.forEach(this::countAction);
             workCount += actions.size();
             firstActionTime = Math.min(firstActionTime, time);

@@ -18,6 +18,7 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.FeedEvent;
 import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -126,13 +127,12 @@ public final class EventFeed {
                   !Collections.disjoint(
                       query.types(), FeedRows.listPossibleTypes(FeedKey.decode(row.key()))))
               .toList();
-      Iterator<List<FeedEvent>> expanded = new FeedRows(snapshot).expandRows(selected);
+      Iterator<Iterator<FeedEvent>> expanded = new FeedRows(snapshot).expandRows(selected);
       for (Row row : selected) {
-        List<FeedEvent> events = expanded.next();
-        for (int index = Arrays.equals(row.key(), cursor.key()) ? cursor.skipCount() : 0;
-            index < events.size();
-            index++) {
-          FeedEvent event = events.get(index);
+        Iterator<FeedEvent> events = expanded.next();
+        int skipCount = Arrays.equals(row.key(), cursor.key()) ? cursor.skipCount() : 0;
+        for (int index = Iterators.advance(events, skipCount); events.hasNext(); index++) {
+          FeedEvent event = events.next();
           // An earlier release's page ignored the added bytes, so it ends only far beyond the
           // limit.
           long countedBytes =

@@ -30,6 +30,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives the events of the feed's rows from the history that they name. */
 record FeedRows(Snapshot snapshot) {
   /** Returns the events of each of {@code rows}, which are read on demand. */
-  Iterator<List<FeedEvent>> expandRows(List<Row> rows) {
+  Iterator<Iterator<FeedEvent>> expandRows(List<Row> rows) {
     Iterator<List<Row>> answers =
         snapshot.streamRows(
             rows.stream()
@@ -61,16 +63,18 @@ record FeedRows(Snapshot snapshot) {
                   + '-'
                   + Hashing.sha256().hashBytes(row.key()).toString().substring(0, 16)
                   + '-';
-          var events = new ArrayList<FeedEvent>();
-          visitEvents(
+          var eventCount = new AtomicInteger();
+          return iterateEvents(
               key,
               row.value(),
               () -> answers.next().getFirst().value(),
               (type, memberId, content) ->
-                  events.add(
-                      new FeedEvent(
-                          idPrefix + events.size(), key.systemTime(), type, memberId, content)));
-          return events;
+                  new FeedEvent(
+                      idPrefix + eventCount.getAndIncrement(),
+                      key.systemTime(),
+                      type,
+                      memberId,
+                      content));
         });
   }
 
@@ -88,8 +92,8 @@ record FeedRows(Snapshot snapshot) {
     };
   }
 
-  private interface Visitor {
-    void visitEvent(FeedEvent.Type type, String memberId, FeedEvent.Content content);
+  private interface EventFactory {
+    FeedEvent createEvent(FeedEvent.Type type, String memberId, FeedEvent.Content content);
   }
 
   private Optional<Read> planRead(FeedKey key) {
@@ -112,65 +116,76 @@ record FeedRows(Snapshot snapshot) {
     return Optional.of(new Read.Get(snapshot.catalog().getPartition(ownerId), table, key));
   }
 
-  private void visitEvents(FeedKey key, byte[] decision, Supplier<byte[]> stored, Visitor visitor) {
-    switch (key.kind()) {
+  /** A correction can give any number of events, so those are created on demand. */
+  private Iterator<FeedEvent> iterateEvents(
+      FeedKey key, byte[] decision, Supplier<byte[]> stored, EventFactory factory) {
+    return switch (key.kind()) {
       case IDENTITY_CHANGE -> {
         IdentityChange change =
             Objects.requireNonNull(
                 snapshot.catalog().getDirectory().getChange(key.id(), key.systemTime()));
-        visitor.visitEvent(
-            FeedEvent.Type.IDENTITY_CHANGED,
-            change.getFromMemberId(),
-            new FeedEvent.Changed(change));
+        yield Iterators.singletonIterator(
+            factory.createEvent(
+                FeedEvent.Type.IDENTITY_CHANGED,
+                change.getFromMemberId(),
+                new FeedEvent.Changed(change)));
       }
       case RECOMMENDATION ->
-          visitor.visitEvent(
-              Iterables.getOnlyElement(listPossibleTypes(key)),
-              key.id(),
-              key.isIssue()
-                  ? new FeedEvent.Issued(
-                      Recommendations.removeEvidence(
-                              Messages.parse(RecommendationVersion.parser(), stored.get()))
-                          .toBuilder()
-                          .clearWatermarks()
-                          .build(),
-                      decision.length == 0 ? null : Messages.parse(Decision.parser(), decision))
-                  : new FeedEvent.Withdrawn(
-                      key.toVersionId(), Messages.parse(Withdrawal.parser(), stored.get())));
+          Iterators.singletonIterator(
+              factory.createEvent(
+                  Iterables.getOnlyElement(listPossibleTypes(key)),
+                  key.id(),
+                  key.isIssue()
+                      ? new FeedEvent.Issued(
+                          Recommendations.removeEvidence(
+                                  Messages.parse(RecommendationVersion.parser(), stored.get()))
+                              .toBuilder()
+                              .clearWatermarks()
+                              .build(),
+                          decision.length == 0 ? null : Messages.parse(Decision.parser(), decision))
+                      : new FeedEvent.Withdrawn(
+                          key.toVersionId(), Messages.parse(Withdrawal.parser(), stored.get()))));
       case SYNC ->
-          readActions(key.id(), Messages.parse(DeviceSync.parser(), stored.get()))
-              .forEach(decided ->
-                  visitor.visitEvent(
+          Iterators.transform(
+              readActions(key.id(), Messages.parse(DeviceSync.parser(), stored.get())).iterator(),
+              decided ->
+                  factory.createEvent(
                       getType(decided.action().verdict()),
                       decided.action().getMemberId(),
                       decided));
       case REVIEWS -> {
         ReviewItems row = ReviewRows.parseRow(stored.get());
-        Stream.concat(
-                IntStream.range(0, row.getItemsCount())
-                    .mapToObj(index -> ReviewView.of(row, index, null)),
-                row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
-            .filter(ReviewView::isUndermined)
-            .forEach(review -> visitReview(FeedEvent.Type.ACTION_UNDERMINED, review, visitor));
+        Stream<ReviewView> storedReviews =
+            Stream.concat(
+                    IntStream.range(0, row.getItemsCount())
+                        .mapToObj(index -> ReviewView.of(row, index, null)),
+                    row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
+                .filter(ReviewView::isUndermined);
+        yield Iterators.transform(
+            Iterators.concat(
+                storedReviews.iterator(), StoredReview.iterateDerivedUpdates(snapshot, row)),
+            review -> createReviewEvent(FeedEvent.Type.ACTION_UNDERMINED, review, factory));
       }
       case RESOLUTION -> {
         String reviewId = Messages.parse(ReviewResolution.parser(), stored.get()).getReviewId();
         StoredReview review = StoredReview.readById(snapshot.rewindTo(key.systemTime()), reviewId);
-        if (review.row().getItems(review.index()).hasAction()) {
-          visitReview(
-              FeedEvent.Type.REVIEW_RESOLVED,
-              ReviewView.of(review.row(), review.index(), review.resolution()),
-              visitor);
-        }
+        yield review.row().getItems(review.index()).hasAction()
+            ? Iterators.singletonIterator(
+                createReviewEvent(
+                    FeedEvent.Type.REVIEW_RESOLVED,
+                    ReviewView.of(review.row(), review.index(), review.resolution()),
+                    factory))
+            : Collections.emptyIterator();
       }
-    }
+    };
   }
 
-  private void visitReview(FeedEvent.Type type, ReviewView review, Visitor visitor) {
+  private FeedEvent createReviewEvent(
+      FeedEvent.Type type, ReviewView review, EventFactory factory) {
     ActionView action =
         new ActionAuthors(snapshot, snapshot.getAssignments(review.action().deviceId()))
             .addClinician(review.action());
-    visitor.visitEvent(
+    return factory.createEvent(
         type, action.getMemberId(), new FeedEvent.Reviewed(review.withAction(action)));
   }
 
