@@ -6,7 +6,7 @@
 
 **Cause:** A start over 5 minutes before the package moved up to its issue, and a later one within those 5 minutes stayed.
 
-**Fix:** Every start that was read from the clock moves up, if `occurredAt` precedes the package too. Equal starts keep the order of their actions.
+**Fix:** Every start that was read from the clock moves up, if `occurredAt` precedes the package too. [Those starts](WC5-slow-clock-gives-readings-one-start.md) keep the order of their actions.
 
 **Rejected:** Moving it also when `occurredAt` follows the package would change a right clock's "measured a minute ago". So a client with a slow clock that states a start minutes before `occurredAt` can still get that order.
 

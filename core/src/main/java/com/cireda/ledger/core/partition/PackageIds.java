@@ -1,12 +1,13 @@
 package com.cireda.ledger.core.partition;
 
+import static com.cireda.ledger.core.timeline.PackageTimes.TIME_LENGTH;
+
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.timeline.PackageTimes;
 import java.util.HexFormat;
 
 /** A package id is its system time in hex and its number within the sync, so it locates itself. */
 public final class PackageIds {
-  private static final int TIME_LENGTH = 14;
-
   private PackageIds() {}
 
   static String format(long systemTime, int number) {
@@ -15,14 +16,7 @@ public final class PackageIds {
 
   /** Returns the system time in {@code packageId}, or zero when it is malformed. */
   public static long parseSystemTime(String packageId) {
-    if (packageId.length() <= TIME_LENGTH) {
-      return 0;
-    }
-    try {
-      return HexFormat.fromHexDigitsToLong(packageId, 0, TIME_LENGTH);
-    } catch (IllegalArgumentException e) {
-      return 0;
-    }
+    return PackageTimes.parseIssueTime(packageId);
   }
 
   /**

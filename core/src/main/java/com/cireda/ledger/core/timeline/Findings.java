@@ -48,12 +48,25 @@ public final class Findings {
   }
 
   /**
-   * Compares two findings by their sequences or, on different devices, by those devices' clocks.
+   * Compares two findings by their sequences or, on different devices, by {@link
+   * #getRecordingTime}.
    */
   public static boolean wasRecordedBefore(Fact first, Fact second) {
     return parseDeviceId(first.getRecordId()).equals(parseDeviceId(second.getRecordId()))
         ? parseSequence(first.getRecordId()) < parseSequence(second.getRecordId())
-        : first.getOrigin().getOccurredAt() < second.getOrigin().getOccurredAt();
+        : getRecordingTime(first) < getRecordingTime(second);
+  }
+
+  /** Returns the device's time of {@code finding}, bounded by its package's issue and its sync. */
+  private static long getRecordingTime(Fact finding) {
+    FindingOrigin origin = finding.getOrigin();
+    long issuedAt = PackageTimes.parseIssueTime(origin.getPackageId());
+    return Math.min(Math.max(origin.getOccurredAt(), issuedAt), getActionTime(finding));
+  }
+
+  private static long getActionTime(Fact finding) {
+    long actionTime = finding.getOrigin().getActionTime();
+    return actionTime != 0 ? actionTime : finding.getSystemTime();
   }
 
   static String parseDeviceId(String recordId) {
@@ -67,7 +80,8 @@ public final class Findings {
   /**
    * A device's clock may be wrong, so the fact starts no later than {@code savedAt}. From engine
    * version 5, if {@code occurredAt} precedes {@code issuedAt}, the system time of the action's
-   * package, a start that was read from that clock is raised to it.
+   * package, a start that was read from that clock is raised to it, plus one microsecond per
+   * sequence number, which keeps the order of recording.
    */
   public static Fact.Builder createFact(
       Action action,
@@ -94,10 +108,11 @@ public final class Findings {
         && fact.getValidFromDate().isEmpty()
         && Math.max(statedTime, action.getOccurredAt()) < issuedAt
         && Math.abs(statedTime - action.getOccurredAt()) <= CLOCK_TOLERANCE_MICROS) {
-      if (fact.hasValidTo() && fact.getValidTo() <= issuedAt) {
-        fact.clearValidToDate().setValidTo(fact.getValidTo() + issuedAt - statedTime);
+      long start = Math.min(issuedAt + action.getSequence(), savedAt);
+      if (fact.hasValidTo() && fact.getValidTo() <= start) {
+        fact.clearValidToDate().setValidTo(fact.getValidTo() + start - statedTime);
       }
-      return fact.setValidFrom(issuedAt);
+      return fact.setValidFrom(start);
     }
     return fact.setValidFrom(Math.min(statedTime, savedAt));
   }
@@ -113,7 +128,7 @@ public final class Findings {
         ReviewItem.newBuilder()
             .setCause(ReviewItem.Cause.SPLIT)
             .setDeviceId(parseDeviceId(finding.getRecordId()))
-            .setActionTime(isFiled ? origin.getActionTime() : finding.getSystemTime());
+            .setActionTime(getActionTime(finding));
     item.getActionBuilder()
         .getActionBuilder()
         .setKind(Action.Kind.OBSERVE)

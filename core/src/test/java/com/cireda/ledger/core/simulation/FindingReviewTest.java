@@ -509,42 +509,60 @@ class FindingReviewTest {
 
     Fact stored = Iterables.getOnlyElement(visits.listFindings("a"));
     assertThat(List.of(stored.getValidFrom(), stored.getValidTo()))
-        .containsExactly(issuedAt, issuedAt + FactNotation.DAY);
+        .containsExactly(issuedAt + 1, issuedAt + 1 + FactNotation.DAY);
     tablet.retractFinding("a", taking.build());
     assertThat(tablet.syncActions()).containsExactly("APPLIED");
   }
 
   @ParameterizedTest
-  @CsvSource({"302, 298", "600, 1", "299, 0", "2, 1"})
+  @CsvSource({"302, 298", "600, 1", "299, 1", "2, 1", "120, 60", "60, 60", "60, 1000000000"})
   void aSlowClockKeepsTheOrderOfFindings(int firstLagSeconds, int secondLagSeconds) {
-    long issuedAt = tablet.packages.get("a").getSystemTime();
-
-    assertThat(recordWeightsUnderSlowClock(firstLagSeconds, secondLagSeconds))
-        .containsExactly(issuedAt, issuedAt);
-  }
-
-  @Test
-  @KnownIssue(value = "WC5", failure = "the starts of two readings")
-  void aSlowClockLeavesTheLaterReadingNewer() {
-    assertThat(recordWeightsUnderSlowClock(120, 60))
-        .as("the starts of two readings")
-        .doesNotHaveDuplicates();
-  }
-
-  /** Returns the starts of the stored findings. */
-  private List<Long> recordWeightsUnderSlowClock(int firstLagSeconds, int secondLagSeconds) {
-    long issuedAt = tablet.packages.get("a").getSystemTime();
-    for (int lagSeconds : List.of(firstLagSeconds, secondLagSeconds)) {
-      tablet.queueAction(
-          "a",
-          Action.newBuilder()
-              .setKind(Action.Kind.OBSERVE)
-              .setObservation(
-                  VisitScenario.parseFinding(WEIGHT + "kg").toBuilder().clearValidFrom())
-              .setOccurredAt(issuedAt - TimeUnit.SECONDS.toMicros(lagSeconds)));
-    }
+    visits.scenario.ingestFacts(
+        "a", "c condition icd:I50.22 90; w " + WEIGHT.replace(" 0 ", " 2 ") + "[lb_av]");
     var _ = tablet.syncActions();
-    return visits.listFindings("a").stream().map(Fact::getValidFrom).toList();
+    long issuedAt = tablet.packages.get("a").getSystemTime();
+    recordFindingAt(tablet, WEIGHT + "kg", issuedAt - TimeUnit.SECONDS.toMicros(firstLagSeconds));
+    recordFindingAt(
+        tablet, WEIGHT + "[lb_av]", issuedAt - TimeUnit.SECONDS.toMicros(secondLagSeconds));
+    var _ = tablet.syncActions();
+
+    assertThat(tablet.findAlert("a", "heart-failure-weight")).isEmpty();
+    assertThat(visits.listFindings("a"))
+        .map(Fact::getValidFrom)
+        .containsExactly(issuedAt + 1, issuedAt + 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -600, true", "0, -600, false", "600, 0, true", "600, 0, false"})
+  void anAnswerFollowsThoseOfAnotherTabletThatWereSavedBeforeItsPackage(
+      int firstOffsetSeconds, int secondOffsetSeconds, boolean endsWithStop) {
+    String taking = "statement rx:7980 0";
+    String stop = taking + " negated";
+    recordFindingAt(
+        tablet,
+        endsWithStop ? taking : stop,
+        visits.scenario.getTime() + TimeUnit.SECONDS.toMicros(firstOffsetSeconds));
+    var _ = tablet.syncActions();
+    Device second = visits.addDevice("second");
+    recordFindingAt(
+        second,
+        endsWithStop ? stop : taking,
+        visits.scenario.getTime() + TimeUnit.SECONDS.toMicros(secondOffsetSeconds));
+    var _ = second.syncActions();
+    visits.scenario.ingestFacts("a", "pa order rx:308182 1 retracted revision=2");
+    second.recordFinding("a", ALLERGY);
+    var _ = second.syncActions();
+
+    assertThat(second.findAlert("a", "drug-allergy").isEmpty()).isEqualTo(endsWithStop);
+  }
+
+  private static void recordFindingAt(Device device, String notation, long deviceTime) {
+    device.queueAction(
+        "a",
+        Action.newBuilder()
+            .setKind(Action.Kind.OBSERVE)
+            .setObservation(VisitScenario.parseFinding(notation).toBuilder().clearValidFrom())
+            .setOccurredAt(deviceTime));
   }
 
   @ParameterizedTest

@@ -168,7 +168,7 @@ class FindingsAfterUpgradeTest {
     var _ = tablet.syncActions();
 
     upgradeCluster();
-    assertThat(visits.listFindings("a")).map(Fact::getValidFrom).containsExactly(issuedAt);
+    assertThat(visits.listFindings("a")).map(Fact::getValidFrom).containsExactly(issuedAt + 1);
     assertThat(visits.listFindings("b")).map(Fact::getValidFromDate).containsExactly("");
     assertThat(tablet.listIncompleteSections("a")).isEmpty();
   }
