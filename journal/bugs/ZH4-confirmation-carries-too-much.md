@@ -9,7 +9,7 @@
 **Fix:** A confirmation needs the same route, topical or not. One that affirms what contradicted the version ends the earlier decision, unless its author had already affirmed it since.
 A later decision on the held version still applies, because its clinician made the finding. The upgrade opens the alerts that 0.4.0 carried in either way.
 
-**Rejected:** Requiring the same code would make a confirmation by ingredient or mapped code a conflict. So another strength of a cited drug still confirms it.
+**Rejected:** Requiring the same code would make a confirmation by ingredient or mapped code a conflict. So another strength of a cited drug still confirms it: no bundled rule reads a strength, and the drug table has none.
 
 **Cost:** The upgrade also reopens an alert that 0.4.0's clinician decided after such a finding.
 

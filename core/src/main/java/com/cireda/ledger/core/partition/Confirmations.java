@@ -7,6 +7,7 @@ import com.cireda.ledger.core.timeline.Findings;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -45,7 +46,8 @@ final class Confirmations {
 
   /**
    * Whether new support of {@code later} affirms what contradicted {@code earlier}, which may have
-   * been the reason for a decision. An author's repeated affirmation does not count.
+   * been the reason for a decision. It does not count if its author has already affirmed it while
+   * knowing that contradiction.
    */
   static boolean reversesContradiction(
       RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
@@ -60,8 +62,10 @@ final class Confirmations {
                       && hasSameSubject(added, fact, rules))
               .toList();
       if (earlier.getContradictingList().stream()
-          .filter(fact -> hasSameSubject(added, fact, rules))
-          .anyMatch(fact -> affirmations.stream().allMatch(own -> precedes(own, fact)))) {
+          .filter(fact ->
+              hasSameSubject(added, fact, rules)
+                  || negatesClass(fact, added, earlier.getRuleId(), rules))
+          .anyMatch(fact -> affirmations.stream().noneMatch(own -> wasVisible(fact, own)))) {
         return true;
       }
     }
@@ -80,11 +84,21 @@ final class Confirmations {
             .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
   }
 
-  /** The findings of one sync have one system time. */
-  private static boolean precedes(Fact finding, Fact other) {
-    return finding.getSystemTime() == other.getSystemTime()
-        ? !other.hasOrigin() || Findings.wasRecordedBefore(finding, other)
-        : finding.getSystemTime() < other.getSystemTime();
+  /** A rule also cites a negation under another code of the class, or of a shared ingredient. */
+  private static boolean negatesClass(
+      Fact negation, Fact affirmation, String ruleId, RuleBundle rules) {
+    return negation.getNegated()
+        && isMedication(negation) == isMedication(affirmation)
+        && (rules.shareValueSet(ruleId, negation, affirmation)
+            || !Collections.disjoint(
+                rules.listIngredients(negation), rules.listIngredients(affirmation)));
+  }
+
+  /** Whether the author of {@code finding} had downloaded or recorded {@code other} before it. */
+  private static boolean wasVisible(Fact other, Fact finding) {
+    return (other.hasOrigin() && other.getAuthor().equals(finding.getAuthor()))
+        ? Findings.wasRecordedBefore(other, finding)
+        : other.getSystemTime() <= PackageIds.parseSystemTime(finding.getOrigin().getPackageId());
   }
 
   private static boolean hasSameConclusion(

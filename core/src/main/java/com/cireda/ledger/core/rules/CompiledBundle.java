@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -379,6 +380,18 @@ final class CompiledBundle implements RuleBundle {
     CompiledRule rule = findRule(ruleId);
     return rule != null
         && rule.mayRead(IndexedFact.of(fact, 0, DateBound.WIDEST, classifier.classifyFact(fact)));
+  }
+
+  @Override
+  public boolean shareValueSet(String ruleId, Fact first, Fact second) {
+    CompiledRule rule = findRule(ruleId);
+    BitSet firstSets = classifier.classifyFact(first).sets();
+    BitSet secondSets = classifier.classifyFact(second).sets();
+    return rule != null
+        && rule.valueSets().stream()
+            .mapToInt(ValueSet::index)
+            .filter(index -> index != ValueSet.DRUGS_AND_ALLERGIES_INDEX)
+            .anyMatch(index -> firstSets.get(index) && secondSets.get(index));
   }
 
   @Override

@@ -104,6 +104,11 @@ public interface RuleBundle {
   /** Returns whether {@code fact} is or may be in a value set of the rule. */
   boolean isReadBy(String ruleId, Fact fact);
 
+  /** Returns whether one of the rule's value sets, apart from that of all drugs, has both facts. */
+  default boolean shareValueSet(String ruleId, Fact first, Fact second) {
+    return false;
+  }
+
   /**
    * Returns the lowest version that one of this bundle's rules can have after {@code predecessors},
    * which are newest first.

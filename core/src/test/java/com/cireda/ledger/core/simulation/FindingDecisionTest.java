@@ -74,7 +74,10 @@ class FindingDecisionTest {
     "statement rx:723 3 negated, statement rx:723 0, 1",
     "statement rx:723 3 negated, statement rx:723 0, 9",
     "allergy rx:723 3 negated, allergy rx:723 0, 1",
-    "allergy rx:723 3 negated, allergy rx:723 0, 9"
+    "allergy rx:723 3 negated, allergy rx:723 0, 9",
+    "allergy sct:91936005 3 negated, allergy rx:723 0, 1",
+    "allergy rx:7980 3 negated, allergy rx:723 0, 9",
+    "statement rx:7980 3 negated, statement rx:723 0, 9"
   })
   void aFindingAgainstCitedContradictionOpensTheAlert(
       String negation, String finding, int batchSize) {
@@ -134,6 +137,50 @@ class FindingDecisionTest {
 
     assertThat(tablet.syncActions()).containsOnly("APPLIED");
     assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, OPEN",
+    "true, false, OPEN",
+    "false, true, DISMISSED",
+    "false, false, DISMISSED"
+  })
+  void anAffirmationAnswersOnlyAContradictionThatItsPackageHad(
+      boolean isRecordedOffline, boolean isFromColleague, Disposition expected) {
+    Device tablet = openChart(ALLERGY_ALERT);
+    String negation = "allergy rx:723 0 negated";
+    if (isFromColleague) {
+      Device other = visits.addDevice("other");
+      other.assignClinician("colleague");
+      visits.scenario.ledger.getSetup().grantUnscheduledAccess(other.principal, "a", "cover");
+      var _ = other.syncActions();
+      other.recordFinding("a", negation);
+      assertThat(other.syncActions()).containsExactly("APPLIED");
+    } else {
+      visits.scenario.ingestFacts("a", "n " + negation);
+    }
+    if (!isRecordedOffline) {
+      var _ = tablet.syncActions();
+    }
+    tablet.recordFinding("a", "allergy rx:723 0");
+    var _ = tablet.syncActions();
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", "allergy rx:723 0");
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(expected);
+  }
+
+  @Test
+  void aDecisionSurvivesAConfirmationBesideTheNegationOfAnotherClass() {
+    Device tablet =
+        openChart("w order rx:855332 9; i order rx:310965 9; n statement rx:310965 3 negated");
+    tablet.dismissAlert("a", "anticoagulant-nsaid");
+    tablet.recordFinding("a", "statement rx:855332 0");
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "anticoagulant-nsaid")).isEqualTo(Disposition.DISMISSED);
   }
 
   @Test
