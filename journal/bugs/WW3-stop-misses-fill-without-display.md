@@ -1,11 +1,13 @@
-# WW3: "Stopped" after a refill without a display leaves the clinician's own "Taking" (open)
+# WW3: "Stopped" after a refill without a display left the clinician's own "Taking"
 
 **Who found it:** a model tester, in Chromium, as a further case of [NW7](NW7-stop-misses-earlier-package-code.md).
 
 **How it showed:** Two warfarin fills had different NDCs and no display. After "Taking", the refill and "Stopped", the "Taking" under the first NDC still counted.
 
-**Cause:** `listAnswerSubjects` finds the earlier answers by the fill's display.
+**Cause:** `listAnswerSubjects` found the earlier answers by the fill's display.
 
-**Why it is open:** No fix was built. Without a display, an answer has only the ingredient's name, so matching by it could end the "Taking" of another strength or route. Untried: comparing the RxCUIs of `otherCodings`.
+**Fix:** It compares the name that an answer records, which is the ingredients' name for such a fill. An earlier answer with another RxCUI, or with another `topical` qualifier, stays. Orders without a display still have one answer each.
 
-**Test:** `findings.test.ts`, expected to fail.
+**Cost:** Fills of two strengths that have neither a display nor an RxCUI are one row with one pair of buttons, and its "Stopped" now ends both.
+
+**Test:** `findings.test.ts`, seen failing.

@@ -13,7 +13,6 @@ import {
 } from "../main/tablet/findings";
 import type { OutboxEntry } from "../main/tablet/outbox";
 import type { MemberPackage } from "../main/tablet/packages";
-import { expectKnownIssue } from "./knownIssue";
 
 const EARLIER_TIME = "2027-01-06T10:00:00.000000Z";
 
@@ -147,6 +146,8 @@ for (const [system, code, isShared] of [
   ["urn:cireda:local:", "uncoded", false],
   ["http://terminology.hl7.org/CodeSystem/v3-NullFlavor", "UNK", false],
   ["http://www.nlm.nih.gov/research/umls/rxnorm", "OTH", false],
+  ["http://www.nlm.nih.gov/research/umls/rxnorm", "0", false],
+  ["http://hl7.org/fhir/sid/ndc", "00000000000", false],
   ["http://www.nlm.nih.gov/research/umls/rxnorm", "5640", true],
 ] as const) {
   test(`an answer under the code ${code} applies to another text: ${isShared}`, () => {
@@ -209,23 +210,50 @@ test("a stop also names the clinician's own earlier code of the product, and is 
   assert.deepEqual(listAnswerFindings(group, findings, answer), findings.slice(2));
 });
 
-test(
-  "a stop also names the clinician's own earlier code if the fills have no display",
-  expectKnownIssue("WW3", "the stopped codes", () => {
+const RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
+
+for (const [description, refill, earlier, expectedCodes] of [
+  ["nothing else", {}, {}, ["2", "1"]],
+  [
+    "one RxCUI",
+    { otherCodings: [{ system: RXNORM, code: "5" }] },
+    { otherCodings: [{ system: RXNORM, code: "5" }] },
+    ["2", "1"],
+  ],
+  ["an RxCUI on one side", { otherCodings: [{ system: RXNORM, code: "5" }] }, {}, ["2", "1"]],
+  ["two RxCUIs", { otherCodings: [{ system: RXNORM, code: "5" }] }, { system: RXNORM }, ["2"]],
+  ["two routes", { qualifiers: ["topical"] }, {}, ["2"]],
+  ["an earlier display", {}, { display: "Warfarin 1 mg" }, ["2"]],
+  ["an order", { type: "medicationOrder" }, {}, ["2"]],
+] as const) {
+  test(`a stop without a display, with ${description}, names the codes ${expectedCodes}`, () => {
     const group = [
-      { type: "medicationDispense", system: "ndc", code: "2", codeName: "Warfarin" },
-      { type: "medicationStatement", system: "ndc", code: "1", display: "Warfarin", author: "ann" },
+      { type: "medicationDispense", system: "ndc", code: "2", codeName: "Warfarin", ...refill },
+      {
+        type: "medicationStatement",
+        system: "ndc",
+        code: "1",
+        display: "Warfarin",
+        author: "ann",
+        ...earlier,
+      },
     ] as unknown as ChartGroup;
     const codes = listAnswerSubjects(group, "ann", true).map(({ code }) => code);
-    assert.deepEqual(codes, ["2", "1"], "the stopped codes");
-  }),
-);
+    assert.deepEqual(codes, expectedCodes);
+  });
+}
 
-test(
-  "two drugs whose NDC is all zeros have separate answers",
-  expectKnownIssue("WW4", "the product count", () => {
-    const fill = { type: "medicationDispense", system: "ndc", code: "00000000000" };
+for (const [system, code, productCount] of [
+  ["ndc", "00000000000", 2],
+  ["ndc", "99999-9999-99", 2],
+  [RXNORM, "0", 2],
+  [RXNORM, "UNK", 2],
+  [RXNORM, "999", 1],
+  ["ndc", "00003089421", 1],
+] as const) {
+  test(`two displays under the code ${code} are ${productCount} products`, () => {
+    const fill = { type: "medicationDispense", system, code };
     const group = ["Advil", "Eliquis"].map((display) => ({ ...fill, display })) as ChartGroup;
-    assert.equal(listProducts(group).length, 2, "the product count");
-  }),
-);
+    assert.equal(listProducts(group).length, productCount);
+  });
+}

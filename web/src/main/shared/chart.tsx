@@ -22,6 +22,8 @@ export const SECTION_NAMES: SectionName[] = [
   "vitals",
 ];
 
+const DRUG_SYSTEM = /rxnorm$|ndc$/i;
+
 const TYPE_LABELS: Record<string, [affirmed: string, negated: string]> = {
   medicationOrder: ["Ordered", "Do not give"],
   medicationDispense: ["Last filled", "Not dispensed"],
@@ -56,6 +58,14 @@ function selectPreferred(
   return items.some(isPreferred) ? items.filter(isPreferred) : items;
 }
 
+/** Whether `fact` has RxNorm or NDC as its system, but a word or filler digits as its code. */
+function hasPlaceholderDrugCode({ system = "", code = "" }: Partial<Schemas["Fact"]>): boolean {
+  return (
+    DRUG_SYSTEM.test(system) &&
+    (!/^\d/.test(code) || /^[0-]+$/.test(code) || (/ndc$/i.test(system) && /^[9-]+$/.test(code)))
+  );
+}
+
 /** A local code or a placeholder can stand for several subjects, which only their names tell apart. */
 export function hasSameSubject(
   first: Partial<Schemas["Fact"]>,
@@ -63,7 +73,7 @@ export function hasSameSubject(
 ): boolean {
   const formatName = (fact: Partial<Schemas["Fact"]>) =>
     formatFactName({ ...fact, negated: false }).toLowerCase();
-  const isDrugCode = /rxnorm$|ndc$/i.test(first.system ?? "") && /^\d/.test(first.code ?? "");
+  const isDrugCode = DRUG_SYSTEM.test(first.system ?? "") && !hasPlaceholderDrugCode(first);
   return (
     first.system === second.system &&
     first.code === second.code &&
@@ -96,7 +106,7 @@ function isSameProduct(first: Schemas["ChartItem"], second: Schemas["ChartItem"]
   const display = findDisplay(first)?.toLowerCase();
   const areOrders = [first, second].every(isOrder);
   return (
-    first.code === second.code ||
+    (first.code === second.code && !hasPlaceholderDrugCode(first)) ||
     (display === findDisplay(second)?.toLowerCase() && (!!display || !areOrders))
   );
 }

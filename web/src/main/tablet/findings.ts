@@ -254,6 +254,30 @@ export function findDrugAnswer(
 }
 
 /**
+ * Whether `answer` is about the product of `subject`. Fills without a display are one product under
+ * their ingredients' name, unless their RxCUIs or routes differ.
+ */
+function namesProduct(answer: Schemas["ChartItem"], subject: Schemas["ChartItem"]): boolean {
+  if (findDisplay(answer)?.toLowerCase() !== formatFactName(subject).toLowerCase()) {
+    return false;
+  }
+  if (findDisplay(subject)) {
+    return true;
+  }
+  const [answerRxcui, subjectRxcui] = [answer, subject].map(
+    (item) =>
+      [item, ...(item.otherCodings ?? [])].find(({ system }) => /rxnorm$/i.test(system ?? ""))
+        ?.code,
+  );
+  const isTopical = ({ qualifiers }: Schemas["ChartItem"]) => !!qualifiers?.includes("topical");
+  return (
+    subject.type !== "medicationOrder" &&
+    (!answerRxcui || !subjectRxcui || answerRxcui === subjectRxcui) &&
+    isTopical(answer) === isTopical(subject)
+  );
+}
+
+/**
  * Lists what an answer about `group` names. "Not taking" ends a "taking" only under its code, so it
  * also names the clinician's own ones of the same product, as after a refill with another package code.
  */
@@ -263,15 +287,13 @@ export function listAnswerSubjects(
   negated: boolean,
 ): Schemas["ChartItem"][] {
   const subject = findSubject(group);
-  const display = findDisplay(subject)?.toLowerCase();
   const ownItems = group.filter(({ author }) => author === clinicianId);
   // A group lists its newest item first.
   const standing = ownItems.filter(
     (item) => !item.negated && item === ownItems.find((other) => hasSameSubject(item, other)),
   );
   const others = standing.filter(
-    (item) =>
-      display && findDisplay(item)?.toLowerCase() === display && !hasSameSubject(item, subject),
+    (item) => namesProduct(item, subject) && !hasSameSubject(item, subject),
   );
   return negated ? [subject, ...others] : [subject];
 }

@@ -66,6 +66,8 @@ final class AuthorStops {
     return new Key(
         fact.fact().getAuthor(),
         code,
-        Code.isPlaceholder(code.code()) ? fact.fact().getDisplay().toLowerCase(Locale.ROOT) : "");
+        Code.normalize(code.system(), code.code()).isPlaceholder()
+            ? fact.fact().getDisplay().toLowerCase(Locale.ROOT)
+            : "");
   }
 }

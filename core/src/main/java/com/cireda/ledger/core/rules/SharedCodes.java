@@ -59,7 +59,7 @@ final class SharedCodes {
 
   /** A placeholder needs displays that agree, and a code without a system none that disagree. */
   private boolean namesOneSubstance(Code code, String firstDisplay, String secondDisplay) {
-    boolean isPlaceholder = Code.isPlaceholder(code.code());
+    boolean isPlaceholder = Code.normalize(code.system(), code.code()).isPlaceholder();
     if (!comparesDisplays || !(isPlaceholder || code.lacksSystem())) {
       return true;
     }

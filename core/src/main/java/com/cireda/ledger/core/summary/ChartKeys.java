@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.view.ChartSection;
 import com.google.common.hash.Hashing;
 import java.util.List;
@@ -14,10 +13,6 @@ import java.util.TreeSet;
 /** The parts of the keys of groups and series. */
 final class ChartKeys {
   private ChartKeys() {}
-
-  static boolean hasPlaceholderCode(Fact fact) {
-    return Code.isPlaceholder(fact.getCode());
-  }
 
   /**
    * An order's RxCUI and a fill's NDC name one drug if their ingredients are equal. Returns empty

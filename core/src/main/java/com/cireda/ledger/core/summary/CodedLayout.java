@@ -114,7 +114,7 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
       appendText(key, fact.getSourceId());
     }
     var names = new StringBuilder();
-    if (ChartKeys.hasPlaceholderCode(fact)) {
+    if (Code.isPlaceholder(fact.getCode()) || code.isPlaceholder()) {
       appendText(key, fact.getDisplay().toLowerCase(Locale.ROOT));
     }
     if (section == ChartSection.ALLERGIES

@@ -44,7 +44,7 @@ record LegacyLayout(RuleBundle rules) implements ChartLayout {
     return code.system()
         + '\0'
         + code.code()
-        + (ChartKeys.hasPlaceholderCode(fact)
+        + (Code.isPlaceholder(fact.getCode())
             ? '\0' + fact.getDisplay().toLowerCase(Locale.ROOT)
             : "");
   }

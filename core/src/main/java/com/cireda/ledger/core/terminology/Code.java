@@ -70,6 +70,8 @@ public record Code(String system, String code) {
   private static final Set<String> PLACEHOLDER_CODES =
       Set.of("uncoded", "oth", "unk", "ni", "unknown", "other");
 
+  private static final Pattern PLACEHOLDER_RXCUI = Pattern.compile("0+");
+  private static final Pattern PLACEHOLDER_NDC = Pattern.compile("[0-]+|[9-]+");
   private static final Pattern SNOMED_CODE = Pattern.compile("[1-9][0-9]{5,17}");
   private static final int MAX_CACHED_SYSTEM_COUNT = 4096;
   private static final Map<String, String> SYSTEMS_BY_ALIAS = indexAliases();
@@ -104,6 +106,16 @@ public record Code(String system, String code) {
   /** Returns whether {@code code} names no subject, so that only a display does. */
   public static boolean isPlaceholder(String code) {
     return PLACEHOLDER_CODES.contains(code.toLowerCase(Locale.ROOT));
+  }
+
+  /**
+   * As {@link #isPlaceholder(String)}, and also true for the digits that fill a required drug code.
+   * Engine versions before 5 took those for a drug's code.
+   */
+  public boolean isPlaceholder() {
+    return isPlaceholder(code)
+        || (system.equals(RXNORM) && PLACEHOLDER_RXCUI.matcher(code).matches())
+        || (system.equals(NDC) && PLACEHOLDER_NDC.matcher(code).matches());
   }
 
   /** Returns whether the sender stated no system, so that equal codes may be of two tables. */

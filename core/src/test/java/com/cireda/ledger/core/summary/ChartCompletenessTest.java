@@ -153,6 +153,9 @@ class ChartCompletenessTest {
           a allergy sct:300916003 5 display=Latex; b allergy sct:300916003 9 display=Rubber negated | ALLERGIES | a0
           a allergy local:UNK 9 display=Latex; b allergy local:UNK 5 display=Peanut negated | ALLERGIES | a0
           a vital loinc:2823-3 9 value=6.8; b lab loinc:2823-3 5 value=4; c vital loinc:8280-0 1 value=9 | RESULTS | b0 a0
+          a fill ndc:00000000000 9 display=Eliquis; b fill ndc:00000-0000-00 5 display=Advil | MEDICATIONS | b0 a1
+          a fill ndc:99999999999 9 display=Eliquis; b fill ndc:99999999999 5 display=Advil | MEDICATIONS | b0 a1
+          a order rx:0 9 display=Eliquis; b order rx:0 5 display=Advil negated | MEDICATIONS | a0
           a claim rx:308191 9 | ALLERGIES | ''
           a order rx:860975 1; b statement rx:860975 @2027-01-06 negated | MEDICATIONS | a0 b0
           a fill rx:860975 60 supply=90 to=45 qualifier=stopped | MEDICATIONS | ''
