@@ -16,7 +16,10 @@ import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.rules.Truth;
 import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.base.CaseFormat;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -57,6 +60,50 @@ class RuleModelTest {
       }
       compareOutcomes("seed " + seed, rows, now);
     }
+  }
+
+  /** A fill is its start, and then its supply in days or its end. */
+  @ParameterizedTest
+  @CsvSource({
+    // Covered only if both partial dates are early, and on different days.
+    "2027-08-31T08:56:49Z, 2027-05-03T08:00:00Z 30; 2027-07-07T08:00:00Z 30; 2027 30; 2027 30, UNKNOWN",
+    "2027-08-31T07:33:31Z, 2027-08 90; 2026-07 30; 2027-05 30; 2027-08 30; 2027 30, UNKNOWN",
+    // A gap only if the partial date is early on the day of another fill.
+    "2027-05-09T21:37:58Z, 2027-01-09T21:00:00Z 90; 2027-05-03T21:00:00Z 30; 2027 30, UNKNOWN",
+    "2027-02-23T22:36:16Z, 2027-01 30; 2027-01 2027-02-15T22:00:00Z; 2027-02-23T22:00:00Z 30, UNKNOWN",
+    // Covered only if two fills of one day counted twice.
+    "2027-05-30T16:40:58Z, 2027-01-30T16:00:00Z 30; 2027-04-30T16:00:00Z 30; 2026 30; 2026 30, TRUE"
+  })
+  void bothFindTheReadingsOfPartiallyDatedFills(Instant now, String fills, Truth expected) {
+    assertThat(compareOutcomes(fills, parseFills(fills), now))
+        .containsEntry("refill-gap", expected);
+  }
+
+  @Test
+  @KnownIssue(value = "RC15", failure = "a coverage just below the limit, refill-gap")
+  void aCertainGapNearTheLimitIsNotFlagged() {
+    var _ =
+        compareOutcomes(
+            "a coverage just below the limit",
+            parseFills("2027-09 2027-10-01T04:00:00Z; 2027 30; 2027-11-23T04:00:00Z 30"),
+            Instant.parse("2027-12-23T04:02:08Z"));
+  }
+
+  private static List<Observation> parseFills(String fills) {
+    return Splitter.on("; ")
+        .splitToStream(fills)
+        .map(text -> {
+          List<String> words = Splitter.on(' ').splitToList(text);
+          Integer supplyDays = Ints.tryParse(words.getLast());
+          Observation.Builder fill =
+              Observation.builder("patient", "fill", 1)
+                  .type("medicationDispense")
+                  .code(Facts.RXNORM, "314076")
+                  .validFrom(words.getFirst());
+          return (supplyDays == null ? fill.validTo(words.getLast()) : fill.daysSupply(supplyDays))
+              .build();
+        })
+        .toList();
   }
 
   /** Only a condition continues without an end. */

@@ -139,7 +139,11 @@ final class Coverage {
   private static Object compareFills(
       List<Fill> fills, long percent, Object singleDayResult, EvaluationContext context) {
     if (!listPartial(fills).isEmpty()) {
-      return compareBounds(fills, percent, singleDayResult, context);
+      return compareBounds(
+          context.getEngineVersion() >= 5 ? mergeWithinDays(fills) : fills,
+          percent,
+          singleDayResult,
+          context);
     }
     List<Fill> daily = mergeExactByDay(fills);
     return daily.size() == 1 ? singleDayResult : isCoveredBelow(daily, percent, context);
@@ -286,6 +290,29 @@ final class Coverage {
       daily.add(new Fill(day.first, day.first, Math.max(day.supplyMicros, fill.supplyMicros)));
     }
     return daily;
+  }
+
+  /** Merges the fills whose whole ranges are in one day, which count once in every reading. */
+  private static List<Fill> mergeWithinDays(List<Fill> fills) {
+    var merged = new ArrayList<Fill>();
+    var fillsByDay = new TreeMap<Long, Fill>();
+    for (Fill fill : fills) {
+      long day = truncateToDay(fill.first);
+      if (fill.last >= day + DAY_MICROS) {
+        merged.add(fill);
+      } else {
+        fillsByDay.merge(
+            day,
+            fill,
+            (left, right) ->
+                new Fill(
+                    Math.min(left.first, right.first),
+                    Math.min(left.last, right.last),
+                    Math.max(left.supplyMicros, right.supplyMicros)));
+      }
+    }
+    merged.addAll(fillsByDay.values());
+    return merged;
   }
 
   /** Sorts {@code fills}, which must be exact. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +82,11 @@ final class InteriorReadings {
         return;
       }
     }
+    if (rule == Rule.REFILL_GAP
+        && !(visitPackedFills(chart, scope.sets(), movable, visitor)
+            && visitSharedDays(movable, visitor))) {
+      return;
+    }
     boolean isWeight = rule == Rule.HEART_FAILURE_WEIGHT;
     if (movable.size() > 1 && movable.size() <= (isWeight ? 3 : 4)) {
       List<Long> jointReferences =
@@ -91,6 +97,27 @@ final class InteriorReadings {
           };
       var _ = visitAtExtremes(recent, movable, jointReferences, visitor);
     }
+  }
+
+  /** The rule is clear only if all of {@code drugClasses} are covered in one reading. */
+  private static boolean visitPackedFills(
+      Chart reading, List<ValueSet> drugClasses, List<Fact> movable, Predicate<Chart> visitor) {
+    if (drugClasses.isEmpty()) {
+      return visitor.test(reading);
+    }
+    List<ValueSet> remaining = drugClasses.subList(1, drugClasses.size());
+    return PackedFills.streamReadings(reading, drugClasses.getFirst(), movable)
+        .allMatch(packed -> visitPackedFills(packed, remaining, movable, visitor));
+  }
+
+  /** Fills have their lowest coverage on one day, where they count once. */
+  private boolean visitSharedDays(List<Fact> movable, Predicate<Chart> visitor) {
+    long today = Math.floorDiv(now, DAY) * DAY;
+    return movable.size() < 2
+        || LongStream.range(0, scope.windowDays().getFirst())
+            .mapToObj(age -> PackedFills.gatherFills(chart, movable, today - age * DAY))
+            .distinct()
+            .allMatch(visitor);
   }
 
   private List<Long> listLatestWeightTimes() {
@@ -143,6 +170,8 @@ final class InteriorReadings {
     if (rule == Rule.REFILL_GAP) {
       // The fills of one day count once, so the day before the last differs from it.
       instants.add(last - DAY);
+      // At the start of another's day, a fill adds no supply but makes that one count earlier.
+      references.forEach(reference -> instants.add(Math.floorDiv(reference, DAY) * DAY));
       for (long instant = first; isAlone && instant < last; instant += 7 * DAY) {
         instants.add(instant);
       }
