@@ -13,6 +13,6 @@
 
 **Not fixed.** If the cookies are deleted too, nothing remains that could report the loss, and the cluster never saw those actions (RD4). A decision that 0.3.0 hid at a sign-out has neither a token nor a proof of its author, so accepting it under another device id would let any device forge actions (RD5). A notice that is read on one tablet stays unread on another that has it (TAB13): no reply says that a notice was read. Inferring that from its absence was rejected without being built, because a restore or a lagging index also omits it, and a notice would then be hidden unread.
 
-CON12 stays open in part, as a second model tester found: a batch has one record for all its members, so the trail of one member lists other members' patient ids. It lists only the first 10 parts, which may omit that member's own, and for a crosswalk starts with their count. A detail for each member would store every link of a batch twice, and was not built. The test of this is expected to fail.
+[The rest of CON12](CON12-members-trail-lists-a-whole-batch.md) was fixed later.
 
 **Test.** `forms-browser.test.ts`, `console-forms-browser.test.ts`, `notices-browser.test.ts`, `sessions-browser.test.ts`.

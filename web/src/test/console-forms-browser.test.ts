@@ -6,7 +6,6 @@ import { sumEffects } from "../main/console/RulePreview";
 import type { Schemas } from "../main/shared/schemas";
 import { createCaseload, openCaseload } from "./caseload";
 import { checkLayout, launchBrowser, openConsole, openRoute } from "./demo";
-import { expectKnownIssue } from "./knownIssue";
 import { clickButton, waitForAssertion, waitForText } from "./pages";
 
 const browser = await launchBrowser();
@@ -250,23 +249,6 @@ describe("the console's forms", { concurrency: 3 }, () => {
     await Promise.all([page.waitForResponse("**/revocations"), clickButton(page, "Revoke")]);
     assert((await callApi<Schemas["Device"]>(`/v1/devices/${id}`)).revoked);
   });
-
-  test(
-    "the audit record of a batch has only the member's own patient id",
-    expectKnownIssue("CON12", "the record's detail", async (context) => {
-      const { callApi, id } = await createCaseload(context, browser);
-      const members = ["a", "b"].map((suffix) => ({
-        memberId: `${id}-${suffix}`,
-        name: suffix,
-        birthDate: "1950-01-01",
-        sex: "female",
-        identifiers: [{ sourceId: `lab-${id}`, patientId: `number-${suffix}` }],
-      }));
-      await callApi("/v1/members", { members });
-      const { records } = await callApi<Schemas["AuditPage"]>(`/v1/audit?memberId=${id}-a`);
-      assert.doesNotMatch(JSON.stringify(records), /number-b/, "the record's detail");
-    }),
-  );
 });
 
 test("a preview counts the changes of severity, and lists them first", async () => {

@@ -10,7 +10,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Visits by id, clinician and member. A visit keeps its member id; reads follow merges. */
@@ -205,6 +208,23 @@ public final class Schedule {
         Keys.getPrefixEnd(prefix),
         asOf,
         limit);
+  }
+
+  /** Indexes the ids of the member's present and former visits by the times of their changes. */
+  public SetMultimap<Long, String> indexVisitChanges(String memberId, long asOf) {
+    SetMultimap<Long, String> idsByTime = LinkedHashMultimap.create();
+    byte[] prefix = Keys.encode(memberId);
+    for (Row row : visitsByMember.scanRows(prefix, Keys.getPrefixEnd(prefix))) {
+      List<VersionedTable.Version<Visit>> versions =
+          visitsByMember.streamVersions(row.key(), row.value(), asOf).toList();
+      // A removal has no value, but follows a version that has one.
+      versions.stream()
+          .flatMap(version -> Stream.ofNullable(version.value()))
+          .findAny()
+          .ifPresent(visit ->
+              versions.forEach(version -> idsByTime.put(version.systemTime(), visit.getVisitId())));
+    }
+    return idsByTime;
   }
 
   /**

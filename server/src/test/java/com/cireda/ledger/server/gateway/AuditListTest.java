@@ -4,8 +4,12 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -95,12 +99,64 @@ class AuditListTest {
         "{'memberId': 'batched-%1$s', 'name': 'Ann %1$s', 'birthDate': '1950', 'sex': 'female', 'identifiers': [{'sourceId': 'batched-lab', 'patientId': 'number-%1$s'}]}";
     node.post(
         "/v1/members",
-        ADMIN,
+        node.putUser("batcher", "steward"),
         "{'members': [%s, %s]}".formatted(member.formatted("a"), member.formatted("b")));
 
-    assertThat(node.get("/v1/audit?memberId=batched-a", ADMIN).getText("/records/0/detail"))
+    assertThat(listDetails("actor=user:batcher", "enrolMembers"))
+        .singleElement(InstanceOfAssertFactories.STRING)
         .contains(
             "linked batched-lab/number-a to batched-a", "linked batched-lab/number-b to batched-b");
+  }
+
+  @Test
+  void aMembersTrailHasOnlyItsOwnChangesOfABatch() {
+    var _ = new TestPatient(node, "own");
+    postBatch(
+        "/v1/members",
+        "{'members': [%s]}",
+        "{'memberId': 'own-#', 'name': 'Ann Roe', 'birthDate': '1950', 'sex': 'female', 'identifiers': [{'sourceId': 'own-lab', 'patientId': 'number-#'}]}");
+    postBatch(
+        "/v1/identity/links",
+        "{'links': [%s], 'reason': 'By phone'}",
+        "{'memberId': 'own-#', 'sourceId': 'own-lab', 'patientId': 'second-#'}");
+    postBatch(
+        "/v1/sources/own-lab/patients",
+        "{'patients': [%s], 'confirm': true}",
+        "{'patientId': 'number-#', 'purpose': 'update', 'name': 'Ann Roe', 'birthDate': '1950-02-03', 'sex': 'female'}");
+    String visit =
+        "{'visitId': 'own-#', 'clinicianId': 'own-nurse', 'memberId': 'own-#', 'start': '2101-01-01T09:00:00Z', 'cancelled': %s}";
+    postBatch("/v1/visits", "{'visits': [%s]}", visit.formatted(false));
+    postBatch("/v1/visits", "{'visits': [%s]}", visit.formatted(true));
+
+    String filter = "memberId=own-11";
+    assertThat(listDetails(filter, "enrolMembers"))
+        .containsExactly("among 12 members; enrolled; linked own-lab/number-11");
+    assertThat(listDetails(filter, "linkPatients"))
+        .containsExactly("12 patients: By phone; linked own-lab/second-11");
+    assertThat(listDetails(filter, "confirmPatients"))
+        .containsExactly("own-lab; changed birthDate");
+    assertThat(listDetails(filter, "putVisits"))
+        .containsExactly(
+            "among 12 members; visit own-11 of own-nurse",
+            "among 12 members; cancelled visit own-11 of own-nurse");
+  }
+
+  /** Sends 12 copies of {@code item}, with each one's index in place of its number signs. */
+  private void postBatch(String path, String body, String item) {
+    node.post(
+        path,
+        ADMIN,
+        body.formatted(
+            IntStream.range(0, 12)
+                .mapToObj(index -> item.replace("#", Integer.toString(index)))
+                .collect(Collectors.joining(", "))));
+  }
+
+  private List<String> listDetails(String filter, String operation) {
+    return Streams.stream(node.get("/v1/audit?" + filter, ADMIN).json().path("records"))
+        .filter(record -> record.path("operation").asText().equals(operation))
+        .map(record -> record.path("detail").asText())
+        .toList();
   }
 
   /** Returns the system times of the items of all pages. */

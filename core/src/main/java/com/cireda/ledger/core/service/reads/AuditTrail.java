@@ -50,10 +50,11 @@ public final class AuditTrail {
     // From engine version 3, records of several members are in the partition of the empty id.
     String sharedId = snapshot.getEnvironment().engineVersion() >= 3 ? "" : memberId;
     Pager table = memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId);
+    var details = new MemberAuditDetails(snapshot, memberId);
     Function<List<Row>, List<List<AuditRecord>>> expand =
         rows ->
             Messages.parseAll(AuditRecord.parser(), rows).stream()
-                .map(audit -> selectRecord(snapshot, audit, filter))
+                .map(audit -> selectRecord(snapshot, audit, filter, details))
                 .toList();
     if (snapshot.getEnvironment().engineVersion() < 4
         || (memberId.isEmpty() && filter.actor().isEmpty())) {
@@ -67,7 +68,7 @@ public final class AuditTrail {
   }
 
   private static List<AuditRecord> selectRecord(
-      Snapshot snapshot, AuditRecord audit, Filter filter) {
+      Snapshot snapshot, AuditRecord audit, Filter filter, MemberAuditDetails details) {
     String memberId = filter.memberId();
     if (!filter.actor().isEmpty() && !audit.getActor().equals(filter.actor())) {
       return List.of();
@@ -77,7 +78,12 @@ public final class AuditTrail {
     }
     return audit.getMemberIdsList().contains(memberId)
             || mayConcernMember(snapshot, audit, memberId)
-        ? List.of(audit.toBuilder().clearMemberIds().setMemberId(memberId).build())
+        ? List.of(
+            audit.toBuilder()
+                .clearMemberIds()
+                .setMemberId(memberId)
+                .setDetail(details.deriveDetail(audit))
+                .build())
         : List.of();
   }
 
