@@ -14,7 +14,6 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Latest fixes | Read in the code: after an A05 without PV1-44, an A08 with a past expected time opens a stay (`VisitReducer`). A result under an earlier id is retracted even if its replacement is quarantined (`RecordDirectory`). `RepeatedCorrectionTest` does not count the reads of notices. YF2's rebill is flagged, but stays withdrawn. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | | Seen once: an importer and a listener that start during the hold of a restore print nothing until its confirmation, and no metric or line of the node's log names the hold. Read in the code: a checkpoint fails without a change of writer if one of its four concurrent files fits above the disk reserve, but not all do. |
-| Findings | Untried: "taking" and "not taking" on two tablets of one clinician are ordered by their clocks, so a slow one may leave the drug ended. A finding that confirms one strength or form of a drug, such as eye drops, may carry a decision over to another. |
 | Java tablet | `Finding` has no qualifiers or other codings, so it cannot state that an allergen is no drug or that a drug is topical. |
 | Signals | One recorded run on overloaded CPUs missed three signals. The pauses of [RC29](bugs/RC29-recovery-on-starved-cpus.md) would explain them; the run was not repeated after that fix. |
 - FHIR, seen once on a cluster: a `quantity` of 1 without a unit, at one tablet a day, is a supply of one day, although it may be a pack. A `focus` on both the patient and a relative states no fact. After the upgrade, a dated Condition that 0.4.0 ended keeps its end when it is imported again, although its item says that it is current; and repeating an undated claim and its cancellation revives its line as `contradicted`, with an item.
@@ -23,6 +22,6 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 
 - [The adapted verifier](release-0.5.0-verifier.patch) has run each step of `run-all.sh`, but not all in one invocation. It reassigns no device.
 - `FixtureWorkload` must write the new stored fields, which `FixtureCoverage` names, before the release's fixture is recorded. `CompatibilityTest` must then remove an item's id from a cause only for earlier fixtures.
-- Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's [partial dates](bugs/RC15-checker-tolerates-needless-flags.md) and [late confirmations](bugs/RC16-late-recall-confirmation.md) are tightened; about one random chart in 6,000 still has a flag that the model cannot explain.
+- Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's [partial dates](bugs/RC15-checker-tolerates-needless-flags.md) and [late confirmations](bugs/RC16-late-recall-confirmation.md) are tightened.
 - `FixtureGenerator` still depends on races. The [stricter K21 and O5, and L9 without its timeout](release-0.5.0-controls.patch), have not run, and the cause of L9's timeouts is not proven.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.
