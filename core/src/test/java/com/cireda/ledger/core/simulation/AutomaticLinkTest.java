@@ -330,6 +330,26 @@ class AutomaticLinkTest {
         .isEqualTo(movesPatient ? List.of() : List.of("merged"));
   }
 
+  @Test
+  void aLinkThatASplitLeftWithTheOtherMemberMustKeepMeetingItsConditions() {
+    match.putMember("m", "Margaret Okafor; 1941-11-23; female");
+    match.sendStatements("clinic", true, parseStatement("merged", "Margaret Okafor; 1941-11-23"));
+    match.putMember("merged", MARGARET);
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("merged");
+    match.mergeMember("merged", "m");
+    match.putMember("m", MARGARET);
+    match.putMember("merged", "Margaret Okafor; 1941-11-23; female; 7TR4NA2CD58");
+    Identifier own = Identifier.newBuilder().setSourceId("clinic").setPatientId("merged").build();
+    match.splitMember("m", List.of(own), "merged");
+    match.runMatcher();
+    assertThat(match.listItemPatientIds("lab")).isEmpty();
+
+    match.putMember("m", "Mary Smith; 1940-05-16");
+
+    assertThat(match.listItemPatientIds("lab")).containsExactly("p");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSplitOrEditOfAnIndirectlyMergedMemberFlagsItsPatient(boolean isSplit) {

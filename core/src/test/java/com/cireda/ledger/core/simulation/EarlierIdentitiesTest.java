@@ -378,6 +378,28 @@ class EarlierIdentitiesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"a, true", "b, false", "c, false"})
+  void anAutomaticLinkThatASplitLeftWithTheOtherMemberIsFlagged(String holder, boolean isFlagged) {
+    match.putMember("b", RUTH + "; 4HX2KM7WP19");
+    match.sendPatient("p", RUTH + "; 4HX2KM7WP19");
+    assertThat(match.findMemberId("p")).isEqualTo("b");
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a"));
+    splitMembers(null, null);
+    if (!holder.equals("a")) {
+      commitChange(
+          IdentityChange.newBuilder()
+              .setChangeId("move")
+              .setKind(IdentityChange.Kind.SPLIT)
+              .setFromMemberId("a")
+              .setIntoMemberId(holder)
+              .addAllIdentifiers(listIdentifiers("p")));
+    }
+
+    assertThat(upgradeCluster().contains("p")).isEqualTo(isFlagged);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "Odile Tarrow, false, crosswalk, 1",
     "Odile Tarrow, false, enrolment, 1",

@@ -83,7 +83,6 @@ final class LinkEvidence {
       Member member = after.getView().getMember(memberId);
       for (SourcePatient patient : after.getView().listPatients(member)) {
         SourcePatient earlier = before.getView().getPatient(patient.getIdentifier());
-        // A split may restore the member that the patient was linked to, and leave the patient.
         if (!patient.getMatchedMemberId().isEmpty()
             && before.getView().isUnconfirmed(earlier, stored)) {
           after

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.StrongIdHolders;
@@ -28,6 +29,7 @@ final class MatchView {
   private final Map<Identifier, SourcePatient> patients = new HashMap<>();
   private final Map<Identifier, String> plannedLinks = new HashMap<>();
   private final Set<Identifier> plannedPatientIds = new HashSet<>();
+  private final List<Identifier> plannedSplitIdentifiers;
   private final ListMultimap<String, Identifier> plannedPatientsByStrongId =
       ArrayListMultimap.create();
   private final ListMultimap<String, String> plannedMemberIdsByStrongId =
@@ -36,6 +38,10 @@ final class MatchView {
   MatchView(Snapshot snapshot, CatalogChange planned) {
     this.snapshot = snapshot;
     directory = snapshot.catalog().getDirectory();
+    plannedSplitIdentifiers =
+        planned.getIdentityChange().getKind() == IdentityChange.Kind.SPLIT
+            ? planned.getIdentityChange().getIdentifiersList()
+            : List.of();
     for (Member member : planned.getMembersList()) {
       plannedMembers.put(member.getMemberId(), member);
       member
@@ -75,11 +81,18 @@ final class MatchView {
   }
 
   /**
-   * Returns whether no steward has confirmed the patient since its automatic link to the member.
+   * Returns whether {@code member} has the patient only by an automatic link and merges. A split
+   * confirms the patients that it moves to another person, but not those that it leaves.
    */
   boolean isUnconfirmed(SourcePatient patient, Member member) {
-    return !patient.getMatchedMemberId().isEmpty()
-        && getSurvivor(patient.getMatchedMemberId()).getMemberId().equals(member.getMemberId());
+    if (patient.getMatchedMemberId().isEmpty()) {
+      return false;
+    }
+    Identifier id = patient.getIdentifier();
+    return getSurvivor(patient.getMatchedMemberId()).getMemberId().equals(member.getMemberId())
+        || (member.getMemberId().equals(findMemberId(id))
+            && !plannedSplitIdentifiers.contains(id)
+            && !MemberHistory.isSplitFromMember(snapshot, id, patient.getMatchedMemberId()));
   }
 
   List<SourcePatient> listPatients(Member member) {

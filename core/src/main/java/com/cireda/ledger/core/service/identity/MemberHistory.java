@@ -128,6 +128,26 @@ record MemberHistory(Snapshot snapshot, String memberId) {
     }
   }
 
+  /**
+   * Returns whether a split has moved {@code identifier} to a member other than the survivor of
+   * {@code memberId}.
+   */
+  static boolean isSplitFromMember(Snapshot snapshot, Identifier identifier, String memberId) {
+    Directory directory = snapshot.catalog().getDirectory();
+    long time = snapshot.asOf();
+    for (String holder = directory.getLinkedMemberId(identifier, time); holder != null; ) {
+      long linkTime =
+          new MemberHistory(snapshot.rewindTo(time), holder).findLinkTime(List.of(identifier));
+      if (!directory.resolveMerges(memberId, linkTime).equals(holder)
+          && !isMovedByMerge(snapshot, identifier, linkTime)) {
+        return true;
+      }
+      time = linkTime - 1;
+      holder = directory.getLinkedMemberId(identifier, time);
+    }
+    return false;
+  }
+
   static boolean isMovedByMerge(Snapshot snapshot, Identifier identifier, long linkTime) {
     String holder =
         snapshot

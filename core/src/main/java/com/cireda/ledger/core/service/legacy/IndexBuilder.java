@@ -33,6 +33,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -262,7 +263,14 @@ public final class IndexBuilder {
           PatientGrade grade =
               snapshot.catalog().getMatchIndexes().getGrades().findGrade(patient.getIdentifier());
           if (!patient.getMatchedMemberId().isEmpty()) {
-            task.addMemberIds(patient.getMatchedMemberId());
+            // A split may have left the patient with another member than the matched one.
+            task.addMemberIds(
+                Objects.requireNonNullElse(
+                    snapshot
+                        .catalog()
+                        .getDirectory()
+                        .getLinkedMemberId(patient.getIdentifier(), snapshot.asOf()),
+                    patient.getMatchedMemberId()));
           } else if (grade != null && grade.getGrade() == MatchGrade.PROBABLE) {
             task.addPatients(patient.getIdentifier());
           }
