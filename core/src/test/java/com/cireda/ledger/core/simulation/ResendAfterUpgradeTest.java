@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,32 +99,54 @@ class ResendAfterUpgradeTest {
   }
 
   /** Release 0.4.0 gave each row after the first reversal the next revision. */
-  @Test
-  @KnownIssue(value = "WU4", failure = "fills and items after the import")
-  void aRebillThatAResentReversalWithdrewIsRestoredOrFlagged() {
-    List<String> files = List.of("BR", "C", "BR");
-    long writtenAt = scenario.getTime() - TimeUnit.HOURS.toMicros(1);
-    var revisions = List.of(1, 3, 4, 5, 6).iterator();
-    storeAndUpgrade(String.join("", files), row -> row.setRevision(TIE_FROM + revisions.next()));
+  @ParameterizedTest
+  @CsvSource({
+    "BR C BR, other, 1",
+    "BR C B R, other, 1",
+    "BR C B, D other, 1",
+    "BRCBR, '', 0",
+    "BR CR, '', 0",
+    "B R C, other, 0",
+    "BR CR B, D, 0"
+  })
+  void aRebillThatAResentBillReplacedIsRestored(String history, String codes, int itemCount) {
+    for (boolean isOneBatch : List.of(false, true)) {
+      scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
+      List<String> files = List.of(history.split(" ", -1));
+      long writtenAt = scenario.getTime() - TimeUnit.HOURS.toMicros(1);
+      var revisions = List.of(1, 3, 4, 5, 6).iterator();
+      storeAndUpgrade(String.join("", files), row -> row.setRevision(TIE_FROM + revisions.next()));
+      List<List<Fact>> batches =
+          IntStream.range(0, files.size())
+              .mapToObj(index -> createFile(files.get(index), "file" + index, writtenAt + index))
+              .toList();
 
-    for (int index = 0; index < files.size(); index++) {
-      var rows = new ArrayList<Fact>();
-      for (char action : files.get(index).toCharArray()) {
-        Fact.Builder row = createRow(action);
-        row.getFilingBuilder()
-            .getDeliveryBuilder()
-            .setId("file" + index)
-            .setWrittenAt(writtenAt + index);
-        rows.add(row.build());
+      for (int importCount = 0; importCount < 2; importCount++) {
+        if (isOneBatch) {
+          ingestRows(batches.stream().flatMap(List::stream).toList());
+        } else {
+          batches.forEach(this::ingestRows);
+        }
+
+        assertThat(
+                IdentityLedger.listEffective(readSnapshot(), "patient").stream()
+                    .map(Fact::getCode)
+                    .sorted()
+                    .collect(Collectors.joining(" ")))
+            .isEqualTo(codes);
+        assertThat(IdentityLedger.listOpenItems(readSnapshot(), "clinic")).hasSize(itemCount);
       }
-      ingestRows(rows);
     }
+  }
 
-    assertThat(
-            IdentityLedger.listEffective(readSnapshot(), "patient").size()
-                + IdentityLedger.listOpenItems(readSnapshot(), "clinic").size())
-        .as("fills and items after the import")
-        .isPositive();
+  @Test
+  @KnownIssue(value = "YF2", failure = "fills after the rebill")
+  void anEqualRebillThatWaitedAcrossTheUpgradeIsEffective() {
+    Snapshot snapshot = importAfterUpgrade("BR", "B", -1);
+
+    assertThat(IdentityLedger.listEffective(snapshot, "patient"))
+        .as("fills after the rebill")
+        .hasSize(1);
   }
 
   private static Fact.Builder convertToLine(Fact.Builder row) {
@@ -147,19 +171,23 @@ class ResendAfterUpgradeTest {
 
   private Snapshot importAfterUpgrade(String stored, String sent, int writtenHours) {
     long writtenAt = storeAndUpgrade(stored, row -> row) + TimeUnit.HOURS.toMicros(writtenHours);
+    ingestRows(createFile(sent, "file", writtenAt));
+
+    return readSnapshot();
+  }
+
+  private static List<Fact> createFile(String actions, String fileId, long writtenAt) {
     var rows = new ArrayList<Fact>();
-    for (int action : sent.chars().toArray()) {
+    for (int action : actions.chars().toArray()) {
       Fact.Builder row = createRow(action);
       row.getFilingBuilder()
           .getDeliveryBuilder()
-          .setId("file")
+          .setId(fileId)
           .setOffset(rows.size())
           .setWrittenAt(writtenAt);
       rows.add(row.build());
     }
-    ingestRows(rows);
-
-    return readSnapshot();
+    return rows;
   }
 
   private Snapshot readSnapshot() {

@@ -87,6 +87,10 @@ public record ReusedNumbers(
         || (!isResult(stored) && stored.getRevision() >= TIER);
   }
 
+  public static boolean isProvisional(Fact stored) {
+    return getRole(stored) == Role.PROVISIONAL;
+  }
+
   /** Returns the {@code instances} of the active stored revisions, with their stored suffixes. */
   public List<RecordInstance> separateRecords(
       Map<Fact, RecordInstance> instances, List<Fact> history) {

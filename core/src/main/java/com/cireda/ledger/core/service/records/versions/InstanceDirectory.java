@@ -20,6 +20,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -115,6 +116,69 @@ public final class InstanceDirectory {
       OverwrittenResults.listReplacedDraws(List.copyOf(revisions), upgradeTime)
           .forEach(draw -> OverwrittenResults.separateVersion(draw, baseId, entries));
     }
+  }
+
+  /**
+   * Releases up to 0.4.0 stored the provisional values of several observations as one record. If
+   * {@code row} repeats one that such a release replaced, this removes its instance, so that it is
+   * filed as new input.
+   *
+   * @param hasSpecimens as for {@link InstanceMatcher#isOtherProvisionalResult}
+   */
+  void removeReplacedReading(
+      String baseId, Fact row, InstanceMatcher matcher, boolean hasSpecimens) {
+    if (matcher.row().getRole() != Role.PROVISIONAL || !releases.hasEarlierReaders()) {
+      return;
+    }
+    RecordHolders entry = entries.getEntry(baseId);
+    List<RecordInstance> own = select(entry.getInstancesList(), known -> isOwn(known, row));
+    List<RecordInstance> repeated =
+        select(own, known -> matcher.hasSameSentId(known) && matcher.hasSameTime(known));
+    if (repeated.isEmpty()
+        || !repeated.stream().allMatch(known -> known.getRole() == Role.PROVISIONAL)) {
+      return;
+    }
+    String suffix = repeated.getFirst().getStoredSuffix();
+    List<RecordInstance> others =
+        select(own, known -> known.getStoredSuffix().equals(suffix) && !repeated.contains(known));
+    if (matcher.isOtherProvisionalResult(row, others, hasSpecimens)
+        && isReplacedByEarlierRelease(row, baseId + suffix)) {
+      entries.putEntry(
+          baseId,
+          entry.toBuilder()
+              .clearInstances()
+              .addAllInstances(select(entry.getInstancesList(), known -> !repeated.contains(known)))
+              .build());
+    }
+  }
+
+  /**
+   * Whether such a release stored, above the versions with the time of {@code row}, one with the
+   * time of another provisional value.
+   */
+  private boolean isReplacedByEarlierRelease(Fact row, String recordId) {
+    entries.loadEntries(List.of(recordId));
+    List<Fact> revisions =
+        entries.readRecords(
+            List.of(new RecordKey(row.getSourceId(), row.getPatientId(), recordId)));
+    long lastRevision =
+        revisions.stream()
+            .filter(stored -> stored.getValidFrom() == row.getValidFrom())
+            .mapToLong(Fact::getRevision)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    Set<Long> provisionalTimes =
+        revisions.stream()
+            .filter(ReusedNumbers::isProvisional)
+            .map(Fact::getValidFrom)
+            .collect(Collectors.toSet());
+    return revisions.stream()
+        .filter(stored -> stored.getRevision() > lastRevision)
+        .min(Comparator.comparingLong(Fact::getRevision))
+        .filter(next ->
+            provisionalTimes.contains(next.getValidFrom())
+                && releases.predatesReaders(next.getSystemTime()))
+        .isPresent();
   }
 
   /** Keeps the earliest sending of equal instances. */

@@ -119,6 +119,8 @@ public final class RecordInstances {
                 stated.toBuilder().clearBaseId().clearRecurring(), row, baseId)
             .setSentAt(row.getFiling().getOrder().getSentAt())
             .build();
+    var matcher = new InstanceMatcher(instance, isRecurring(row));
+    directory.removeReplacedReading(baseId, row, matcher, getSourceKind(row) == Source.Kind.LAB);
     List<RecordInstance> known = directory.listInstances(baseId, row);
     if (known.size() >= RecordLimits.MAX_INSTANCE_COUNT) {
       RecordLimits.proposeQuarantine(
@@ -129,7 +131,7 @@ public final class RecordInstances {
     for (String suffix :
         known.isEmpty()
             ? List.of(instance.getSentSuffix())
-            : chooseSuffixes(row, new InstanceMatcher(instance, isRecurring(row)), known)) {
+            : chooseSuffixes(row, matcher, known)) {
       select(known, other -> other.getStoredSuffix().equals(suffix))
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();

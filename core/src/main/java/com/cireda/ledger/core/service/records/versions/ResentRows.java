@@ -11,6 +11,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.ListMultimap;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the rows of a file that is imported again. Where arrival orders a record's versions, they
@@ -50,15 +52,20 @@ public final class ResentRows {
   private final RecordEntries entries;
   private final EarlierReleases releases;
   private final PossibleRebills rebills;
+  private final EarlierTransactions transactions;
 
   public ResentRows(
       Snapshot snapshot, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
     rebills = new PossibleRebills(snapshot, entries, proposal);
+    transactions = new EarlierTransactions(entries, releases, proposal);
     this.entries = entries;
     this.releases = releases;
   }
 
-  /** Returns {@code rows} with {@code resend} set on exactly those that state nothing new. */
+  /**
+   * Returns {@code rows} with {@code resend} set on exactly those that state nothing new, and then
+   * the bills that those restore.
+   */
   public List<Fact> markRows(List<Fact> rows) {
     List<Fact> candidates = rows.stream().filter(this::mayBeResent).toList();
     if (candidates.isEmpty()) {
@@ -78,11 +85,16 @@ public final class ResentRows {
             resent.put(group, groupRows);
           }
         });
+    List<Fact> restored = List.of();
     if (releases.hasEarlierReaders()) {
+      restored = transactions.restoreBills(resent.values());
       rebills.updateItems(resent.values());
     }
-    return rows.stream()
-        .map(row -> mayBeResent(row) ? setResend(row, resent.containsKey(Group.of(row))) : row)
+    return Stream.concat(
+            rows.stream()
+                .map(row ->
+                    mayBeResent(row) ? setResend(row, resent.containsKey(Group.of(row))) : row),
+            restored.stream())
         .toList();
   }
 
@@ -112,6 +124,9 @@ public final class ResentRows {
   private boolean isEarlierImport(List<Fact> rows, List<Fact> stored) {
     List<Fact> history =
         stored.stream()
+            // A reading that an earlier file has restored does not make the later files new input.
+            .filter(fact ->
+                !UnorderedRows.isReading(fact) || releases.predatesReaders(fact.getSystemTime()))
             .sorted(
                 Comparator.comparingLong(Fact::getSystemTime).thenComparingLong(Fact::getRevision))
             .toList();

@@ -250,7 +250,7 @@ public final class TieLogs {
   }
 
   /** Starts a log with the stored revisions from {@code tieFrom} on, as one delivery. */
-  private static TieLog startLog(Filing filing, List<Fact> revisions, long tieFrom) {
+  static TieLog startLog(Filing filing, List<Fact> revisions, long tieFrom) {
     TieLog.Builder log = TieLog.newBuilder().setTieFrom(filing.getTieFrom());
     Action previous = Action.CANCELLATION;
     for (Fact fact :
@@ -309,7 +309,7 @@ public final class TieLogs {
         .anyMatch(FactContents.getContent(row)::equals);
   }
 
-  private static Transaction toTransaction(Fact row) {
+  static Transaction toTransaction(Fact row) {
     Delivery delivery = row.getFiling().getDelivery();
     return Transaction.newBuilder()
         .setDeliveryHash(Hashing.murmur3_128().hashUnencodedChars(delivery.getId()).asLong())
@@ -325,7 +325,7 @@ public final class TieLogs {
         : rank == ADJUSTMENT_RANK ? Action.ADJUSTMENT : Action.CANCELLATION;
   }
 
-  private static long computeDigest(Fact fact) {
+  static long computeDigest(Fact fact) {
     return FactContents.isActive(fact)
         ? Hashing.murmur3_128().hashBytes(FactContents.getContent(fact).toByteArray()).asLong()
         : TiedTransactions.WITHDRAWN;
