@@ -331,6 +331,24 @@ class AutomaticLinkTest {
   }
 
   @Test
+  void aSplitThatLeavesAPatientWhoseLinkIsInDoubtFlagsItsTargetInTheSameEntry() {
+    match.putMember("m", "Mary Smith; 1940-05-16; female; 7TR4NA2CD58");
+    match.sendStatements("clinic", true, parseStatement("merged", MARGARET));
+    match.sendPatient("p", MARGARET);
+    assertThat(match.findMemberId("p")).isEqualTo("merged");
+    match.mergeMember("merged", "m");
+    match.putMember("duplicate", MARGARET);
+    match.runMatcher();
+    assertThat(match.listItemPatientIds("clinic")).doesNotContain("merged");
+    Identifier own = Identifier.newBuilder().setSourceId("clinic").setPatientId("merged").build();
+
+    match.splitMember("m", List.of(own), "merged");
+
+    assertThat(match.listItemPatientIds("lab")).containsExactly("p");
+    assertThat(match.listItemPatientIds("clinic")).containsExactly("merged");
+  }
+
+  @Test
   void aLinkThatASplitLeftWithTheOtherMemberMustKeepMeetingItsConditions() {
     match.putMember("m", "Margaret Okafor; 1941-11-23; female");
     match.sendStatements("clinic", true, parseStatement("merged", "Margaret Okafor; 1941-11-23"));

@@ -227,7 +227,8 @@ class DisputedDeathTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theStatementsOfAnEarlierReleaseAreInferred(boolean isRemoved) {
+  void theStatementsOfAnEarlierReleaseAreInferred(boolean isRemoved) throws IOException {
+    startEarlierRelease();
     reportDeath("clinic", "m", DEATH_TIME);
     editMember("m", null);
     editMember("other", isRemoved ? DEATH_TIME : DEATH_TIME + FactNotation.DAY);
@@ -238,6 +239,7 @@ class DisputedDeathTest {
           .addMembers(readSnapshot().getMember(memberId).toBuilder().clearDeathStatements());
     }
     scenario.cluster.getLog().appendProposal(earlier, 1);
+    BundleUpgradeTest.upgradeCluster(scenario);
 
     reportDeath("claims", "m", DEATH_TIME);
     assertAlive("m");
@@ -346,9 +348,7 @@ class DisputedDeathTest {
 
   @Test
   void anOpenItemOfAnEarlierReleaseKeepsTheRulesOnAfterTheUpgrade() throws IOException {
-    scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
-    match = new MatchLedger(scenario);
-    enrollMembers();
+    startEarlierRelease();
     reportDeath("claims", "m", DEATH_TIME);
     saveItems(
         "clinic",
@@ -368,6 +368,12 @@ class DisputedDeathTest {
 
     saveItems("clinic", List.of(), List.of("record"));
     assertDeceased();
+  }
+
+  private void startEarlierRelease() throws IOException {
+    scenario = new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0"));
+    match = new MatchLedger(scenario);
+    enrollMembers();
   }
 
   private void assertAlive(String memberId) {

@@ -103,6 +103,7 @@ class EarlierIdentitiesTest {
     assertThat(upgradeCluster()).containsExactly("a");
     match.splitMember("a", listIdentifiers("b"), "b");
     assertThat(readDeath("a")).isNull();
+    assertThat(scenario.formatStanding("b", "metformin-renal")).contains("critical");
   }
 
   @ParameterizedTest
@@ -120,12 +121,7 @@ class EarlierIdentitiesTest {
   void aRemovedDeathThatItsSourceReversedAndRepeatedIsDisputed() {
     storeReport("a", "clinic", FIRST_DATE);
     removeDeath("a", "a");
-    var reversal = new Proposal();
-    reversal
-        .editCatalog()
-        .addSourcePatientsBuilder()
-        .setIdentifier(Identifier.newBuilder().setSourceId("clinic").setPatientId("a"));
-    storeMembers(reversal);
+    storeReversal("a");
     storeReport("a", "clinic", FIRST_DATE);
 
     assertThat(upgradeCluster()).containsExactly("a");
@@ -256,16 +252,60 @@ class EarlierIdentitiesTest {
     removeDeath("b", "b");
     commitChange(
         IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a"));
-    var edit = new Proposal();
-    addReport(edit, "b", "clinic", FIRST_DATE);
-    edit.editCatalog()
-        .getSourcePatientsBuilder(0)
-        .setDeathStatus(SourcePatient.DeathStatus.REDUNDANT);
-    storeMembers(edit, withDeath(readSnapshot().getMember("a"), SECOND_DATE));
+    storeDeathOverReport(SECOND_DATE);
     splitMembers(SECOND_DATE, FIRST_DATE);
 
     assertThat(upgradeCluster()).contains("b");
     assertThat(scenario.formatStanding("b", "metformin-renal")).contains("critical");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedReportThatAStewardsDateRevivedIsDisputedByASplitAfterTheUpgrade(boolean isRepeated) {
+    storeReport("b", "clinic", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    removeDeath("a", "b");
+    storeDeathOverReport(FIRST_DATE);
+    assertThat(upgradeCluster()).isEmpty();
+    if (isRepeated) {
+      Demographics.Builder person = MatchLedger.parseMember("", RUTH).getDemographics().toBuilder();
+      match.sendStatements(
+          "clinic",
+          false,
+          IdentityLedger.createUpdate("b", person.setDeceasedAt(FIRST_DATE).build()));
+    }
+
+    match.splitMember("a", listIdentifiers("b"), "b");
+
+    assertThat(scenario.formatStanding("b", "metformin-renal")).contains("critical");
+  }
+
+  @Test
+  void aDeathThatASplitLeftInDoubtIsDisputedAfterItsMemberWasMergedAway() {
+    storeReport("b", "clinic", SECOND_DATE);
+    mergeMembers(SECOND_DATE);
+    storeDeath("a", FIRST_DATE);
+    splitMembers(FIRST_DATE, SECOND_DATE);
+    scenario.enrollMember("c");
+    commitChange(
+        IdentityChange.newBuilder().setChangeId("next").setFromMemberId("a").setIntoMemberId("c"),
+        member -> withDeath(member, FIRST_DATE));
+
+    assertThat(upgradeCluster()).containsExactly("c");
+  }
+
+  @Test
+  void aRemovalOutlastsTheDeathThatAMergedMemberKept() {
+    storeDeath("b", FIRST_DATE);
+    storeDeath("b", null);
+    storeReport("b", "clinic", FIRST_DATE);
+    mergeMembers(FIRST_DATE);
+    storeReversal("b");
+    assertThat(upgradeCluster()).isEmpty();
+
+    reportDeath("b", FIRST_DATE, "Ruth Okafor");
+
+    assertThat(readDeath("a")).isNull();
   }
 
   @Test
@@ -483,6 +523,26 @@ class EarlierIdentitiesTest {
     var proposal = new Proposal();
     addReport(proposal, memberId, sourceId, deceasedAt);
     storeMembers(proposal, withDeath(readSnapshot().getMember(memberId), deceasedAt));
+  }
+
+  /** A steward's date for member "a" made the overruled report of patient "b" stand again. */
+  private void storeDeathOverReport(long deceasedAt) {
+    var edit = new Proposal();
+    addReport(edit, "b", "clinic", FIRST_DATE);
+    edit.editCatalog()
+        .getSourcePatientsBuilder(0)
+        .setDeathStatus(SourcePatient.DeathStatus.REDUNDANT);
+    storeMembers(edit, withDeath(readSnapshot().getMember("a"), deceasedAt));
+  }
+
+  /** Leaves member "a" living. */
+  private void storeReversal(String patientId) {
+    var reversal = new Proposal();
+    reversal
+        .editCatalog()
+        .addSourcePatientsBuilder()
+        .setIdentifier(Identifier.newBuilder().setSourceId("clinic").setPatientId(patientId));
+    storeMembers(reversal, withDeath(readSnapshot().getMember("a"), null));
   }
 
   private void addReport(Proposal proposal, String memberId, String sourceId, long deceasedAt) {

@@ -82,6 +82,23 @@ final class DeathDisputes {
     }
   }
 
+  /** Copies to a split's target the open disputes about a death that has left with it. */
+  static void moveDisputes(
+      Snapshot snapshot, FamilyDeaths.Store store, String keptId, String targetId) {
+    Member kept = store.getMember(keptId);
+    Member target = store.getMember(targetId);
+    store.putMember(
+        target.toBuilder()
+            .addAllDeathDisputes(
+                kept.getDeathDisputesList().stream()
+                    .filter(dispute ->
+                        !hasDate(kept, dispute)
+                            && isOpen(snapshot, dispute, target)
+                            && !target.getDeathDisputesList().contains(dispute))
+                    .toList())
+            .build());
+  }
+
   private static boolean isOpen(Snapshot snapshot, DeathDispute dispute, Member member) {
     return hasDate(member, dispute)
         && (!dispute.hasPatient()

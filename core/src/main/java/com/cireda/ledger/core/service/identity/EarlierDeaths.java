@@ -6,21 +6,18 @@ import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.DeathStatement;
 import com.cireda.ledger.core.model.DeathStatements;
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
-import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.legacy.UnversionedDeaths;
 import com.google.common.collect.Streams;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +27,34 @@ import org.jspecify.annotations.Nullable;
  */
 record EarlierDeaths(Snapshot snapshot, String memberId) {
   /**
-   * Plans the statements of those of {@code members} that have none. The first is their survivor,
-   * whose death they leave as it is.
+   * Plans the replayed statements of those of {@code members} that have none. The first is their
+   * survivor, whose death they leave as it is.
    */
   static void addStatements(Snapshot snapshot, FamilyDeaths.Store store, List<Member> members) {
+    if (members.stream().allMatch(Member::hasDeathStatements)) {
+      return;
+    }
     Member survivor = snapshot.findMember(members.getFirst().getMemberId());
-    addStewardStatements(snapshot, store, members, EarlierDeaths::listEffectiveRemovals);
-    if (survivor == null
-        || !survivor.getDemographics().hasDeceasedAt()
-        || members.getFirst().hasDeathStatements()) {
+    if (survivor == null) {
+      return;
+    }
+    Snapshot earlier =
+        snapshot.rewindTo(
+            Math.min(
+                snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(5) - 1));
+    boolean isDeceased = survivor.getDemographics().hasDeceasedAt();
+    var replays = new HashMap<String, Optional<PlannedIdentities>>();
+    for (Member member : members) {
+      String memberId = member.getMemberId();
+      if (!member.hasDeathStatements() && earlier.findMember(memberId) != null) {
+        replays
+            .computeIfAbsent(
+                snapshot.catalog().getDirectory().resolveMerges(memberId, earlier.asOf()),
+                id -> DeathReplay.replayHistory(earlier, id))
+            .ifPresent(replayed -> copyStatements(replayed, store, member, isDeceased));
+      }
+    }
+    if (!isDeceased || members.getFirst().hasDeathStatements()) {
       return;
     }
     long deceasedAt = survivor.getDemographics().getDeceasedAt();
@@ -46,164 +62,71 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
         new FamilyDeaths(
             store, survivor.getMemberId(), survivor.getIdentifiersList(), snapshot.asOf());
     if (!deaths.isStated(deceasedAt)) {
-      addUnattributedDeath(snapshot, store, deceasedAt, members);
+      addUnattributedDeath(earlier, store, deceasedAt, members);
     }
     deaths.retainDeath(deceasedAt);
   }
 
-  /**
-   * As {@link #addStatements}, with only what the versions show, and the removals of {@code
-   * listRemovals}.
-   */
-  static void addStewardStatements(
-      Snapshot snapshot,
-      FamilyDeaths.Store store,
-      List<Member> members,
-      Function<EarlierDeaths, List<DeathStatement>> listRemovals) {
-    Member survivor = snapshot.findMember(members.getFirst().getMemberId());
-    var deceasedIds = new HashSet<String>();
-    for (Member member : members) {
-      var earlier = new EarlierDeaths(snapshot, member.getMemberId());
-      Member stored = snapshot.findMember(member.getMemberId());
-      if (stored == null || member.hasDeathStatements()) {
-        deceasedIds.add(member.getMemberId());
+  /** Unless {@code isDeceased}, the stewards' statements of a death become overruled. */
+  private static void copyStatements(
+      PlannedIdentities replayed, FamilyDeaths.Store store, Member member, boolean isDeceased) {
+    Member source = replayed.getMember(member.getMemberId());
+    DeathStatements.Builder statements = source.getDeathStatements().toBuilder().clearReporters();
+    if (statements.hasStated() && !isDeceased) {
+      statements.getStatedBuilder().setOverruled(true);
+    }
+    store.putMember(member.toBuilder().setDeathStatements(statements).build());
+    for (Identifier id : source.getIdentifiersList()) {
+      SourcePatient derived = replayed.getPatient(id);
+      if (!DeathReports.hasDeathStatement(derived)) {
         continue;
       }
-      boolean isStanding =
-          stored.equals(survivor)
-              || stored.getMergedInto().isEmpty()
-              || (deceasedIds.contains(stored.getMergedInto())
-                  && earlier.isParentDeceasedThroughout());
-      if (isStanding) {
-        deceasedIds.add(member.getMemberId());
+      SourcePatient stored = store.getPatient(id);
+      SourcePatient.Builder patient = stored.toBuilder().clearConfirmedDeceasedAt();
+      if (derived.hasDeathConfirmation()) {
+        patient.setDeathConfirmation(
+            derived.getDeathConfirmation().toBuilder()
+                .setOverruled(derived.getDeathConfirmation().getOverruled() || !isDeceased));
       }
-      var statements = DeathStatements.newBuilder().addAllRemoved(listRemovals.apply(earlier));
-      earlier
-          .findStewardDeath()
-          .ifPresent(date ->
-              statements
-                  .getStatedBuilder()
-                  .setDeceasedAt(date)
-                  .setSystemTime(earlier.findWriteTime())
-                  .setOverruled(!isStanding));
-      if (stored.getDemographics().hasDeceasedAt() || statements.getRemovedCount() > 0) {
-        store.putMember(member.toBuilder().setDeathStatements(statements).build());
+      if (derived.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED
+          && DeathReports.hasEqualDeaths(derived.getCurrent(), stored.getCurrent())) {
+        patient.setDeathStatus(SourcePatient.DeathStatus.OVERRULED);
+      }
+      if (!patient.build().equals(stored)) {
+        store.putPatient(patient.build());
       }
     }
   }
 
   /**
-   * An earlier split can have left a death without its report. It is taken for a steward's, about
-   * the last member to have had that date, unless a steward has given that one another.
+   * A stored death that no statement supports is taken for a steward's, about the last member to
+   * have had that date and no other statement, or else about the survivor.
    */
   private static void addUnattributedDeath(
       Snapshot snapshot, FamilyDeaths.Store store, long deceasedAt, List<Member> members) {
     Demographics deceased = Demographics.newBuilder().setDeceasedAt(deceasedAt).build();
-    EarlierDeaths earlier =
+    Member.Builder subject =
         members.reversed().stream()
-            .map(member -> new EarlierDeaths(snapshot, member.getMemberId()))
-            .filter(member ->
-                member
-                    .streamVersions()
-                    .anyMatch(version ->
-                        DeathReports.hasEqualDeaths(version.member().getDemographics(), deceased)))
+            .map(member -> store.getMember(member.getMemberId()))
+            .filter(member -> {
+              DeathStatements statements = member.getDeathStatements();
+              return (!statements.hasStated()
+                      || statements.getStated().getOverruled()
+                      || statements.getStated().getDeceasedAt() == deceasedAt)
+                  && new MemberHistory(snapshot, member.getMemberId())
+                      .streamVersions()
+                      .anyMatch(version ->
+                          DeathReports.hasEqualDeaths(
+                              version.member().getDemographics(), deceased));
+            })
             .findFirst()
-            .orElseThrow();
-    Member.Builder subject = store.getMember(earlier.memberId).toBuilder();
-    if (!subject.getDeathStatements().hasStated()
-        || subject.getDeathStatements().getStated().getOverruled()) {
-      subject
-          .getDeathStatementsBuilder()
-          .setStated(
-              DeathStatement.newBuilder()
-                  .setDeceasedAt(deceasedAt)
-                  .setSystemTime(earlier.findWriteTime()));
-      store.putMember(subject.build());
-    }
-  }
-
-  /** Omits the removed deaths that the member or its survivor has now. */
-  private List<DeathStatement> listEffectiveRemovals() {
-    Demographics own = snapshot.getMember(memberId).getDemographics();
-    Demographics survivor =
-        snapshot
-            .getMember(getDirectory().resolveMerges(memberId, snapshot.asOf()))
-            .getDemographics();
-    return listRemovals().stream()
-        .filter(removal ->
-            !(survivor.hasDeceasedAt()
-                    && LifeDates.isSameDeath(removal.getDeceasedAt(), survivor.getDeceasedAt()))
-                && !(own.hasDeceasedAt() && own.getDeceasedAt() == removal.getDeceasedAt()))
-        .toList();
-  }
-
-  /** Lists the deaths that left the member without a merge, a split or a recorded reversal. */
-  List<DeathStatement> listRemovals() {
-    List<MemberVersion> versions = streamVersions().toList();
-    var removals = new ArrayList<DeathStatement>();
-    for (int index = versions.size() - 2; index >= 0; index--) {
-      Member before = versions.get(index + 1).member();
-      Member after = versions.get(index).member();
-      long time = versions.get(index).systemTime();
-      if (!before.getDemographics().hasDeceasedAt()
-          || DeathReports.hasEqualDeaths(before.getDemographics(), after.getDemographics())
-          || before.getIdentityVersion() != after.getIdentityVersion()) {
-        continue;
-      }
-      if (after.getDemographics().hasDeceasedAt()) {
-        findCorrection(time).ifPresent(removals::add);
-        continue;
-      }
-      List<SourcePatient> patients =
-          getDirectory().getSourcePatients().listStored(before.getIdentifiersList(), time);
-      if (patients.stream()
-          .noneMatch(patient ->
-              patient.getChangedAt() == time
-                  && !patient.getCurrent().hasDeceasedAt()
-                  && getDirectory()
-                      .getSourcePatients()
-                      .getVersion(patient.getIdentifier(), time - 1)
-                      .getCurrent()
-                      .hasDeceasedAt())) {
-        Streams.concat(
-                LongStream.of(before.getDemographics().getDeceasedAt()),
-                patients.stream()
-                    .map(SourcePatient::getCurrent)
-                    .filter(Demographics::hasDeceasedAt)
-                    .mapToLong(Demographics::getDeceasedAt),
-                new EarlierDeaths(snapshot.rewindTo(time - 1), memberId)
-                    .streamMergeTree()
-                    .flatMapToLong(merged -> merged.findStewardDeath().stream()))
-            .mapToObj(
-                date -> DeathStatement.newBuilder().setDeceasedAt(date).setSystemTime(time).build())
-            .distinct()
-            .forEach(removals::add);
-      }
-    }
-    return removals;
-  }
-
-  /** Returns the steward's date that a steward replaced by another at {@code time}, if any. */
-  private Optional<DeathStatement> findCorrection(long time) {
-    OptionalLong replaced =
-        new EarlierDeaths(snapshot.rewindTo(time - 1), memberId).findStewardDeath();
-    return replaced.isPresent()
-            && new EarlierDeaths(snapshot.rewindTo(time), memberId).findStewardDeath().isPresent()
-        ? Optional.of(
-            DeathStatement.newBuilder()
-                .setDeceasedAt(replaced.getAsLong())
-                // The statement that replaced it has this time too, and may be of the same day.
-                .setSystemTime(time - 1)
-                .build())
-        : Optional.empty();
-  }
-
-  /** Returns the last system time before the member got its present death. */
-  long findWriteTime() {
-    Demographics current = snapshot.getMember(memberId).getDemographics();
-    return new MemberHistory(snapshot, memberId)
-            .findStartTime(member -> DeathReports.hasEqualDeaths(member.getDemographics(), current))
-        - 1;
+            .orElseGet(() -> store.getMember(members.getFirst().getMemberId()))
+            .toBuilder();
+    subject
+        .getDeathStatementsBuilder()
+        .setStated(
+            DeathStatement.newBuilder().setDeceasedAt(deceasedAt).setSystemTime(snapshot.asOf()));
+    store.putMember(subject.build());
   }
 
   /** Returns whether the member that this one is merged into has had a death ever since. */

@@ -21,8 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Plans the items for the deaths, links and merges that a release before 0.5.0 stored, and that
@@ -75,44 +74,56 @@ public final class EarlierIdentities {
           && patients.stream().anyMatch(patient -> !patient.getMatchedMemberId().isEmpty())) {
         storeReporters(member, planned);
       }
-      checkDeath(earlier, EarlierDeathCheck::findDoubt, planned);
+      checkDeath(earlier, planned);
     }
   }
 
   /** Also adds the members of {@code planned} to the changes. */
-  private void checkDeath(
-      Member earlier,
-      Function<EarlierDeathCheck, Optional<String>> doubtFinder,
-      PlannedIdentities planned) {
-    String survivorId = getDirectory().resolveMerges(earlier.getMemberId(), snapshot.asOf());
-    if (DeathReports.hasEqualDeaths(
-        earlier.getDemographics(), snapshot.getMember(survivorId).getDemographics())) {
-      doubtFinder
-          .apply(new EarlierDeathCheck(beforeUpgrade, earlier))
-          .ifPresent(doubt ->
-              DeathDisputes.addDispute(
-                  snapshot,
-                  planned,
-                  survivorId,
-                  "upgrade",
-                  "an earlier release stored member '%s' as %s, but %s. Correct it with POST /v1/members if needed; then resolve this item"
-                      .formatted(
-                          survivorId,
-                          earlier.getDemographics().hasDeceasedAt() ? "deceased" : "living",
-                          doubt),
-                  itemsBySource));
-    }
+  private void checkDeath(Member earlier, PlannedIdentities planned) {
+    new EarlierDeathCheck(beforeUpgrade, earlier)
+        .findDoubt()
+        .ifPresent(doubt -> {
+          for (String memberId : listSuccessorIds(earlier)) {
+            DeathDisputes.addDispute(
+                snapshot,
+                planned,
+                memberId,
+                "upgrade",
+                "an earlier release stored member '%s' as %s, but %s. Correct it with POST /v1/members if needed; then resolve this item"
+                    .formatted(
+                        memberId,
+                        earlier.getDemographics().hasDeceasedAt() ? "deceased" : "living",
+                        doubt),
+                itemsBySource);
+          }
+        });
     planned.listMembers().forEach(changed -> changedMembers.put(changed.getMemberId(), changed));
+  }
+
+  /**
+   * Lists the members that still have the death of {@code earlier}, after later merges and splits.
+   */
+  private List<String> listSuccessorIds(Member earlier) {
+    return Stream.concat(
+            Stream.of(getDirectory().resolveMerges(earlier.getMemberId(), snapshot.asOf())),
+            earlier.getIdentifiersList().stream()
+                .map(id -> snapshot.getHolder(id.getSourceId(), id.getPatientId())))
+        .distinct()
+        .filter(id ->
+            DeathReports.hasEqualDeaths(
+                earlier.getDemographics(), snapshot.getMember(id).getDemographics()))
+        .toList();
   }
 
   /** Without them, a doubt about any automatic link of the member would dispute its death. */
   private void storeReporters(Member member, PlannedIdentities planned) {
     var derived = new PlannedIdentities(snapshot);
     FamilyDeaths.of(snapshot, derived, member.getMemberId()).updateMember();
-    if (derived
-        .getMember(member.getMemberId())
-        .getDemographics()
-        .equals(member.getDemographics())) {
+    if (derived.listPatients().isEmpty()
+        && derived
+            .getMember(member.getMemberId())
+            .getDemographics()
+            .equals(member.getDemographics())) {
       derived.listMembers().forEach(planned::putMember);
     }
   }
@@ -173,10 +184,6 @@ public final class EarlierIdentities {
   }
 
   private void checkSplit(IdentityChange change) {
-    Member kept = beforeUpgrade.getMember(change.getFromMemberId());
-    if (kept.getMergedInto().isEmpty()) {
-      checkDeath(kept, check -> check.findDoubt(change), new PlannedIdentities(snapshot));
-    }
     if (change.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
       var items = new StewardItems(snapshot, change);
       items.checkUndividedSplit();

@@ -110,6 +110,11 @@ final class FamilyDeaths {
     return listStanding().stream().anyMatch(statement -> statement.deceasedAt() == deceasedAt);
   }
 
+  /** Also counts the statements that a steward has removed. */
+  boolean hasStatement(long deceasedAt) {
+    return listStatements().stream().anyMatch(statement -> statement.deceasedAt() == deceasedAt);
+  }
+
   /** Gives the date that an earlier release chose precedence over the other statements so far. */
   void retainDeath(long deceasedAt) {
     if (!findDeath().equals(OptionalLong.of(deceasedAt)) && isStated(deceasedAt)) {

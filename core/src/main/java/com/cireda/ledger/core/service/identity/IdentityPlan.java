@@ -308,6 +308,7 @@ public record IdentityPlan(
         Separations.listAll(snapshot, requested, Math.max(3, engineVersion));
     var demographics = new SplitDemographics(snapshot, requested, kept, placements);
     var planned = new PlannedIdentities(snapshot);
+    demographics.listPatients().forEach(planned::putPatient);
     var deaths = new SplitDeaths(snapshot, requested, planned);
     if (existing == null) {
       planned.putMember(
@@ -336,7 +337,6 @@ public record IdentityPlan(
             planned.getMember(requested.getIntoMemberId()).toBuilder()
                 .setDemographics(demographics.getTarget())
                 .addAllIdentifiers(requested.getIdentifiersList())));
-    demographics.listPatients().forEach(planned::putPatient);
     var items = new StewardItems(snapshot, requested);
     deaths.divideDeaths(demographics.getOrigin(), items.getItems());
     Member target = planned.getMember(requested.getIntoMemberId());

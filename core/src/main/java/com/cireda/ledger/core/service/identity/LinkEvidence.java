@@ -3,11 +3,13 @@ package com.cireda.ledger.core.service.identity;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,12 +89,24 @@ final class LinkEvidence {
             && before.getView().isUnconfirmed(earlier, stored)) {
           after
               .findDoubt(patient, member)
-              .filter(_ -> before.findDoubt(earlier, stored).isEmpty())
+              .filter(_ ->
+                  before.findDoubt(earlier, stored).isEmpty()
+                      || hasNumberOfSplitTarget(after.getView(), patient, member))
               .ifPresent(doubt -> losses.add(new Loss(member, patient, doubt)));
         }
       }
     }
     return losses;
+  }
+
+  /** The target may be the patient's person, also if the link was in doubt before the split. */
+  private boolean hasNumberOfSplitTarget(MatchView after, SourcePatient patient, Member member) {
+    IdentityChange split = change.getIdentityChange();
+    return split.getKind() == IdentityChange.Kind.SPLIT
+        && split.getFromMemberId().equals(member.getMemberId())
+        && !Collections.disjoint(
+            after.readIdentity(after.getMember(split.getIntoMemberId())).getStrongIds(),
+            patient.getStrongIdsList());
   }
 
   private SourcePatient getStored(Identifier identifier) {

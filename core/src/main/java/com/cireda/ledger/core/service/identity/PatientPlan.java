@@ -213,9 +213,22 @@ final class PatientPlan {
     return stated.getSex().isEmpty() ? stated.toBuilder().setSex("unknown").build() : stated;
   }
 
-  /** {@code member} is the one that the patient has or is about to have. */
+  /** Plans the statements of death that an earlier release omitted, which can change patients. */
+  private @Nullable Member addEarlierStatements(@Nullable Member member) {
+    if (member == null
+        || member.hasDeathStatements()
+        || !member.getDemographics().hasDeceasedAt()
+        || !member.equals(changes.findMember(member.getMemberId()))) {
+      return member;
+    }
+    FamilyDeaths.of(snapshot, changes, member.getMemberId());
+    return changes.getMember(member.getMemberId());
+  }
+
+  /** {@code holder} is the member that the patient has or is about to have. */
   private PatientOutcome reconcileStatement(
-      PatientStatement sent, String patientId, @Nullable Member member) {
+      PatientStatement sent, String patientId, @Nullable Member holder) {
+    Member member = addEarlierStatements(holder);
     Identifier identifier = changes.toIdentifier(patientId);
     SourcePatient.Builder known =
         changes.getPatient(patientId).toBuilder().setIdentifier(identifier);

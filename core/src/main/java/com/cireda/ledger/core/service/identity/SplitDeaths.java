@@ -17,7 +17,7 @@ final class SplitDeaths {
   private final IdentityChange split;
   private final PlannedIdentities planned;
 
-  /** Must precede the split's changes to {@code planned}. */
+  /** Must precede the split's changes to the members of {@code planned}. */
   SplitDeaths(Snapshot snapshot, IdentityChange split, PlannedIdentities planned) {
     this.snapshot = snapshot;
     this.split = split;
@@ -58,6 +58,7 @@ final class SplitDeaths {
     }
     kept.updateMember();
     target.updateMember();
+    DeathDisputes.moveDisputes(snapshot, planned, split.getFromMemberId(), targetId);
     List.of(split.getFromMemberId(), targetId)
         .forEach(id -> DeathDisputes.placeItems(snapshot, planned, id, disputes));
     if (isReinstated) {

@@ -77,7 +77,8 @@ record EarlierTransactions(RecordEntries entries, EarlierReleases releases, Prop
       if (digests.subList(start, start + sent.size()).equals(sentDigests)) {
         TieLog.Builder divided = log.toBuilder();
         for (int index = start; index < digests.size(); index++) {
-          Transaction.Builder transaction = divided.getTransactionsBuilder(index).setDeliveryHash(1);
+          Transaction.Builder transaction =
+              divided.getTransactionsBuilder(index).setDeliveryHash(1);
           // A raised revision has lost its action.
           if (index - start < sent.size()) {
             transaction.setAction(sent.get(index - start).getAction());

@@ -129,9 +129,7 @@ public final class RecordInstances {
     }
 
     for (String suffix :
-        known.isEmpty()
-            ? List.of(instance.getSentSuffix())
-            : chooseSuffixes(row, matcher, known)) {
+        known.isEmpty() ? List.of(instance.getSentSuffix()) : chooseSuffixes(row, matcher, known)) {
       select(known, other -> other.getStoredSuffix().equals(suffix))
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
