@@ -103,6 +103,7 @@ class ResendAfterUpgradeTest {
   @CsvSource({
     "BR C BR, other, 1",
     "BR C B R, other, 1",
+    "BR C BR BR, other, 1",
     "BR C B, D other, 1",
     "BRCBR, '', 0",
     "BR CR, '', 0",
@@ -114,7 +115,7 @@ class ResendAfterUpgradeTest {
       scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
       List<String> files = List.of(history.split(" ", -1));
       long writtenAt = scenario.getTime() - TimeUnit.HOURS.toMicros(1);
-      var revisions = List.of(1, 3, 4, 5, 6).iterator();
+      var revisions = List.of(1, 3, 4, 5, 6, 7, 8).iterator();
       storeAndUpgrade(String.join("", files), row -> row.setRevision(TIE_FROM + revisions.next()));
       List<List<Fact>> batches =
           IntStream.range(0, files.size())
@@ -137,6 +138,20 @@ class ResendAfterUpgradeTest {
         assertThat(IdentityLedger.listOpenItems(readSnapshot(), "clinic")).hasSize(itemCount);
       }
     }
+  }
+
+  @Test
+  void aRepeatedBillAfterAnotherRebillInItsBatchOpensNoItem() {
+    long writtenAt = storeAndUpgrade("BR", row -> row) - TimeUnit.HOURS.toMicros(1);
+    var rows = new ArrayList<>(createFile("C", "rebill", writtenAt));
+    rows.addAll(createFile("B", "repeat", writtenAt + 1));
+
+    ingestRows(rows);
+
+    assertThat(IdentityLedger.listEffective(readSnapshot(), "patient"))
+        .map(Fact::getCode)
+        .containsExactly("other");
+    assertThat(IdentityLedger.listOpenItems(readSnapshot(), "clinic")).isEmpty();
   }
 
   @Test

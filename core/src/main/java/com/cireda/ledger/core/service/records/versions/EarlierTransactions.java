@@ -73,17 +73,20 @@ record EarlierTransactions(RecordEntries entries, EarlierReleases releases, Prop
     List<Long> digests = Lists.transform(log.getTransactionsList(), Transaction::getContentDigest);
     List<Long> sentDigests = Lists.transform(sent, Transaction::getContentDigest);
     var others = new HashSet<Long>();
-    for (int start = 1; start + sent.size() <= digests.size(); start++) {
-      if (digests.subList(start, start + sent.size()).equals(sentDigests)) {
-        TieLog.Builder divided = log.toBuilder();
-        for (int index = start; index < digests.size(); index++) {
+    TieLog.Builder divided = log.toBuilder();
+    int end = digests.size();
+    for (int start = end - sent.size(); start > 0; start--) {
+      if (start + sent.size() <= end
+          && digests.subList(start, start + sent.size()).equals(sentDigests)) {
+        for (int index = start; index < end; index++) {
           Transaction.Builder transaction =
-              divided.getTransactionsBuilder(index).setDeliveryHash(1);
+              divided.getTransactionsBuilder(index).setDeliveryHash(start);
           // A raised revision has lost its action.
           if (index - start < sent.size()) {
             transaction.setAction(sent.get(index - start).getAction());
           }
         }
+        end = start;
         Set<Long> outcomes = TiedTransactions.listOutcomes(divided.build());
         if (!outcomes.contains(digests.getLast())) {
           others.addAll(outcomes);

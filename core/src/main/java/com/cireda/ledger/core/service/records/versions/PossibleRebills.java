@@ -13,9 +13,12 @@ import com.cireda.ledger.records.FactContents;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,8 +40,9 @@ final class PossibleRebills {
     this.proposal = proposal;
   }
 
-  /** {@code resent} has the rows of each file for each record, in the order of the batch. */
-  void updateItems(Collection<List<Fact>> resent) {
+  /** {@code resent} has the rows of each file for each record, in the order of {@code batch}. */
+  void updateItems(Collection<List<Fact>> resent, List<Fact> batch) {
+    Set<Fact> repeats = findRepeatsOfRebilledRecords(resent, batch);
     List<Fact> tied =
         resent.stream()
             .flatMap(rows -> rows.reversed().stream().filter(PossibleRebills::hasAction).limit(1))
@@ -49,7 +53,9 @@ final class PossibleRebills {
     for (Fact row : tied) {
       if (!FactContents.isActive(row)) {
         closeItems(row);
-      } else if (!row.getFiling().getDelivery().getResend() && isReversedBill(row)) {
+      } else if (!row.getFiling().getDelivery().getResend()
+          && !repeats.contains(row)
+          && isReversedBill(row)) {
         billsByItemId.putIfAbsent(
             formatTimedPrefix(row) + Keys.computeDigest(row.getFiling().getDelivery().getId()),
             row);
@@ -65,6 +71,27 @@ final class PossibleRebills {
                     .formatted(getBillId(bill))),
             bill,
             proposal));
+  }
+
+  /** Returns the resent rows that follow a new bill of their record and time in {@code batch}. */
+  private static Set<Fact> findRepeatsOfRebilledRecords(
+      Collection<List<Fact>> resent, List<Fact> batch) {
+    Set<Fact> resentRows = resent.stream().flatMap(List::stream).collect(Collectors.toSet());
+    var billedPrefixes = new HashSet<String>();
+    var repeats = new HashSet<Fact>();
+    for (Fact row : batch) {
+      if (resentRows.isEmpty() || !hasAction(row)) {
+        continue;
+      }
+      if (!FactContents.isActive(row)) {
+        billedPrefixes.remove(formatIdPrefix(row));
+      } else if (!resentRows.contains(row)) {
+        billedPrefixes.add(formatIdPrefix(row));
+      } else if (billedPrefixes.contains(formatIdPrefix(row))) {
+        repeats.add(row);
+      }
+    }
+    return repeats;
   }
 
   private static boolean hasAction(Fact row) {

@@ -88,7 +88,7 @@ public final class ResentRows {
     List<Fact> restored = List.of();
     if (releases.hasEarlierReaders()) {
       restored = transactions.restoreBills(resent.values());
-      rebills.updateItems(resent.values());
+      rebills.updateItems(resent.values(), rows);
     }
     return Stream.concat(
             rows.stream()
