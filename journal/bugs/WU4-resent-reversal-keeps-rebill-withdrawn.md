@@ -1,4 +1,4 @@
-# WU4: A rebill that 0.4.0 withdrew for a resent reversal stays withdrawn
+# WU4: A rebill that 0.4.0 withdrew for a resent reversal stayed withdrawn
 
 **Who found it:** a model tester, by comparing every history of four files of one day after the upgrade with its first import by this release.
 
@@ -7,6 +7,9 @@ After the upgrade, importing the files again changed nothing and opened no item.
 
 **Cause:** `ResentRows` drops every row that 0.4.0 stored, so nothing derives the record from its transactions again.
 
-**Open.** No fix was tried: applying the dropped rows was the cause of [VF1](VF1-repeated-files-revive-withdrawn-records.md). A flag could come from the stored revisions alone, where a bill repeats a reversed one while a different bill stands.
+**Fix:** A resent file shows where a delivery may have begun among the stored transactions. `EarlierTransactions` divides them there, and folds them as a first import would. If that rules out the stored outcome, the other bill becomes effective again, disputed.
+The dropped rows are not applied, which was the cause of [VF1](VF1-repeated-files-revive-withdrawn-records.md).
 
-**Test:** `ResendAfterUpgradeTest.aRebillThatAResentReversalWithdrewIsRestoredOrFlagged`, which is expected to fail.
+**Cost:** A steward must keep or withdraw the rebill, although a first import needs none: an earlier file with the same rows cannot be told from the repeat.
+
+**Test:** `ResendAfterUpgradeTest.aRebillThatAResentBillReplacedIsRestored`, which failed without the fix.

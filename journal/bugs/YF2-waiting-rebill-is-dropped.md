@@ -10,6 +10,8 @@ The import reported one fact and exited with 0, but the fill stayed withdrawn. T
 **Fix:** Release 0.4.0 stored no file's name, so the bill's file and the rebill's look alike, and making both effective is VF1. The fill therefore stays withdrawn, and `PossibleRebills` flags its patient.
 The reversal in a file that was written later closes the item, so importing all earlier files again leaves none. The same holds for a claim of several lines.
 
+**Why the fill stays withdrawn:** The first file of a repeated import and the waiting rebill have equal rows, meet equal stored revisions, and were both written before the reversal's import. No rule can make only one of them effective when it arrives.
+
 **Cost:** While earlier files are imported again, such a bill flags its patient until its reversal's file follows, and its import reports the item. A real rebill needs a steward, or a new modification time.
 
-**Test:** `ResendAfterUpgradeTest.aBillThatMayBeARebillIsFlaggedUntilALaterFileReversesIt`, which failed without the fix.
+**Test:** `ResendAfterUpgradeTest.aBillThatMayBeARebillIsFlaggedUntilALaterFileReversesIt`, which failed without the fix. `anEqualRebillThatWaitedAcrossTheUpgradeIsEffective` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix:** Two provisional values with different times are one record only if they are texts with one OBR-7, or have one value within 14 hours. Otherwise both stay, disputed as two finals would be. In a `home` source, which has no specimens, each time is a record of its own and opens no item.
 
-**Cost:** A preliminary result that changes both its time and its number needs a steward. Readings that 0.4.0 replaced are not restored by the upgrade.
+**Cost:** A preliminary result that changes both its time and its number needs a steward.
 
-**Test:** `RecordHistoriesTest#eachReadingOfAHomeDeviceIsARecord` and `withdrawal-histories.txt`, seen to fail.
+**Stored by 0.4.0:** The upgrade alone does not restore the replaced readings, because it reads no chart for them. Importing them again does: `InstanceDirectory` removes the instance of a provisional value that another observation replaced, so its row is filed as new input.
+
+**Test:** `RecordHistoriesTest#eachReadingOfAHomeDeviceIsARecord` and `withdrawal-histories.txt`, and `ReadingsAfterUpgradeTest`, all seen to fail.
