@@ -5,13 +5,10 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Part | Lead |
 |---|---|
 | Chart | A tablet app of 0.4.0 lists a refutation under a synonym as an allergy. |
-| Identity | Shrunk in process from 10,000 random histories that ran on 0.4.0 and on this release. A death stays undisputed if 0.4.0 made a removed report stand by a steward's later date, and the split follows the upgrade. Three histories of seven or more steps, with a split before and a merge or split after the upgrade, end deceased instead of living. Most other missing disputes have a later statement of the death. The check of a split skips a member that was merged away later. |
-| Links | An automatic link that a split leaves with the other member is checked only in that entry. So the upgrade misses one that 0.4.0 did not flag, as when both members have the number, and no later doubt opens an item. |
-| Bills | After the upgrade, a file that repeats a reversed bill gets a `resent-bill` item although a different rebill stands. |
 | Feeds | Seen once on a node, with an item or a contradiction: a final after OBX-11 `N` in a corrected report; an A05, A11 and A01 with one PV1-44; a cancelled duplicate's pending result that arrives after the other order's final; importing again after the upgrade, if a fill's supply, an order's end with only a date, or a disposition is now read otherwise. Without one: importing again does not restore a result that 0.4.0 withdrew by OBX-11 `X` for a duplicate order, or a correction with only a date. |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | | Read in the code: beside a halt, a tablet's batches of over 96 KiB can cut an earlier sync, which no digest then confirms. Seen once: a node took 2 minutes to recover from a rolling halt on overloaded CPUs. |
-| Latest fixes | Read in the code: after an A05 without PV1-44, an A08 with a past expected time opens a stay (`VisitReducer`). A result under an earlier id is retracted even if its replacement is quarantined (`RecordDirectory`). `RepeatedCorrectionTest` does not count the reads of notices. YF2's rebill is flagged, but stays withdrawn. |
+| Latest fixes | Read in the code: after an A05 without PV1-44, an A08 with a past expected time opens a stay (`VisitReducer`). A result under an earlier id is retracted even if its replacement is quarantined (`RecordDirectory`). `RepeatedCorrectionTest` does not count the reads of notices. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | | Seen once: an importer and a listener that start during the hold of a restore print nothing until its confirmation, and no metric or line of the node's log names the hold. Read in the code: a checkpoint fails without a change of writer if one of its four concurrent files fits above the disk reserve, but not all do. |
 | Java tablet | `Finding` has no qualifiers or other codings, so it cannot state that an allergen is no drug or that a drug is topical. |
