@@ -6,7 +6,8 @@
 
 **Cause:** A group's retraction was dropped if the record had a higher revision.
 
-**Fix:** It now reaches the reissue state. If only a preliminary result precedes the cancellation, some arrival orders still give
-the correction with a quarantine item.
+**Fix:** It now reaches the reissue state. That state started from the record's highest revision, which could hide the preliminary result that was cancelled. So it reads the stored revisions when a report follows a retraction that seems to have no target.
 
-**Test:** `ReissueTest`; `RecordHistoriesTest`, "a new final follows a cancelled order and a correction".
+**Cost:** One read of the chart in that case.
+
+**Test:** `ReissueTest`; `RecordHistoriesTest`, "a new final follows a cancelled order and a correction"; and all 24 orders in `Hl7HistoriesTest#aNewFinalFollowsACancelledPreliminaryResultAndACorrection`, which was an expected failure.

@@ -6,8 +6,8 @@
 
 **Cause:** It was read as a change with that timing.
 
-**Fix:** The approved fills, at least one, follow the approval and the first fill. A stated end that has not passed is kept.
+**Fix:** The approved fills, at least one, follow the approval and the first fill. The reader cannot tell a stated end that has not passed from a new one, so `OrderReducer` extends it if an earlier row had it. A later change or ending that repeats that end keeps the extension.
 
-**Cost:** An approval shortly before a stated end that it merely repeats still extends nothing: the reader cannot tell it from a new end.
+**Cost:** The event action `reopen` now applies to orders. After an approval, a change that means to return to the first end is read as a repeat.
 
-**Test:** `withdrawal-histories.txt`, seen to fail.
+**Test:** `withdrawal-histories.txt` and `hl7-histories.txt`, seen to fail.

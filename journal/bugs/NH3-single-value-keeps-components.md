@@ -6,8 +6,8 @@
 
 **Cause:** The reader cannot tell that version from the ordinary result that never had components, and sends no prefix retraction for it.
 
-**Fix:** None yet. Sending one with every result was rejected on reading `ArchivePolicy`, which then archived no prefix retraction without records. Since [WH1](WH1-versioned-readings-fill-a-chart.md) it does, but every result would still count twice. Sending one with every panel that has `issued` failed `SampleFilesTest`: ordinary panels got a second row. Untried: the ledger derives the retraction when the directory has a group under the record's id, in both orders of arrival.
+**Fix:** `OmittedComponents` derives the prefix retraction when a dated Observation has two versions and the directory has components under its id, in both orders of arrival. Sending one with every result was rejected, because each would count twice towards a chart's limit. Sending one with every panel that has `issued` failed `SampleFilesTest`.
 
-**Cost:** None.
+**Cost:** One more read of the directory for a result's second version. A claims source has no such directory entries, and a posted or renumbered version is not compared.
 
-**Test:** `OpenRecordIssuesTest#aSingleValueWithoutAVersionIdWithdrawsEarlierComponents`, a known issue.
+**Test:** `fhir-histories.txt`. Its cases were seen to fail on a node before the fix.

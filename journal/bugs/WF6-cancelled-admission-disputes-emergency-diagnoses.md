@@ -6,8 +6,8 @@
 
 **Cause:** The fix of NF3 disputes the visit's list, whose reducer does not see the visit's log.
 
-**Fix:** None; it is open. Undoing NF3 would leave a wrong patient's diagnoses unflagged, which is worse. No other fix was tried. A later message with the DG1 closes the item.
+**Fix:** `ContinuedVisits` notes the visits that have an undisputed reading of the same member which outlasts each cancellation. Their lists are reduced without the cancellation's row, also when the emergency visit or the new admission arrives later.
 
-**Cost:** None.
+**Cost:** A list with such a row is reduced after the batch's other logs, with one more read of the directory.
 
-**Test:** `OpenRecordIssuesTest`, as a known issue.
+**Test:** `hl7-histories.txt`. Its cases were seen to fail on a node before the fix.

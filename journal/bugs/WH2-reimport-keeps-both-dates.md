@@ -6,8 +6,8 @@
 
 **Cause:** `EarlierTexts.mayHaveSameInput` requires equal times, so the new reading is another variant of the revision.
 
-**Fix:** None yet. Accepting any other time was rejected unrun: it would also hide a source's own contradictions in every upgraded cluster. Untried: the importer sends the time that 0.4.0 read in `EarlierReading`.
+**Fix:** The importer sends the start that 0.4.0 read, as `earlierReading.validFrom`, and the row replaces only a stored variant with that start. Accepting any other time was rejected: it would hide a source's own contradictions. The end of an `inpatient` stay is completed.
 
-**Cost:** None.
+**Cost:** One more field in requests. A posted resource, which its time identifies, was not tried.
 
-**Test:** `TextsAfterUpgradeTest#replacesTheTimeOfAResultThatWasDatedByItsIssue`, a known issue.
+**Test:** `PartialReadingsTest#replacesOnlyTheTimeThatAnEarlierImporterRead`, seen to fail, and `FhirReaderTest#aRowStatesTheStartThatEarlierReleasesRead`. The tester's script passes.
