@@ -2662,7 +2662,7 @@ components:
             action:
               description: >-
                 End stops an order at validTo, and has status retracted if it states no content. Cancel and clear (a whole list, except items with one of the row's qualifiers) require status
-                retracted. Reopen removes a visit's end. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
+                retracted. Reopen removes a visit's end, or approves refills of an order, which then outlast an end that it or a later row repeats. Snapshot and mention repeat a list item; one that a later snapshot omits is disputed.
                 A mention of an order changes it, but does not undo its end. A mention of a visit changes only one that exists. A change with role correction that makes an ended visit inpatient, without validTo, is disputed.
                 Plan and dispute require status retracted. After a plan, an update with its validFrom and without validTo changes only a visit that exists. Dispute disputes a list's items until they are stated again.
               enum: [start, change, end, reopen, cancel, snapshot, mention, clear, plan, dispute]
@@ -2670,7 +2670,7 @@ components:
             sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}
             inheritsQualifiers: {type: boolean, description: Whether a visit keeps the qualifiers of its earlier end.}
             transactionTime: {type: string, description: "Of an order, as it was written. An end that repeats an earlier row's takes effect at the time of `clock`."}
-            supplyDays: {type: integer, minimum: 0, maximum: 36500, description: "For an end, the days from its time to validTo. Otherwise how long the order lasts after its completion."}
+            supplyDays: {type: integer, minimum: 0, maximum: 36500, description: "For an end, the days from its time to validTo. Otherwise how long the order's fills last. A completed order lasts that long from its start, and at least one fill from its completion."}
         relation:
           description: >-
             What the row says about the other records under `prefix`, which starts its recordId. A change whose own recordId has no earlier
@@ -2705,9 +2705,10 @@ components:
         earlierReading:
           description: >-
             Marks a row that an earlier release may have read differently. It replaces the variant of its revision with the same code and
-            value that was stored before the upgrade. The properties are what release 0.1.0 derived, where they differ. Not returned by reads.
+            value that was stored before the upgrade. The properties are what an earlier release derived, where they differ:
+            `validFrom` up to 0.4.0, the others in 0.1.0. Not returned by reads.
           type: object
-          properties: {recordId: {type: string}, revision: {type: integer}}
+          properties: {recordId: {type: string}, revision: {type: integer}, validFrom: {type: string}}
         patient:
           description: >-
             The person whom the sender means. If this contradicts the patient's member, the row becomes a quarantine item of format

@@ -70,6 +70,14 @@ public record Course(List<Step> steps, @Nullable ZoneId zone) {
     return (int) Math.ceilDiv(duration.toSeconds(), Duration.ofDays(1).toSeconds());
   }
 
+  /**
+   * Whether a supply of {@code days}, computed from an amount and a dosage, can be used. The amount
+   * may count packs, and the dosage be a maximum or in another unit, so it is only a lower bound.
+   */
+  public static boolean coversDefaultSupply(int days) {
+    return days >= DEFAULT_SUPPLY.toDays();
+  }
+
   /** Returns when a fill at {@code time} runs out. */
   public static String addSupply(String time, @Nullable Duration supply) {
     Instant lastFill =

@@ -82,7 +82,8 @@ public final class Translation {
           fact.withEarlierReading(
               new Observation.EarlierReading(
                   formerFact.recordId().equals(fact.recordId()) ? null : formerFact.recordId(),
-                  formerFact.revision() == fact.revision() ? null : formerFact.revision())));
+                  formerFact.revision() == fact.revision() ? null : formerFact.revision(),
+                  fact.earlierReading() == null ? null : fact.earlierReading().validFrom())));
     }
   }
 

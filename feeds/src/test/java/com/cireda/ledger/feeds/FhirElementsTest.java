@@ -98,6 +98,7 @@ class FhirElementsTest {
           'reference': 'urn:uuid:2' | 0 | 0
           'reference': 'Patient/donor' | 0 | 1
           'display': 'Fetus' | 0 | 1
+          'reference': 'RelatedPerson/r'}, {'reference': 'Patient/p' | 0 | 1
           """)
   void aResultOfAnotherPersonIsNotThePatients(String focus, int factCount, int errorCount)
       throws IOException {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,44 @@ class FhirReaderTest {
                 .getSingleEffective()
                 .validFrom())
         .isEqualTo("2026-03-05");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          Observation | 'status': 'final', 'effectivePeriod': {'end': '2026-03-05'}, 'issued': '2026-04-01T00:00:00Z' | 2026-04-01T00:00:00Z
+          Observation | 'status': 'final', 'effectiveDateTime': '2026-03-05', 'issued': '2026-04-01T00:00:00Z' |
+          Condition | 'onsetPeriod': {'end': '2026-03-05'}, 'recordedDate': '2026-04-01' | 2026-04-01
+          AllergyIntolerance | 'onsetPeriod': {'end': '2026-03-05'} | 1900-01-01
+          """)
+  void aRowStatesTheStartThatEarlierReleasesRead(
+      String type, String fields, @Nullable String expectedStart) throws IOException {
+    assertThat(
+            readLines(createResource(type, "'code': " + DRUG + ", " + fields))
+                .getSingleEffective()
+                .earlierReading())
+        .isEqualTo(new Observation.EarlierReading(null, null, expectedStart));
+  }
+
+  @Test
+  void aRelapseHasTheRevisionOfAnEndedCondition() throws IOException {
+    String fields =
+        "'code': {'text': 'a'}, 'meta': {'lastUpdated': '2026-03-05T00:00:00Z'}, 'onsetDateTime': '2026-01-01', 'abatementDateTime': '2026-02-01', 'clinicalStatus': {'coding': [{'code': '%s'}]}";
+
+    Observation relapse =
+        readLines(createResource("Condition", fields.formatted("relapse")))
+            .observations()
+            .getFirst();
+
+    assertThat(relapse.validTo()).isNull();
+    assertThat(relapse.revision())
+        .isEqualTo(
+            readLines(createResource("Condition", fields.formatted("resolved")))
+                .getSingleEffective()
+                .revision());
   }
 
   @Test

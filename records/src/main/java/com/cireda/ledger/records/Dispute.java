@@ -22,6 +22,8 @@ public record Dispute(String key, Cause cause, Fact row, List<Reading> readings)
         "was denied by a facility that may not be the only one to have reported it, and stays effective"),
     OMITTED("is missing from a later list, which may be partial, and stays effective"),
     CANCELLED_VISIT("belongs to a visit whose admission was cancelled, and stays effective"),
+    PLANNED_VISIT(
+        "follows a pre-admission, has no admission or discharge that shows that it began, and is effective"),
     UNKNOWN_START("has no row that states its start, and is effective"),
     FUTURE_CHANGE("changes its code at a future time, and is effective with both codes");
 

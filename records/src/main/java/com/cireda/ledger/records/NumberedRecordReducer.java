@@ -38,6 +38,11 @@ abstract class NumberedRecordReducer extends Reducer {
     return false;
   }
 
+  /** Returns the content that {@code event} gives {@code record}, whose first event it is. */
+  Fact createFirstVersion(RecordState record, RowEvent event) {
+    return event.fact();
+  }
+
   void cancelRecord(RecordState record, RowEvent event) {
     record.applyChange(event, _ -> RecordState.WITHDRAWN);
   }
@@ -219,7 +224,8 @@ abstract class NumberedRecordReducer extends Reducer {
 
   private void startRecord(RowEvent event) {
     RecordState record = addRecord(event);
-    record.applyChange(event, _ -> event.hasContent() ? event.fact() : RecordState.WITHDRAWN);
+    record.applyChange(
+        event, _ -> event.hasContent() ? createFirstVersion(record, event) : RecordState.WITHDRAWN);
     addStatement(record, event);
   }
 

@@ -6,12 +6,16 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Folds new medication orders, their changes, and their ends. */
 final class OrderReducer extends NumberedRecordReducer {
   private static final String STOPPED = "stopped";
+
+  /** What a row's supplyDays count for each fill. */
+  private static final int FILL_DAYS = 30;
 
   OrderReducer(ReductionContext context) {
     super(context);
@@ -58,9 +62,15 @@ final class OrderReducer extends NumberedRecordReducer {
   }
 
   @Override
+  Fact createFirstVersion(RecordState record, RowEvent event) {
+    return event.getAction() == RecordEvent.Action.END ? completeEnd(event, record) : event.fact();
+  }
+
+  @Override
   void changeRecord(RecordState record, RowEvent event) {
     if (event.getAction() == RecordEvent.Action.END) {
-      record.applyChange(event, order -> endOrder(order, record, event));
+      record.applyChange(
+          event, order -> endOrder(order, record, applyRefills(order, record, event)));
       return;
     }
     if (event.getAction() == RecordEvent.Action.MENTION && isTerminated(record)) {
@@ -90,8 +100,54 @@ final class OrderReducer extends NumberedRecordReducer {
             .findFirst()
             .ifPresent(order -> record.renewals.add(new RecordState.Renewal(event, order)));
       }
-      record.applyChange(event, order -> changeOrder(order, record, event));
+      record.applyChange(
+          event, order -> changeOrder(order, record, applyRefills(order, record, event)));
     }
+  }
+
+  /**
+   * Returns {@code event} with the end of the approved refills, if it only repeats the end from
+   * before their approval.
+   */
+  private static RowEvent applyRefills(Fact order, RecordState record, RowEvent event) {
+    Fact row = event.fact();
+    if (!row.hasValidTo() || !order.hasValidTo() || event.isOriginal()) {
+      return event;
+    }
+    Predicate<RowEvent> hasSameEnd =
+        other ->
+            other.fact().getValidTo() == row.getValidTo()
+                && other.fact().getCode().equals(order.getCode());
+    boolean repeatsEnd =
+        Stream.concat(Stream.of(event), record.statements.reversed().stream())
+            .takeWhile(hasSameEnd.or(OrderReducer::approvesRefills))
+            .dropWhile(other -> !approvesRefills(other))
+            .skip(1)
+            .anyMatch(hasSameEnd);
+    if (!repeatsEnd || !row.getCode().equals(order.getCode())) {
+      return event;
+    }
+    long recordedAt = TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond());
+    long end = order.getValidTo();
+    if (approvesRefills(event)) {
+      int refillDays = Math.max(FILL_DAYS, event.getDetails().getSupplyDays() - FILL_DAYS);
+      end = Math.max(end, recordedAt + TimeUnit.DAYS.toMicros(refillDays));
+    } else if (row.getQualifiersList().contains(STOPPED)) {
+      end = Math.min(end, recordedAt);
+    }
+    if (end <= row.getValidTo()) {
+      return event;
+    }
+    Fact extended =
+        row.toBuilder()
+            .setValidTo(end)
+            .setValidToDate(end == order.getValidTo() ? order.getValidToDate() : "")
+            .build();
+    return new RowEvent(extended, event.sending(), event.key());
+  }
+
+  private static boolean approvesRefills(RowEvent event) {
+    return event.getAction() == RecordEvent.Action.REOPEN;
   }
 
   /** A renewed order has several courses, and a cancellation names one by its start. */
@@ -228,14 +284,33 @@ final class OrderReducer extends NumberedRecordReducer {
         statements.stream().anyMatch(other -> repeatsTransactionTime(ending, statedAt, other))
             ? Math.max(statedAt, TimeUnit.SECONDS.toMicros(ending.sending().getRecordedSecond()))
             : statedAt;
-    int supplyDays =
-        details.getSupplyDays() == 0 || statements.isEmpty()
-            ? details.getSupplyDays()
-            : Math.max(details.getSupplyDays(), statements.getLast().getDetails().getSupplyDays());
-    long end = endedAt + TimeUnit.DAYS.toMicros(supplyDays);
+    long end =
+        details.getSupplyDays() == 0
+            ? endedAt
+            : Math.max(
+                endedAt + TimeUnit.DAYS.toMicros(Math.min(FILL_DAYS, details.getSupplyDays())),
+                computeSupplyEnd(ending, endedAt, statements));
     return end == row.getValidTo()
         ? row
         : row.toBuilder().setValidTo(end).clearValidToDate().build();
+  }
+
+  /** Returns when the fills of a completed order run out, counted from the start of its course. */
+  private static long computeSupplyEnd(
+      RowEvent completion, long endedAt, List<RowEvent> statements) {
+    int supplyDays = completion.getDetails().getSupplyDays();
+    if (statements.isEmpty()) {
+      return (completion.inheritsStart() ? endedAt : completion.fact().getValidFrom())
+          + TimeUnit.DAYS.toMicros(supplyDays);
+    }
+    RowEvent first =
+        statements.reversed().stream()
+            .filter(RowEvent::isOriginal)
+            .findFirst()
+            .orElse(statements.getFirst());
+    return Math.min(endedAt, first.fact().getValidFrom())
+        + TimeUnit.DAYS.toMicros(
+            Math.max(supplyDays, statements.getLast().getDetails().getSupplyDays()));
   }
 
   /** Release 0.4.0 kept a transaction time only as the start of an order without a timing. */

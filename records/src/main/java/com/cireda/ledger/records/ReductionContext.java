@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
  * @param holders maps a patient id to a value that only the ids of one member share
  */
 public record ReductionContext(ZoneId zone, long systemTime, UnaryOperator<String> holders) {
-  boolean isSameMember(String patientId, String otherPatientId) {
+  public boolean isSameMember(String patientId, String otherPatientId) {
     return patientId.equals(otherPatientId)
         || holders.apply(patientId).equals(holders.apply(otherPatientId));
   }

@@ -19,9 +19,21 @@ final class VisitReducer extends NumberedRecordReducer {
 
   private final List<RowEvent> plans;
 
+  /** The plans, and the updates that postpone one. Each may state an expected start. */
+  private final List<RowEvent> announcements;
+
   VisitReducer(ReductionContext context, List<RowEvent> events) {
     super(context);
     plans = events.stream().filter(event -> event.getAction() == RecordEvent.Action.PLAN).toList();
+    announcements =
+        Stream.concat(
+                plans.stream(),
+                events.stream()
+                    .filter(event ->
+                        isMention(event)
+                            && !event.inheritsStart()
+                            && plans.stream().anyMatch(plan -> follows(event, plan))))
+            .toList();
   }
 
   /** Most updates of a patient repeat the number of a visit that was never sent. */
@@ -37,13 +49,27 @@ final class VisitReducer extends NumberedRecordReducer {
   /** The updates of a pre-admission already have the planned class and start. */
   private boolean mayUpdatePlan(RowEvent event) {
     return event.getAction() == RecordEvent.Action.CHANGE
-        && event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.UPDATE
-        && !event.fact().hasValidTo()
+        && isUpdateWithoutEnd(event)
+        && announcements.stream()
+            .anyMatch(plan -> plan.hasSameStart(event) && follows(event, plan));
+  }
+
+  /** After a plan without a start, the start of an update may be the expected one or the actual. */
+  private boolean mayBeOnlyPlanned(RecordState record) {
+    return record.streamEffective().anyMatch(visit -> visit.getCode().equals(INPATIENT_CLASS))
         && plans.stream()
-            .anyMatch(plan ->
-                context.isSameMember(plan.getPatientId(), event.getPatientId())
-                    && plan.hasSameStart(event)
-                    && !event.key().precedes(plan.key()));
+            .anyMatch(plan -> plan.fact().getValidFrom() == 0 && follows(record.origin, plan))
+        && record.statements.stream().allMatch(VisitReducer::isUpdateWithoutEnd);
+  }
+
+  private boolean follows(RowEvent event, RowEvent plan) {
+    return context.isSameMember(plan.getPatientId(), event.getPatientId())
+        && !event.key().precedes(plan.key());
+  }
+
+  private static boolean isUpdateWithoutEnd(RowEvent event) {
+    return event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.UPDATE
+        && !event.fact().hasValidTo();
   }
 
   private static boolean isMention(RowEvent event) {
@@ -193,6 +219,8 @@ final class VisitReducer extends NumberedRecordReducer {
     for (RecordState record : records) {
       if (record.doubt == null && hasUnknownStart(record)) {
         record.addDoubt(Dispute.Cause.UNKNOWN_START, record.origin);
+      } else if (record.doubt == null && mayBeOnlyPlanned(record)) {
+        record.addDoubt(Dispute.Cause.PLANNED_VISIT, record.origin);
       }
     }
   }

@@ -3,30 +3,60 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories whose meaning depends on a field that senders fill in several ways. */
 class Hl7HistoriesTest {
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
-  @Test
-  void messagesGiveTheirFacts() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"hl7-histories.txt", "fhir-histories.txt"})
+  void messagesGiveTheirFacts(String fileName) throws IOException {
     feed.createSource("clinic");
     var histories =
         new RecordHistories(
             feed.cluster.getDirectory(),
             feed.admin,
             feed.sourceId,
-            RecordHistoryCase.readCases("hl7-histories.txt"));
+            RecordHistoryCase.readCases(fileName));
 
     for (List<String> step : histories.listSteps()) {
       histories.importSteps(List.of(step));
     }
 
     assertThat(histories.findDifferences()).isEmpty();
+  }
+
+  @Test
+  void aNewFinalFollowsACancelledPreliminaryResultAndACorrection() throws IOException {
+    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=K 5=%d 11=%s";
+    List<String> messages =
+        List.of(
+            result.formatted("01", 4, "P"),
+            "02 ORU a OBR 3=% 7=202603010800 25=X",
+            result.formatted("03", 5, "C"),
+            result.formatted("04", 7, "F"));
+    var text = new StringBuilder();
+    var orders = List.copyOf(Collections2.permutations(messages));
+    for (int index = 0; index < orders.size(); index++) {
+      for (String message : orders.get(index)) {
+        text.append(RecordHistoryCase.formatRecord(message, "@" + index));
+      }
+    }
+
+    feed.importText("results.hl7", text.toString());
+
+    for (int index = 0; index < orders.size(); index++) {
+      assertThat(feed.readFactField("@" + index + "a", "value"))
+          .as("values of the order %s", orders.get(index))
+          .containsExactly("7");
+    }
   }
 
   @Test

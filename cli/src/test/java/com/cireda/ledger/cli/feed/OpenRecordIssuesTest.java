@@ -4,7 +4,6 @@ import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.testing.KnownIssue;
-import com.google.common.collect.Collections2;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,42 +33,16 @@ class OpenRecordIssuesTest {
   }
 
   @Test
-  @KnownIssue(value = "WF6", failure = "items of the emergency visit")
-  void aCancelledAdmissionLeavesTheDiagnosesOfItsEmergencyVisit() throws IOException {
+  @KnownIssue(value = "NF8", failure = "values of the test")
+  void aFinalThatOmitsTheNameOfAPlaceholdersTestReplacesItsResult() throws IOException {
+    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=%s 5=%d 11=%s";
+
     importRecords(
         feed,
-        "01 ADT^A04 a PV1 2=E 19=% 44=20260301 / DG1 3=I50.9^^I10",
-        "02 ADT^A01 a PV1 2=I 19=% 44=20260301 / DG1 3=I50.9^^I10",
-        "03 ADT^A11 a PV1 2=I 19=% 44=20260301");
+        result.formatted("01", "UNK^Potassium", 6, "P"),
+        result.formatted("02", "UNK", 7, "F"));
 
-    assertThat(feed.readQuarantine()).as("items of the emergency visit").isEmpty();
-  }
-
-  @Test
-  @KnownIssue(value = "NF7", failure = "end after the approval")
-  void aRefillApprovalExtendsAnEndThatItRepeats() throws IOException {
-    String order = "%s RDE a ORC 1=%s 2=%% / RXE 2=met / TQ1 7=202603010800 8=202603100800";
-
-    importRecords(feed, order.formatted("01", "NW"), order.formatted("09", "AF"));
-
-    assertThat(feed.readFactField("@a", "validTo"))
-        .as("end after the approval")
-        .singleElement()
-        .asString()
-        .startsWith("2026-04");
-  }
-
-  @Test
-  @KnownIssue(value = "NF8", failure = "values of both tests")
-  void testsWithALaboratorysOwnPlaceholderAreSeparateResults() throws IOException {
-    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=SENDOUT^%s 5=%d 11=F";
-
-    importRecords(
-        feed, result.formatted("01", "Potassium", 7), result.formatted("02", "Sodium", 140));
-
-    assertThat(feed.readFactField("@a", "value"))
-        .as("values of both tests")
-        .containsExactlyInAnyOrder("7", "140");
+    assertThat(feed.readFactField("@a", "value")).as("values of the test").containsExactly("7");
   }
 
   @Test
@@ -82,32 +55,6 @@ class OpenRecordIssuesTest {
         "03 ADT^A40 a MRG 1=%b");
 
     assertThat(feed.readQuarantine()).as("items after the merge").isEmpty();
-  }
-
-  @Test
-  @KnownIssue(value = "E17", failure = "values of the order")
-  void aNewFinalFollowsACancelledPreliminaryResultAndACorrection() throws IOException {
-    List<String> messages =
-        List.of(
-            RESULT.formatted("01", "a", 4, "P"),
-            "02 ORU a OBR 3=% 7=202603010800 25=X",
-            RESULT.formatted("03", "a", 5, "C"),
-            RESULT.formatted("04", "a", 7, "F"));
-    var text = new StringBuilder();
-    var orders = List.copyOf(Collections2.permutations(messages));
-    for (int index = 0; index < orders.size(); index++) {
-      for (String message : orders.get(index)) {
-        text.append(RecordHistoryCase.formatRecord(message, "@" + index));
-      }
-    }
-
-    feed.importText("results.hl7", text.toString());
-
-    for (int index = 0; index < orders.size(); index++) {
-      assertThat(feed.readFactField("@" + index + "a", "value"))
-          .as("values of the order %s", orders.get(index))
-          .containsExactly("7");
-    }
   }
 
   @Test
@@ -126,20 +73,6 @@ class OpenRecordIssuesTest {
         .as("start of the restored allergy")
         .allMatch(start -> start.startsWith("2026-03-01T02"))
         .hasSize(1);
-  }
-
-  @Test
-  @KnownIssue(value = "NH3", failure = "codes of the later version")
-  void aSingleValueWithoutAVersionIdWithdrawsEarlierComponents() throws IOException {
-    String result =
-        "Observation a 'status':'final','valueInteger':4,'meta':{'lastUpdated':'2026-03-0%dT00:00:00Z'}";
-
-    importRecords(
-        feed, result.formatted(2) + ",'component':[{'code':{'text':'Na'}}]", result.formatted(3));
-
-    assertThat(feed.readFactField("@a", "code"))
-        .as("codes of the later version")
-        .containsExactly("K");
   }
 
   @Test

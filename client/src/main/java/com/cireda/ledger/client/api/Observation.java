@@ -429,9 +429,14 @@ public record Observation(
 
   /**
    * Marks a row that an earlier release may have read differently. Has the id and revision of
-   * release 0.1.0 where they differ.
+   * release 0.1.0, and the start that releases up to 0.4.0 read, where they differ.
    */
-  public record EarlierReading(@Nullable String recordId, @Nullable Long revision) {}
+  public record EarlierReading(
+      @Nullable String recordId, @Nullable Long revision, @Nullable String validFrom) {
+    public EarlierReading(@Nullable String recordId, @Nullable Long revision) {
+      this(recordId, revision, null);
+    }
+  }
 
   /**
    * What happened to a visit, an order or a list at the time of the row's {@code clock}.
@@ -443,7 +448,7 @@ public record Observation(
    * @param inheritsQualifiers whether a visit keeps the qualifiers of its earlier end
    * @param transactionTime of an order, as it was written, because a change may repeat the first
    * @param supplyDays for an end, the days from its time to {@code validTo}; otherwise how long the
-   *     order lasts after its completion
+   *     order's fills last
    */
   public record Event(
       String kind,

@@ -9,10 +9,12 @@ import com.cireda.ledger.core.storage.ByteSpan;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ public final class Proposal {
   private CatalogChange.@Nullable Builder catalogChange;
   private long clockAdvanceMicros;
   private long itemBytes;
+  private final Set<String> refusedRowKeys = new HashSet<>();
   private boolean completesRequest = true;
 
   /** Requires that no entry after {@code index} has called {@link #markChanged} on the register. */
@@ -136,6 +139,15 @@ public final class Proposal {
   public long addItemBytes(int byteCount) {
     itemBytes += byteCount;
     return itemBytes;
+  }
+
+  /** Notes that the row with {@code rowKey} is quarantined instead of saved. */
+  public void markRefused(String rowKey) {
+    refusedRowKeys.add(rowKey);
+  }
+
+  public boolean isRefused(String rowKey) {
+    return refusedRowKeys.contains(rowKey);
   }
 
   public Savepoint createSavepoint() {

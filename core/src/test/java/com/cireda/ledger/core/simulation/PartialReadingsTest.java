@@ -7,12 +7,15 @@ import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Inheritance;
 import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.view.FactView;
+import com.cireda.ledger.records.SentRows;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.OptionalLong;
@@ -212,6 +215,94 @@ class PartialReadingsTest {
     assertThat(listFacts())
         .map(Fact::getRecordId)
         .containsExactlyInAnyOrder("OBX/1//UNK/", recordId);
+  }
+
+  @Test
+  void keepsTheEarlierRecordOfAMeasurementThatIsQuarantined() {
+    String weight = " vital loinc:29463-7 9 value=80";
+    sendRows(createRow("OBX/patient/2026-03-01/W/" + weight));
+    upgradeEngine();
+    Fact.Builder row = createEvent("OBX/patient/PV1-1/W/" + weight, RecordEvent.Kind.MEASUREMENT);
+    sendRows(row.clone().setValue(81).setDetails("x".repeat(SentRows.MAX_CONTENT_BYTES)));
+
+    sendRows(row);
+
+    assertThat(listFacts()).map(Fact::getValue).containsExactlyInAnyOrder(80.0, 81.0);
+  }
+
+  @Test
+  void keepsTheEarlierRecordOfAPlaceholdersTestThatIsQuarantined() {
+    String result = " lab local:UNK 1 value=7";
+    sendRows(createRow("OBX/1//UNK/" + result).setDisplay("K"));
+    upgradeEngine();
+    String recordId = "OBX/1//UNK:" + Hashing.murmur3_32_fixed().hashUnencodedChars("K") + "/";
+    for (int index = 0; index < RecordLimits.MAX_PATIENT_COUNT; index++) {
+      sendRows(createRow(recordId + result).setPatientId("other" + index));
+    }
+
+    sendRows(createRow(recordId + result).setDisplay("K"));
+
+    assertThat(listFacts()).map(Fact::getRecordId).containsExactly("OBX/1//UNK/");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2"})
+  void replacesOnlyTheTimeThatAnEarlierImporterRead(int earlierDayCount, int expectedFactCount) {
+    String result = "Observation/1 lab loinc:2823-3 %d value=4";
+    sendRows(createRow(result.formatted(1)));
+    upgradeEngine();
+    Fact.Builder row = createRow(result.formatted(20));
+    row.getFilingBuilder()
+        .getEarlierReadingBuilder()
+        .setValidFrom(createRow(result.formatted(earlierDayCount)).getValidFrom());
+
+    sendRows(row);
+    sendRows(row);
+
+    assertThat(listFacts())
+        .map(Fact::getValidFrom)
+        .hasSize(expectedFactCount)
+        .contains(row.getValidFrom());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, 0", "duplicate, 1"})
+  void restoresAResultThatWasDeletedForAnotherRequest(String requestId, int expectedFactCount) {
+    Fact.Builder result = createResult(7, 100, RecordInstance.Role.ORIGINAL, 1);
+    Fact.Builder deletion =
+        createResult(7, 202, RecordInstance.Role.CORRECTION, 2).setStatus(Fact.Status.RETRACTED);
+    sendRows(result, deletion);
+    upgradeEngine();
+    result.getFilingBuilder().getInstanceBuilder().setRequestId("first");
+    deletion.getFilingBuilder().getInstanceBuilder().setRequestId(requestId);
+
+    sendRows(result, deletion);
+    sendRows(result, deletion);
+
+    assertThat(listFacts()).hasSize(expectedFactCount);
+  }
+
+  @Test
+  void restoresACorrectionThatItsDateRankedBelowItsFinal() {
+    Fact.Builder result = createResult(4, 200, RecordInstance.Role.ORIGINAL, 1);
+    Fact.Builder correction = createResult(7, 101, RecordInstance.Role.CORRECTION, 2);
+    sendRows(result, correction);
+    upgradeEngine();
+    correction.getFilingBuilder().getOrderBuilder().setFrom(100).setTo(400);
+
+    sendRows(result, correction);
+    sendRows(result, correction);
+
+    assertThat(listFacts()).map(Fact::getValue).containsExactlyInAnyOrder(4.0, 7.0);
+  }
+
+  private static Fact.Builder createResult(
+      int value, long revision, RecordInstance.Role role, int sentHour) {
+    Fact.Builder row = createRow(POTASSIUM).setValue(value).setRevision(revision);
+    var filing = row.getFilingBuilder();
+    filing.getInstanceBuilder().setRole(role).setTime(row.getValidFrom());
+    filing.getOrderBuilder().setSentAt(row.getValidFrom() + TimeUnit.HOURS.toMicros(sentHour));
+    return row;
   }
 
   private static Fact.Builder createRow(String notation) {

@@ -12,7 +12,6 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.legacy.EarlierTexts;
 import com.cireda.ledger.core.service.reads.ReadService;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -105,16 +104,13 @@ class TextsAfterUpgradeTest {
   }
 
   @Test
-  @KnownIssue(value = "WH2", failure = "the stated time replaces the time of issue")
-  void replacesTheTimeOfAResultThatWasDatedByItsIssue() {
-    Fact.Builder result =
-        FactNotation.parseFact("r lab loinc:2823-3 1 value=4").toBuilder()
-            .setRecordId("Observation/1");
-    Fact stored = result.build();
-    result.setValidFrom(stored.getValidFrom() - TimeUnit.DAYS.toMicros(19));
+  void completesTheEndOfAStayThatOnlyItsLengthStates() {
+    Fact.Builder stay =
+        FactNotation.parseFact("e order rx:1 9").toBuilder().setType(Fact.Type.ENCOUNTER);
 
-    assertThat(EarlierTexts.mayHaveSameInput(stored, result.build()))
-        .as("the stated time replaces the time of issue")
+    assertThat(
+            EarlierTexts.mayHaveSameInput(
+                stay.setCode("INPATIENT").build(), stay.setCode("IMP").setValidTo(2).build()))
         .isTrue();
   }
 

@@ -110,6 +110,7 @@ final class ClaimResources {
         MedicationResources.requirePositive(amount);
       }
       Base root = line.path.getFirst();
+      facts.setEarlierStart(findChild(root, "serviced[x]"), findChild(root, "date"), period);
       facts.addFact(
           coding
               .startObservation(

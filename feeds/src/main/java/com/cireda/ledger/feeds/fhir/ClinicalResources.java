@@ -27,6 +27,7 @@ import org.hl7.fhir.r4.model.AllergyIntolerance;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Condition;
+import org.hl7.fhir.r4.model.DateTimeType;
 import org.hl7.fhir.r4.model.Encounter;
 import org.hl7.fhir.r4.model.IntegerType;
 import org.hl7.fhir.r4.model.Observation.ObservationComponentComponent;
@@ -84,6 +85,7 @@ final class ClinicalResources {
                       "effective[x] or issued",
                       getEventTime(result.getEffective()),
                       result.getIssuedElement()));
+      facts.setEarlierStart(result.getEffective(), result.getIssuedElement());
       setValue(fact, part.getValue(), facts);
       if (index > 0) {
         fact.groupPrefix(facts.recordId + "#");
@@ -121,6 +123,11 @@ final class ClinicalResources {
                   focus.getType(),
                   Strings.nullToEmpty(focus.getReferenceElement().getResourceType()));
       if (Set.of("RelatedPerson", "FamilyMemberHistory", "Practitioner", "Group").contains(type)) {
+        if (result.getFocus().stream()
+            .anyMatch(other -> ("Patient/" + facts.patientId).equals(other.getReference()))) {
+          throw new InvalidRecordException(
+              "focus has both the subject and another person; if the result is the subject's, replay it without focus");
+        }
         return true;
       }
       if (type.equals("Patient")
@@ -163,6 +170,9 @@ final class ClinicalResources {
 
   static void translateCondition(Condition condition, Translation translation) {
     Type abatement = hasValue(condition.getAbatement()) ? condition.getAbatement() : null;
+    var facts = new ResourceFacts(condition, condition.getSubject(), translation);
+    // Releases up to 0.4.0 ended a condition at any abatement, and ranked its version so.
+    Stage currentStage = abatement == null ? Stage.CURRENT : Stage.AMENDED;
     // A dated abatement ends an active condition, but may be that of the episode before a relapse.
     if (abatement != null
         && !hasCode(condition.getVerificationStatus(), "entered-in-error", "refuted")
@@ -174,8 +184,9 @@ final class ClinicalResources {
       abatement = null;
     }
     translateProblem(
-        new ResourceFacts(condition, condition.getSubject(), translation),
+        facts,
         "condition",
+        currentStage,
         condition.getCode(),
         List.of(),
         /* details= */ null,
@@ -185,7 +196,7 @@ final class ClinicalResources {
         condition.getVerificationStatus(),
         condition.getClinicalStatus(),
         abatement,
-        getEventTime(condition.getOnset()),
+        condition.getOnset(),
         condition.getRecordedDateElement(),
         condition.getMeta().getLastUpdatedElement());
   }
@@ -231,6 +242,7 @@ final class ClinicalResources {
     translateProblem(
         facts,
         "allergy",
+        Stage.CURRENT,
         allergen,
         allergy.getReaction().stream()
             .flatMap(reaction -> Stream.ofNullable(reaction.getSubstance().getText()))
@@ -240,7 +252,7 @@ final class ClinicalResources {
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
         null,
-        getEventTime(allergy.getOnset()),
+        allergy.getOnset(),
         allergy.getRecordedDateElement(),
         allergy.getMeta().getLastUpdatedElement());
   }
@@ -248,6 +260,7 @@ final class ClinicalResources {
   private static void translateProblem(
       ResourceFacts facts,
       String type,
+      Stage currentStage,
       CodeableConcept code,
       List<String> substanceTexts,
       @Nullable String details,
@@ -255,7 +268,9 @@ final class ClinicalResources {
       CodeableConcept verification,
       CodeableConcept clinicalStatus,
       @Nullable Type abatement,
-      @Nullable Type... starts) {
+      @Nullable Type onset,
+      Type recordedAt,
+      Type updatedAt) {
     if (hasCode(verification, "entered-in-error")) {
       facts.addRetraction("");
       return;
@@ -280,7 +295,10 @@ final class ClinicalResources {
     boolean ended =
         abatement != null || hasCode(clinicalStatus, "inactive", "remission", "resolved");
     boolean refuted = hasCode(verification, "refuted");
-    String start = Objects.requireNonNullElse(findTime(starts), UNKNOWN_START);
+    String start =
+        Objects.requireNonNullElse(
+            findTime(getEventTime(onset), recordedAt, updatedAt), UNKNOWN_START);
+    facts.setEarlierStart(onset, recordedAt, updatedAt, new DateTimeType(UNKNOWN_START));
     Coding coding = facts.getNamedCoding(code);
     for (String text : substanceTexts) {
       coding = coding.addText(text);
@@ -288,7 +306,7 @@ final class ClinicalResources {
     Observation.Builder fact =
         facts
             .startFact(
-                type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, coding, "")
+                type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : currentStage, coding, "")
             .validFrom(start)
             .details(details)
             .negated(refuted);

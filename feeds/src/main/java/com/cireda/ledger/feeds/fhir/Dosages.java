@@ -97,7 +97,8 @@ final class Dosages {
     return Optional.ofNullable(
             Course.parseDuration(
                 periodCount, repeat.getPeriodUnit().toCode(), "quantity at the dosage's rate"))
-        .map(Course::roundUpToDays);
+        .map(Course::roundUpToDays)
+        .filter(Course::coversDefaultSupply);
   }
 
   private static Set<String> listUnits(Quantity quantity) {

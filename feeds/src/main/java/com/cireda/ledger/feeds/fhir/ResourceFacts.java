@@ -72,6 +72,7 @@ final class ResourceFacts {
   private final Resource resource;
   final Translation translation;
   private Observation.@Nullable Relation relation;
+  private @Nullable String earlierStart;
 
   ResourceFacts(Resource resource, Reference patient, Translation translation) {
     this.resource = resource;
@@ -182,6 +183,15 @@ final class ResourceFacts {
     relation = next;
   }
 
+  /** Releases up to 0.4.0 started the next row at the first of {@code candidates} with a start. */
+  void setEarlierStart(@Nullable Type... candidates) {
+    try {
+      earlierStart = findTime(candidates);
+    } catch (InvalidRecordException _) {
+      earlierStart = null; // They refused the resource.
+    }
+  }
+
   boolean hasUnstatedRelation() {
     return relation != null;
   }
@@ -209,7 +219,12 @@ final class ResourceFacts {
     translation.addObservation(
         row.status() != null
             ? row
-            : row.withEarlierReading(new Observation.EarlierReading(null, null)));
+            : row.withEarlierReading(
+                new Observation.EarlierReading(
+                    null,
+                    null,
+                    Objects.equals(earlierStart, row.validFrom()) ? null : earlierStart)));
+    earlierStart = null;
   }
 
   void addRetraction(String recordIdSuffix) {

@@ -53,6 +53,7 @@ final class PharmacySegments {
             .or(() -> order.findTime(9).map(time -> context.translation.requirePast(time, "ORC-9")))
             .orElse(revisedAt);
     boolean ended = control == OrderControl.STOPPED || control == OrderControl.COMPLETED;
+    boolean approvesRefill = order.getCode(1).equals("AF") && control == OrderControl.ACTIVE;
     boolean hasDrug = encoded.segment() != null || requested.segment() != null;
     Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
     int drugField = drug.name().equals("RXO") ? 1 : 2;
@@ -62,7 +63,11 @@ final class PharmacySegments {
     Refills refills =
         control == OrderControl.STOPPED || control == OrderControl.CANCELLED
             ? Refills.readRefillsOrNone(listGroup(following))
-            : Refills.readRefills(listGroup(following));
+            // Without a start, the fills count from the completion, which the dispensed ones
+            // precede.
+            : control == OrderControl.COMPLETED && findReadableStart(order, following).isEmpty()
+                ? Refills.readUndispensed(listGroup(following))
+                : Refills.readRefills(listGroup(following));
     int refillCount = refills.count();
     Integer supplyDays = null;
     if (control == OrderControl.STOPPED) {
@@ -77,7 +82,7 @@ final class PharmacySegments {
         Coding coding = drug.getCoding(drugField);
         fact.code(coding.system(), coding.code());
       }
-      findCancelledStart(order, following).ifPresent(fact::validFrom);
+      findReadableStart(order, following).ifPresent(fact::validFrom);
     } else if (ended && !hasDrug) {
       action = "end";
       fact =
@@ -93,7 +98,8 @@ final class PharmacySegments {
           switch (control) {
             case NEW -> "start";
             case STOPPED, COMPLETED -> "end";
-            default -> OrderControl.isMention(order) ? "mention" : "change";
+            default ->
+                approvesRefill ? "reopen" : OrderControl.isMention(order) ? "mention" : "change";
           };
       fact =
           startFact(
@@ -120,7 +126,7 @@ final class PharmacySegments {
                   .toList(),
               refillCount,
               control,
-              order.getCode(1).equals("AF") && control == OrderControl.ACTIVE,
+              approvesRefill,
               effectiveAt,
               context);
       supplyDays = ended && statesEnd ? null : supplyDays;
@@ -146,7 +152,7 @@ final class PharmacySegments {
   }
 
   /** An unreadable timing names no course, and does not prevent the cancellation. */
-  private static Optional<String> findCancelledStart(Hl7Segment order, List<Hl7Segment> following) {
+  private static Optional<String> findReadableStart(Hl7Segment order, List<Hl7Segment> following) {
     try {
       return findStart(Timings.readCourses(order, listGroup(following)));
     } catch (InvalidRecordException _) {
@@ -218,7 +224,8 @@ final class PharmacySegments {
 
   /**
    * Returns the end of an order whose refill approval repeats the first timing. The approved fills
-   * follow the approval and the first fill. A stated end that has not passed covers them.
+   * follow the approval and the first fill. A stated end that has not passed may be a new one,
+   * which only the order's other rows show.
    */
   private static String extendByRefills(
       Course course, String start, String end, int refillCount, MessageContext context) {
@@ -429,6 +436,7 @@ final class PharmacySegments {
                 .findFirst())
         .or(() ->
             DailyDoses.findDaysSupply(dispense, encoded, 19)
+                .filter(Course::coversDefaultSupply)
                 .filter(_ ->
                     !DrugProduct.readProduct(encoded)
                         .differsFrom(DrugProduct.readProduct(dispense))))

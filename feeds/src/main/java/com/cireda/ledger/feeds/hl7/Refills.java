@@ -30,6 +30,14 @@ record Refills(int count, boolean unlimited) {
     return parseField(findLast(segments, "RXO"), 13);
   }
 
+  /** As {@link #readRefills}, without RXE-17. */
+  static Refills readUndispensed(List<Hl7Segment> segments) {
+    Hl7Segment encoded = findLast(segments, "RXE");
+    return encoded.getText(12).isEmpty() && !encoded.getText(16).isEmpty()
+        ? parseField(encoded, 16)
+        : readRefills(segments);
+  }
+
   /** As {@link #readRefills}, for a message that must take effect even if they are unreadable. */
   static Refills readRefillsOrNone(List<Hl7Segment> segments) {
     try {

@@ -292,7 +292,7 @@ final class ResultSegments {
               new Observation.Instance(
                   role,
                   null,
-                  Integer.toString(occurrence),
+                  occurrence + formatTestNames(result),
                   findObservationTime(result, following).orElse(null),
                   getOrderNumber().isPlacerNumber() || counts.elementSet().size() > 1,
                   key,
@@ -306,7 +306,7 @@ final class ResultSegments {
                   findPanelLabel(order),
                   // A result of the wrong patient is wrong under every request.
                   status.equals("W") ? null : findPlacerNumber(order)));
-      if (Set.of("C", "D").contains(status)) {
+      if (Set.of("C", "D", "W").contains(status)) {
         // The corrected result may have another panel, sub-id or first coding, or a filler number.
         Coding coding = result.getCoding(3);
         fact.relation(
@@ -408,6 +408,22 @@ final class ResultSegments {
     return PLACEHOLDER_CODE.matcher(code).matches()
         ? hashName(result, 3).map(hash -> code + ":" + hash).orElse(code)
         : code;
+  }
+
+  /**
+   * Returns the hashes of the alternate code and the text of a local code, which may be a
+   * placeholder for several tests. Each follows a caret, and is empty if OBX-3 lacks it.
+   */
+  private static String formatTestNames(Hl7Segment result) {
+    List<String> names =
+        Stream.of(4, 2)
+            .map(component -> result.getText(3, component).replaceAll("[^\\p{L}\\p{N}]", ""))
+            .toList();
+    return names.stream().allMatch(String::isEmpty) || result.getText(3).matches("\\d{1,7}-\\d")
+        ? ""
+        : names.stream()
+            .map(name -> "^" + (name.isEmpty() ? "" : hashText(name)))
+            .collect(Collectors.joining());
   }
 
   /** Hashes the alternate code of a coded field, or else its text. */

@@ -9,12 +9,18 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Finds, among the instances of one base id, those of the record that a row describes. */
 public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   /** A report may restate its time by this much, which also covers an error of the time zone. */
   public static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
+
+  private static final Pattern RESULT_LABEL =
+      Pattern.compile("(\\d+)(?:\\^([0-9a-f]{8})?\\^([0-9a-f]{8})?)?");
 
   public boolean isChange() {
     return isChange(row);
@@ -172,9 +178,9 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
       return instances;
     }
     List<RecordInstance> equal =
-        select(instances, known -> field.apply(known).equalsIgnoreCase(field.apply(row)));
+        select(instances, known -> mayBeEqual(field.apply(known), field.apply(row)));
     if (!equal.isEmpty()) {
-      return equal;
+      return selectPreferred(equal, known -> field.apply(known).equalsIgnoreCase(field.apply(row)));
     }
     Set<String> excludedSuffixes =
         instances.stream()
@@ -182,6 +188,25 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
             .map(RecordInstance::getStoredSuffix)
             .collect(Collectors.toSet());
     return select(instances, known -> !excludedSuffixes.contains(known.getStoredSuffix()));
+  }
+
+  /**
+   * Compares two labels. That of a result may have names after its number, and the first kind of
+   * name that both state decides.
+   */
+  public static boolean mayBeEqual(String label, String otherLabel) {
+    if (label.equalsIgnoreCase(otherLabel)) {
+      return true;
+    }
+    Matcher first = RESULT_LABEL.matcher(label);
+    Matcher second = RESULT_LABEL.matcher(otherLabel);
+    return first.matches()
+        && second.matches()
+        && first.group(1).equals(second.group(1))
+        && IntStream.of(2, 3)
+            .filter(group -> first.group(group) != null && second.group(group) != null)
+            .limit(1)
+            .allMatch(group -> first.group(group).equals(second.group(group)));
   }
 
   public static List<RecordInstance> selectPreferred(

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.ReissueStateOrBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * Distinguishes a new report of a retracted or changed record from a resend, for sources whose only
@@ -21,12 +22,14 @@ public final class Reissues {
    * Returns {@code known} with {@code fact} recorded, and adds what follows to {@code derived}.
    *
    * @param readRevision finds an active revision of the record that the state has no copy of
+   * @param readActive lists the active revisions of the record
    */
   public static RecordHolders trackFact(
       RecordHolders known,
       Fact fact,
       List<Fact> derived,
-      LongFunction<Optional<Fact>> readRevision) {
+      LongFunction<Optional<Fact>> readRevision,
+      Supplier<List<Fact>> readActive) {
     boolean active = fact.getStatus() == Fact.Status.ACTIVE;
     if (fact.getPrefix() || (active && fact.getReissueRevision() == 0 && !known.hasReissues())) {
       return known;
@@ -40,6 +43,14 @@ public final class Reissues {
     } else {
       lowerFirstRevision(after, fact.getReissueRevision());
       addReport(after, fact);
+    }
+    if (after.getRetractionRevision() != 0
+        && after.getReportsCount() > 0
+        && !hasRetractedRevision(after)) {
+      // A state starts from the highest revision, which may have hidden the one that was retracted.
+      readActive.get().stream()
+          .filter(stored -> stored.getReissueRevision() == 0 && !stored.hasDerivation())
+          .forEach(stored -> lowerFirstRevision(after, stored.getRevision()));
     }
     if (fact.getReissueRevision() == 0
         && fact.getRevision() >= before.getLatestSent().getRevision()) {

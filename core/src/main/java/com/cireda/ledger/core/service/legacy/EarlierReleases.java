@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.legacy;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.FormerReading;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.service.Snapshot;
@@ -16,6 +17,7 @@ import com.google.common.base.Suppliers;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -140,7 +142,9 @@ public final class EarlierReleases {
   /** Gives a row the id under which release 0.1.0 stored its record. */
   public List<Fact> adoptRecordIds(List<Fact> rows, RecordEntries entries) {
     Predicate<Fact> differs =
-        row -> !row.getFiling().getEarlierReading().equals(EarlierReading.getDefaultInstance());
+        row ->
+            row.getFiling().getEarlierReading().hasRevision()
+                || !row.getFiling().getEarlierReading().getRecordId().isEmpty();
     if (rows.stream().noneMatch(differs)) {
       return rows;
     }
@@ -151,7 +155,10 @@ public final class EarlierReleases {
                   ? row.toBuilder()
                       .setFiling(
                           row.getFiling().toBuilder()
-                              .setEarlierReading(EarlierReading.getDefaultInstance()))
+                              .setEarlierReading(
+                                  row.getFiling().getEarlierReading().toBuilder()
+                                      .clearRecordId()
+                                      .clearRevision()))
                       .build()
                   : row)
           .toList();
@@ -244,6 +251,11 @@ public final class EarlierReleases {
             .filter(row -> row.getFiling().hasEarlierReading() && mayHaveEarlierImporter.get())
             .map(RecordKey::of)
             .collect(Collectors.toCollection(LinkedHashSet::new));
+    var readings = new HashMap<Fact, EarlierReading>();
+    rows.stream()
+        .filter(row -> row.getFiling().getEarlierReading().hasValidFrom())
+        .forEach(
+            row -> readings.put(FactContents.getContent(row), row.getFiling().getEarlierReading()));
     List<RecordKey> keys =
         zones.hasChanged()
             ? rows.stream().map(RecordKey::of).distinct().toList()
@@ -264,6 +276,8 @@ public final class EarlierReleases {
             replaceVariant(
                 fact,
                 rereadKeys.contains(RecordKey.of(fact)),
+                readings.getOrDefault(
+                    FactContents.getContent(fact), EarlierReading.getDefaultInstance()),
                 revisions.stream()
                     .filter(other ->
                         other.getRevision() == fact.getRevision()
@@ -275,7 +289,9 @@ public final class EarlierReleases {
     return result;
   }
 
-  private Fact replaceVariant(Fact fact, boolean hasEarlierReading, List<Fact> variants) {
+  private Fact replaceVariant(
+      Fact fact, boolean hasEarlierReading, EarlierReading reading, List<Fact> variants) {
+    Fact row = fact.toBuilder().setFiling(Filing.newBuilder().setEarlierReading(reading)).build();
     Set<Long> replacedDigests =
         variants.stream()
             .filter(Fact::hasFormerReading)
@@ -294,7 +310,7 @@ public final class EarlierReleases {
     return current.stream()
         .filter(variant ->
             (hasEarlierReading && isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
-                || (hasEarlierReading && hasEarlierTexts(variant, fact))
+                || (hasEarlierReading && hasEarlierTexts(variant, row))
                 || (zones.hasChanged()
                     && FactContents.isActive(fact)
                     && zones.hasSameInput(variant, fact)))

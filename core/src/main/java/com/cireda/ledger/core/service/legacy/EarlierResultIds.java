@@ -3,7 +3,9 @@ package com.cireda.ledger.core.service.legacy;
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.records.RecordEntries;
+import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.records.FactContents;
 import com.google.common.hash.Hashing;
@@ -31,16 +33,20 @@ public final class EarlierResultIds {
 
   private EarlierResultIds() {}
 
-  /** Returns the retraction of each record that one of {@code rows} replaces. */
+  /**
+   * Returns the retraction of each record that one of {@code rows}, which have been filed,
+   * replaces.
+   */
   public static List<Fact> listRetractions(
-      List<Fact> rows, EarlierReleases releases, RecordEntries entries) {
+      List<Fact> rows, EarlierReleases releases, RecordEntries entries, Proposal proposal) {
     List<Fact> retractions =
         rows.stream()
             .filter(row ->
                 row.getFiling().hasEarlierReading()
                     && row.getRecordId().startsWith("OBX/")
                     && releases.hasEarlierReaders()
-                    && releases.predatesReaders(getTime(row) - MAX_IMPORTER_LAG_MICROS))
+                    && releases.predatesReaders(getTime(row) - MAX_IMPORTER_LAG_MICROS)
+                    && !RecordLimits.isRefused(row, proposal))
             .flatMap(row ->
                 row.getFiling().getEvent().getKind() == RecordEvent.Kind.MEASUREMENT
                     ? streamMeasurements(row, entries)

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.catalog.Environments;
+import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.RecordEvent;
@@ -40,12 +41,24 @@ public final class EarlierTexts {
   /** Whether such an importer may have read {@code stored} from the input of {@code row}. */
   public static boolean mayHaveSameInput(Fact storedFact, Fact row) {
     Fact stored = hasUnreadEnd(storedFact, row) ? copyEnd(row, storedFact) : storedFact;
+    EarlierReading reading = row.getFiling().getEarlierReading();
+    if (reading.hasValidFrom() && reading.getValidFrom() == stored.getValidFrom()) {
+      // An end that is not stated follows from the start.
+      stored =
+          copyEnd(row, stored).toBuilder()
+              .setValidFrom(row.getValidFrom())
+              .setValidFromDate(row.getValidFromDate())
+              .setNegated(stored.getNegated())
+              .build();
+    }
     // They read no modifier of a CPT Category II code.
     if (row.getNegated() && row.getCode().matches("\\d{4}F")) {
       stored = stored.toBuilder().setNegated(true).build();
     }
     if (stored.getCode().equals("INPATIENT") && row.getCode().equals("IMP")) {
-      stored = stored.toBuilder().setCode(row.getCode()).build();
+      stored =
+          (stored.hasValidTo() ? stored : copyEnd(row, stored))
+              .toBuilder().setCode(row.getCode()).build();
     }
     // They missed the supply of some HL7 and FHIR fills.
     if (Stream.of("RXD/", "MedicationDispense/", "/item/").anyMatch(stored.getRecordId()::contains)
@@ -156,6 +169,10 @@ public final class EarlierTexts {
     if (event.getKind() == RecordEvent.Kind.LIST
         && event.getAction() == RecordEvent.Action.MENTION) {
       event.setAction(RecordEvent.Action.SNAPSHOT);
+    }
+    if (event.getKind() == RecordEvent.Kind.ORDER
+        && event.getAction() == RecordEvent.Action.REOPEN) {
+      event.setAction(RecordEvent.Action.CHANGE);
     }
     return content.build();
   }

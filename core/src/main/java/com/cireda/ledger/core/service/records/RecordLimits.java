@@ -55,6 +55,7 @@ public final class RecordLimits {
 
   /** The item's id is a hash of the row, so a redelivery opens no second one. */
   public static void proposeQuarantine(Fact fact, String violation, Proposal proposal) {
+    proposal.markRefused(createRowKey(fact));
     RecordConflicts.proposeItem(
         RecordConflicts.createItem(
             "record-limit-"
@@ -68,6 +69,15 @@ public final class RecordLimits {
                 + ", which is the limit; send this row with a recordId of its own"),
         fact,
         proposal);
+  }
+
+  /** Whether {@code row} exceeded a limit, under whichever id and revision it was filed. */
+  public static boolean isRefused(Fact row, Proposal proposal) {
+    return proposal.isRefused(createRowKey(row));
+  }
+
+  private static String createRowKey(Fact row) {
+    return FactContents.hashEssentials(row) + row.getPatientId();
   }
 
   static void checkItemBytes(long byteCount) {

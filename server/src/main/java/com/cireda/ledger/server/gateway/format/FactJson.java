@@ -103,7 +103,7 @@ public final class FactJson {
           fact.getFilingBuilder()
               .setSentPatientId(Texts.checkIdentifier(reader.getString(), MAX_RECORD_ID_BYTES));
       case "inherits" -> FilingJson.readInheritance(reader, fact.getFilingBuilder());
-      case "earlierReading" -> FilingJson.readEarlierReading(reader, fact.getFilingBuilder());
+      case "earlierReading" -> FilingJson.readEarlierReading(reader, fact.getFilingBuilder(), zone);
       case "restatementRevision" ->
           fact.getFilingBuilder().setRestatementRevision(reader.getLong(1, Long.MAX_VALUE));
       case "status" -> fact.setStatus(STATUSES.parse(reader.getString()));

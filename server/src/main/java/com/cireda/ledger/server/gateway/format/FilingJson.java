@@ -214,12 +214,14 @@ final class FilingJson {
     filing.setInherits(INHERITANCES.parse(reader.getString()));
   }
 
-  static void readEarlierReading(JsonReader reader, Filing.Builder filing) throws IOException {
+  static void readEarlierReading(JsonReader reader, Filing.Builder filing, ZoneId zone)
+      throws IOException {
     EarlierReading.Builder reading = filing.getEarlierReadingBuilder();
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
         case "recordId" -> reading.setRecordId(readRecordId(reader));
+        case "validFrom" -> reading.setValidFrom(readStart(reader, zone));
         case "revision" -> reading.setRevision(reader.getLong(0, Long.MAX_VALUE));
         default -> throw InvalidValueException.ofUnknownField();
       }
@@ -263,14 +265,17 @@ final class FilingJson {
     boolean isActionOfKind =
         switch (event.getAction()) {
           case END -> event.getKind() == RecordEvent.Kind.ORDER;
-          case REOPEN, PLAN -> event.getKind() == RecordEvent.Kind.VISIT;
+          case REOPEN ->
+              event.getKind() == RecordEvent.Kind.VISIT
+                  || event.getKind() == RecordEvent.Kind.ORDER;
+          case PLAN -> event.getKind() == RecordEvent.Kind.VISIT;
           case SNAPSHOT, CLEAR, DISPUTE -> isList;
           default -> true;
         };
     if (!isActionOfKind) {
       reader.failField(
           "event",
-          "action end requires kind order, reopen and plan kind visit, and snapshot, clear and dispute kind list");
+          "action end requires kind order, reopen kind visit or order, plan kind visit, and snapshot, clear and dispute kind list");
     }
     boolean hasExpectedStatus =
         switch (event.getAction()) {

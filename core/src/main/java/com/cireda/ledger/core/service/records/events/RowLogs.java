@@ -26,6 +26,7 @@ import com.cireda.ledger.records.ReductionContext;
 import com.cireda.ledger.records.RowCompactor;
 import com.cireda.ledger.records.SentRows;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class RowLogs {
   private final boolean mayHaveEarlierImporter;
   private final RecordSeeds seeds;
   private final ReductionContext context;
+  private final ContinuedVisits continuedVisits;
   private final Map<RowLogId, RowLogEditor> editors = new LinkedHashMap<>();
 
   private RowLogs(
@@ -79,6 +81,7 @@ public final class RowLogs {
             zones.getPresentZone(),
             snapshot.asOf(),
             patientId -> holdersByPatientId.computeIfAbsent(patientId, holders));
+    continuedVisits = new ContinuedVisits(context);
   }
 
   /** Adds {@code rows}, which have events, to their logs. Returns the revisions that follow. */
@@ -100,7 +103,30 @@ public final class RowLogs {
               _ -> new ArrayList<>())
           .add(row);
     }
-    return logs.reduceGroups(rowsByGroup, UnaryOperator.identity());
+    // Whether a cancellation disputes a list depends on the reduction of its visit.
+    var disputedGroups =
+        new LinkedHashMap<>(
+            Maps.filterValues(
+                rowsByGroup, group -> group.stream().anyMatch(ContinuedVisits::isDispute)));
+    rowsByGroup.keySet().removeAll(disputedGroups.keySet());
+    List<Fact> revisions = logs.reduceGroups(rowsByGroup, UnaryOperator.identity());
+    logs.listContinuedGroups().forEach(group -> disputedGroups.putIfAbsent(group, List.of()));
+    if (!disputedGroups.isEmpty()) {
+      revisions.addAll(logs.reduceGroups(disputedGroups, UnaryOperator.identity()));
+    }
+    return revisions;
+  }
+
+  /** Lists the groups of the lists that are still disputed although their visits go on. */
+  private List<Map<RowLogId, String>> listContinuedGroups() {
+    Map<RowLogId, String> lists = continuedVisits.getLists();
+    entries.loadEntries(lists.keySet().stream().map(RowLogId::formatEntryId).toList());
+    return lists.entrySet().stream()
+        .filter(list ->
+            entries.getEntry(list.getKey().formatEntryId()).getRowLog().getRowsList().stream()
+                .anyMatch(row -> ContinuedVisits.isDispute(row.getFact())))
+        .map(list -> findGroup(list.getKey(), list.getValue(), List.of()))
+        .toList();
   }
 
   /**
@@ -240,7 +266,11 @@ public final class RowLogs {
       List<RowLogEditor> logs = group.keySet().stream().map(this::getEditor).toList();
       logs.forEach(log -> refileRows(log, refileRow));
       addToGroup(logs, rows);
-      revisions.addAll(storeReduction(logs, reduceLogs(logs)));
+      group.keySet().forEach(logId -> continuedVisits.removeDisputes(logId, getEditor(logId)));
+      List<SentRow> sentRows = listRows(logs);
+      Reduction reduction = Reduction.reduceRows(sentRows, context);
+      continuedVisits.addVisit(sentRows, reduction);
+      revisions.addAll(storeReduction(logs, reduction));
       RecordLimits.checkDerivedRowCount(revisions.size());
     });
     editors.values().forEach(RowLogEditor::saveLog);
@@ -315,12 +345,12 @@ public final class RowLogs {
   }
 
   private void compactLog(RowLogEditor log, List<RowLogEditor> group) {
-    new RowCompactor(log.getRows(), () -> reduceLogs(group)).compactRows();
+    new RowCompactor(log.getRows(), () -> Reduction.reduceRows(listRows(group), context))
+        .compactRows();
   }
 
-  private Reduction reduceLogs(List<RowLogEditor> logs) {
-    return Reduction.reduceRows(
-        logs.stream().flatMap(log -> log.getRows().listRows().stream()).toList(), context);
+  private static List<SentRow> listRows(List<RowLogEditor> logs) {
+    return logs.stream().flatMap(log -> log.getRows().listRows().stream()).toList();
   }
 
   private List<Fact> storeReduction(List<RowLogEditor> logs, Reduction reduction) {

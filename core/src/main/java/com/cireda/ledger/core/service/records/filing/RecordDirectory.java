@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.records.splits.RestoredRecord;
 import com.cireda.ledger.core.service.records.versions.AmbiguousReports;
 import com.cireda.ledger.core.service.records.versions.FutureVersions;
 import com.cireda.ledger.core.service.records.versions.GroupVersions;
+import com.cireda.ledger.core.service.records.versions.OmittedComponents;
 import com.cireda.ledger.core.service.records.versions.RecordGroups;
 import com.cireda.ledger.core.service.records.versions.RecordInstances;
 import com.cireda.ledger.core.service.records.versions.RecordVersions;
@@ -72,24 +73,35 @@ public final class RecordDirectory {
     entries.loadEntries(recordIds);
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
     List<Fact> events = List.of();
+    List<Fact> unqualified = List.of();
     List<Fact> versions;
     if (hasFiling) {
-      List<Fact> facts =
+      unqualified =
           releases.adoptRecordIds(
               releases.convertEarlierRevisions(EncodedEvents.addEvents(rows)), entries);
-      List<Fact> retractions = EarlierResultIds.listRetractions(facts, releases, entries);
-      facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
+      List<Fact> facts =
+          new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(unqualified);
       events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
       versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
       versions =
           new ArrayList<>(fileRows(snapshot, versions, entries, releases, zoneChanges, proposal));
-      versions.addAll(retractions);
+      versions.addAll(OmittedComponents.listRetractions(versions, entries));
     } else {
       versions = zoneChanges.compareWithStored(rows, proposal);
     }
     var result = new ArrayList<>(trackVersions(snapshot, versions, entries, releases, proposal));
     if (!events.isEmpty()) {
       result.addAll(RowLogs.addRows(snapshot, events, entries, proposal));
+    }
+    // Only now is it known which rows are quarantined, and so replace nothing.
+    var patientConflicts = new PatientConflicts(snapshot, proposal);
+    List<Fact> retractions =
+        EarlierResultIds.listRetractions(unqualified, releases, entries, proposal);
+    var finder = new RevisionFinder(entries, retractions);
+    for (Fact retraction : retractions) {
+      AliasedRecords.trackRow(retraction, entries);
+      result.add(retraction);
+      trackFact(patientConflicts, finder, retraction, entries, result);
     }
     entries.proposeChanges();
     return result;
@@ -178,7 +190,11 @@ public final class RecordDirectory {
     int reissuedStart = derived.size();
     RecordHolders updated =
         Reissues.trackFact(
-            known, fact, derived, revision -> finder.findRevision(fact.getRecordId(), revision));
+            known,
+            fact,
+            derived,
+            revision -> finder.findRevision(fact.getRecordId(), revision),
+            () -> finder.listActive(fact.getRecordId()));
     int reissuedEnd = derived.size();
     updated = patientConflicts.trackPatient(updated, fact, derived);
     for (int index = reissuedStart; index < reissuedEnd; index++) {

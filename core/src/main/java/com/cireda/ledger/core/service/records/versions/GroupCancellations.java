@@ -146,6 +146,15 @@ final class GroupCancellations {
     }
   }
 
+  /** As {@link #disputeRecord}, for a deletion that an earlier release may have applied. */
+  void disputeOrRestore(Fact deletion, RecordInstance withdrawal, List<RecordInstance> reports) {
+    List<Fact> readings = earlierWithdrawals.restoreResult(deletion.getRecordId(), deletion);
+    readings.forEach(readingFiler);
+    if (readings.isEmpty()) {
+      disputeRecord(deletion, withdrawal, reports);
+    }
+  }
+
   private Decision decideRecord(
       Fact cancellation,
       WithdrawalMatcher matcher,

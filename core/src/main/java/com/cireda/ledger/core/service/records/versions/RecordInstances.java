@@ -229,7 +229,11 @@ public final class RecordInstances {
                 row.toBuilder()
                     .setRecordId(getBaseId(row) + (isWithdrawal ? otherSuffix : suffix))
                     .build();
-            cancellations.disputeRecord(disputed, withdrawal, reports);
+            if (isWithdrawal) {
+              cancellations.disputeOrRestore(disputed, withdrawal, reports);
+            } else {
+              cancellations.disputeRecord(disputed, withdrawal, reports);
+            }
           }
         });
   }
@@ -372,7 +376,7 @@ public final class RecordInstances {
               && matches.stream()
                   .noneMatch(other ->
                       other.getLabel().isEmpty()
-                          || other.getLabel().equalsIgnoreCase(instance.getLabel()));
+                          || InstanceMatcher.mayBeEqual(other.getLabel(), instance.getLabel()));
       if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel)) {
         disputeChange(row, suffixes);
         return List.of();
@@ -396,6 +400,10 @@ public final class RecordInstances {
       return mayBeWithdrawn && repeatsWithdrawnReading(row, getBaseId(row) + suffixes.getFirst())
           ? List.of()
           : suffixes.subList(0, 1);
+    }
+    if (row.getStatus() == Fact.Status.REASSIGNED && WithdrawalMatcher.isWithdrawal(instance)) {
+      // A report of the wrong patient says nothing against the results of the right one.
+      disputeUnmatched(row, instance.getSentSuffix(), matcher, own);
     }
     // A result's deletion names its patient, and neither moves nor reaches another's record.
     boolean isDeletion =
@@ -517,7 +525,7 @@ public final class RecordInstances {
                     || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)));
     if (doubtful.isEmpty() && instance.hasTime() && matcher.isRecurring() == matcher.isChange()) {
       cause =
-          "was sent with two times or patient ids, and is effective with both. If it is one record, delete or withdraw the wrong one";
+          "was sent with two times, names or patient ids, and is effective with both. If it is one record, delete or withdraw the wrong one";
       doubtful =
           select(
               own,

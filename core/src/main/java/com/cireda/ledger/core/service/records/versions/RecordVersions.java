@@ -533,7 +533,10 @@ public final class RecordVersions {
                                 || stored.getRevision() == row.getRevision()))));
   }
 
-  /** Releases up to 0.4.0 stored {@code row} below the latest version without comparing exports. */
+  /**
+   * Releases up to 0.4.0 stored {@code row} below the latest version without comparing exports or
+   * sendings.
+   */
   private boolean isHiddenByEarlierRelease(Fact row) {
     return hasContent(row, stored -> releases.predatesReaders(stored.getSystemTime()))
         && !hasContent(row, stored -> stored.getRevision() == highestRevision);
@@ -679,7 +682,8 @@ public final class RecordVersions {
     if (isRepeat(row)) {
       boolean isEffective =
           actives.stream().anyMatch(stored -> stored.getRevision() == highestRevision);
-      return sending == Relation.NEWER && isEffective != isActive(row)
+      boolean wasMisordered = sending == rankRelation && isHiddenByEarlierRelease(row);
+      return sending == Relation.NEWER && (isEffective != isActive(row) || wasMisordered)
           ? Relation.UNKNOWN
           : Relation.OLDER;
     }

@@ -42,7 +42,7 @@ public final class RevisionFinder {
                 .toList());
   }
 
-  List<Fact> listActive(String recordId) {
+  public List<Fact> listActive(String recordId) {
     return activeByRecordId.computeIfAbsent(
         recordId,
         _ ->
