@@ -229,7 +229,7 @@ public final class RecordInstances {
                 row.toBuilder()
                     .setRecordId(getBaseId(row) + (isWithdrawal ? otherSuffix : suffix))
                     .build();
-            if (isWithdrawal) {
+            if (isWithdrawal && row.getStatus() == Fact.Status.RETRACTED) {
               cancellations.disputeOrRestore(disputed, withdrawal, reports);
             } else {
               cancellations.disputeRecord(disputed, withdrawal, reports);
