@@ -65,6 +65,17 @@ class ClaimReplacementTest {
     assertThat(feed.readQuarantine()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"123", "213", "231"})
+  void aNumberThatSeveralOriginalsShareDisputesThem(String arrivalOrder) throws IOException {
+    for (int number : arrivalOrder.chars().map(Character::getNumericValue).toArray()) {
+      importRecords(feed, formatClaim("a", number, number, number < 3 ? IDENTIFIED : BY_NUMBER));
+    }
+
+    assertThat(feed.readFactField("@a", "code")).contains("c1", "c3");
+    assertThat(feed.readQuarantine()).isNotEmpty();
+  }
+
   private static String formatPrior(String target) {
     return ",'related':[{'relationship':{'coding':[{'code':'prior'}]}," + target + "}]";
   }

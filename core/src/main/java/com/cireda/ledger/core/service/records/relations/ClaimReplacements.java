@@ -184,7 +184,8 @@ public final class ClaimReplacements {
                 Mark.CHANGE,
                 isOnlyClaim ? Content.MATCHING : Content.UNSTATED,
                 compareVersions(alias, replacement, claim)));
-    if (decision == Decision.DISPUTE) {
+    if (decision == Decision.DISPUTE
+        || (decision == Decision.WITHDRAW && isSharedIdentifier(alias, claim, claims))) {
       disputeClaim(replacement, claim);
     } else if (decision == Decision.WITHDRAW && !alias.equals(claim.getPrefix())) {
       // Under the replacement's patient id, so that a split can undo it. A reader sends the same
@@ -206,11 +207,33 @@ public final class ClaimReplacements {
   }
 
   /**
+   * Whether {@code alias} is an identifier, such as a prescription's or an account's, that several
+   * of the member's {@code claims} of one type have without replacing each other under it.
+   */
+  private boolean isSharedIdentifier(String alias, ClaimAlias claim, List<ClaimAlias> claims) {
+    return alias.contains("|")
+        && claims.stream()
+                .filter(other ->
+                    hasSameMember(other, claim)
+                        && other.getNamespace().equals(claim.getNamespace())
+                        && getSystem(other.getPrefix()).equals(getSystem(claim.getPrefix()))
+                        && !replacesAlias(other, alias))
+                .map(ClaimAlias::getPrefix)
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  private boolean replacesAlias(ClaimAlias claim, String alias) {
+    return listUses(alias).stream().anyMatch(use -> isReplacement(use) && isSameClaim(use, claim));
+  }
+
+  /**
    * A claim that is updated after its replacement may be restored, or only exported again. Claims
    * that each replace the number that they share are ordered by their times.
    */
   private Order compareVersions(String alias, ClaimAlias replacement, ClaimAlias claim) {
-    if (listUses(alias).stream().noneMatch(use -> isReplacement(use) && isSameClaim(use, claim))) {
+    if (!replacesAlias(claim, alias)) {
       return claim.getRevision() < replacement.getReplacementRevision()
           ? Order.LATER
           : Order.UNKNOWN;
