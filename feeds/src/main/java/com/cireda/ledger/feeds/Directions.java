@@ -38,9 +38,13 @@ public final class Directions {
         : text.strip() + " (" + added + ")";
   }
 
+  public static boolean isAsNeeded(String text) {
+    return AS_NEEDED.matcher(text).find();
+  }
+
   /** Returns empty text if {@code text} already states the condition and its {@code reason}. */
   public static String formatAsNeeded(String text, String reason) {
-    if (AS_NEEDED.matcher(text).find()) {
+    if (isAsNeeded(text)) {
       return reason;
     }
     return reason.isEmpty() ? "as needed" : "as needed for " + reason;

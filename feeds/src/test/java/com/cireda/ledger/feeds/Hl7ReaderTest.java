@@ -383,6 +383,10 @@ class Hl7ReaderTest {
           RXE||855332^^RXNORM>TQ1|1|||||7^d # for 7 d
           RXE||855332^^RXNORM|||||||||||||||||||^Do not crush|H2|50|mL/h # over H2, at 50 mL/h, Do not crush
           RXO|198145^^RXNORM>TQ1|1|6^TAB|QD|||7^d||||||S>TQ1|2|3^TAB|QD|||7^d # 6 TAB QD for 7 d; 3 TAB QD for 7 d
+          RXE||1>TQ1||2^TAB|QD||||202603010800|20260304>TQ1||1^TAB|QD||||20260304 # 2 TAB QD from 2026-03-01 until 2026-03-04; 1 TAB QD from 2026-03-04
+          RXO|1||||||^Hold if INR is above 3>RXE||1|5||mg # Hold if INR is above 3 (5 mg)
+          RXE||1|5||mg>TQ1|||200542&Every Monday&L # 5 mg, 200542 Every Monday
+          RXE||1|5||mg||||||||||||||20^mg>TQ1|||Q4H||||||PRN # 5 mg, Q4H as needed, daily total 20 mg
           """)
   void readsEveryPartOfTheDirections(String segments, String expectedDirections)
       throws IOException {

@@ -6,7 +6,6 @@ import static com.cireda.ledger.feeds.Directions.joinWords;
 import com.cireda.ledger.feeds.Directions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,7 +18,7 @@ final class OrderDirections {
   /** {@code drug} is the RXE or RXO in {@code group}, the segments after the ORC {@code order}. */
   static @Nullable String formatDirections(
       Hl7Segment order, Hl7Segment drug, List<Hl7Segment> group) {
-    String text = Objects.toString(Directions.joinSteps(drug.streamCodedTexts(7)), "");
+    String text = readInstructions(drug, group);
     boolean isRequest = drug.name().equals("RXO");
     int doseField = isRequest ? 2 : 3;
     String minimum = drug.getText(doseField);
@@ -41,9 +40,28 @@ final class OrderDirections {
     parts.add(formatRoutes(drug, group));
     parts.add(formatSteps(order, drug, group, text));
     if (!isRequest) {
+      if (Directions.isAsNeeded(text + " " + parts.getLast()) && !drug.getText(19).isEmpty()) {
+        parts.add(joinWords("daily total", formatQuantity(drug, 19)));
+      }
       drug.streamCodedTexts(21).forEach(parts::add);
     }
     return Directions.joinSteps(Stream.of(Directions.completeStep(text, parts)));
+  }
+
+  /** Returns field 7 of {@code drug}, or else that of the RXO, with its product if that differs. */
+  private static String readInstructions(Hl7Segment drug, List<Hl7Segment> group) {
+    return Stream.concat(
+            Stream.of(drug), group.stream().filter(other -> other.name().equals("RXO")))
+        .flatMap(segment ->
+            Stream.ofNullable(Directions.joinSteps(segment.streamCodedTexts(7)))
+                .map(text -> {
+                  DrugProduct product = DrugProduct.readProduct(segment);
+                  return product.differsFrom(DrugProduct.readProduct(drug))
+                      ? product.formatOrderedAs() + "; " + text
+                      : text;
+                }))
+        .findFirst()
+        .orElse("");
   }
 
   /** Each RXR after {@code drug} is an alternative route, with its site. */
@@ -65,7 +83,8 @@ final class OrderDirections {
       String totalCount,
       String priority,
       String condition,
-      String instruction) {
+      String instruction,
+      String period) {
     String format(String text) {
       // A quantity of 1 is the default, and counts doses.
       return joinWords(
@@ -99,7 +118,11 @@ final class OrderDirections {
             .map(DrugProduct::formatOrderedAs)
             .findFirst()
             .orElse("");
-    return Stream.concat(Stream.of(label), steps.stream().map(step -> step.format(text)))
+    // The period of a single step is that of the order.
+    return Stream.concat(
+            Stream.of(label),
+            steps.stream()
+                .map(step -> joinWords(step.format(text), steps.size() > 1 ? step.period() : "")))
         .filter(step -> !step.isEmpty())
         .collect(Collectors.joining("; "));
   }
@@ -119,7 +142,7 @@ final class OrderDirections {
             new Step(
                 formatQuantity(timing, 2),
                 joinWords(
-                    joinRepetitions(timing, 3),
+                    formatRepeatPatterns(timing),
                     joinRepetitions(timing, 4),
                     addLabel("every", formatQuantity(timing, 5)),
                     addLabel("over", formatQuantity(timing, 13))),
@@ -127,8 +150,26 @@ final class OrderDirections {
                 timing.getText(14),
                 joinRepetitions(timing, 9),
                 timing.getFreeText(10, 0),
-                timing.getFreeText(11, 0)))
+                timing.getFreeText(11, 0),
+                formatPeriod(timing.getText(7), timing.getText(8))))
         .toList();
+  }
+
+  /** A local code in TQ1-3 means nothing without its text. */
+  private static String formatRepeatPatterns(Hl7Segment timing) {
+    return joinWords(
+        IntStream.range(0, timing.countRepetitions(3))
+            .mapToObj(
+                index -> joinWords(timing.getText(3, index, 1), timing.getText(3, index, 1, 2)))
+            .toArray(String[]::new));
+  }
+
+  private static String formatPeriod(String start, String end) {
+    return joinWords(addLabel("from", formatDate(start)), addLabel("until", formatDate(end)));
+  }
+
+  private static String formatDate(String time) {
+    return time.replaceFirst("^(\\d{4})(\\d\\d)(\\d\\d).*", "$1-$2-$3");
   }
 
   private static String formatQuantity(Hl7Segment segment, int field) {
@@ -149,7 +190,8 @@ final class OrderDirections {
                 segment.getText(field, index, 12),
                 segment.getText(field, index, 6),
                 segment.getFreeText(field, index, 7),
-                segment.getFreeText(field, index, 8)))
+                segment.getFreeText(field, index, 8),
+                formatPeriod(segment.getText(field, index, 4), segment.getText(field, index, 5))))
         .toList();
   }
 }
