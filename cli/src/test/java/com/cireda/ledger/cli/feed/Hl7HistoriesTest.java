@@ -60,6 +60,19 @@ class Hl7HistoriesTest {
   }
 
   @Test
+  void eachRegistrationOfAnAccountHasItsOwnWeight() throws IOException {
+    for (String day : List.of("01", "08")) {
+      String message =
+          RecordHistoryCase.formatRecord(
+              "%s ADT^A04 a PV1 2=O 44=202603%1$s / OBX 2=NM 3=W 5=80 11=F".formatted(day), "@");
+      // PID-18 is the account number.
+      feed.importText("visit.hl7", message.replace("\rPV1", "|".repeat(15) + "@account\rPV1"));
+    }
+
+    assertThat(feed.readFactField("@a", "code")).filteredOn("W"::equals).hasSize(2);
+  }
+
+  @Test
   void aLaboratorysPreliminaryNumbersOfOneSpecimenReplaceEachOther() throws IOException {
     feed.createSource("lab");
     String report = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=ST 3=C 5=%s 11=%s 14=202603%1$s0800";

@@ -244,9 +244,10 @@ final class ResultSegments {
 
   /** Without a visit number, only its registration or admission shows that a visit is another. */
   private void addMeasurement(Observation.Builder fact, Hl7Segment result, String status) {
+    // An account may cover several registrations, and also the admission that follows one.
     boolean startsVisit =
-        Set.of("A01", "A04").contains(context.getEvent())
-            && VisitSegments.getVisitId(context).isEmpty();
+        (context.getEvent().equals("A04") && context.getSegment("PV1").getText(19).isEmpty())
+            || (context.getEvent().equals("A01") && VisitSegments.getVisitId(context).isEmpty());
     String action =
         WITHDRAWAL_STATUSES.contains(status) ? "cancel" : startsVisit ? "start" : "change";
     String label = status.equals("I") ? "" : computeValueDigest(result, result.getCode(2));
