@@ -1543,6 +1543,7 @@ paths:
     get:
       operationId: getStatus
       summary: This node's view of the cluster; also served while it is not ready
+      description: Without a quorum, only adminToken is accepted, and a user gets 503.
       security: [token: [admin, auditor, steward]]
       responses:
         "200":
@@ -1563,6 +1564,7 @@ paths:
     post:
       operationId: callPatientView
       summary: CDS Hooks `patient-view`
+      description: A device's id must start with `cds-`.
       security: [token: [admin, auditor, device]]
       requestBody:
         required: true
@@ -1576,6 +1578,7 @@ paths:
     post:
       operationId: sendCdsFeedback
       summary: Record CDS Hooks feedback as actions
+      description: A device's id must start with `cds-`.
       security: [token: [device]]
       requestBody:
         required: true
@@ -1606,6 +1609,7 @@ paths:
     post:
       operationId: callPatientViewForSource
       summary: CDS Hooks `patient-view`, for a client that uses one source's patient ids
+      description: A device's id must start with `cds-`.
       security: [token: [admin, auditor, device]]
       requestBody:
         required: true
@@ -1621,6 +1625,7 @@ paths:
     post:
       operationId: sendCdsFeedbackForSource
       summary: Record CDS Hooks feedback as actions, for a client that uses one source's patient ids
+      description: A device's id must start with `cds-`.
       security: [token: [device]]
       requestBody:
         required: true
@@ -2730,7 +2735,7 @@ components:
             With status active, and not below revision. For a source that cannot tell a new report from a resend: the observation
             is also stored under this revision if the record has a retraction below it, an active revision below that retraction,
             and no copy of this report (patientId, validFrom, value and comparator) below that retraction. If only the active
-            revision is missing, or the report is repeated while the record is withdrawn, the ledger opens a quarantine item.
+            revision is missing, or the report is repeated while the record is withdrawn, it is effective and an item disputes it.
             Ignored for claims sources.
         type: {$ref: "#/components/schemas/FactType"}
         system: {type: string, minLength: 1, maxLength: 256}
