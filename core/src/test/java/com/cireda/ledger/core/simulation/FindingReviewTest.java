@@ -532,6 +532,20 @@ class FindingReviewTest {
         .containsExactly(issuedAt + 1, issuedAt + 2);
   }
 
+  @Test
+  @KnownIssue(value = "QH3", failure = "the starts of two readings")
+  void aFastClockLeavesTheLaterReadingNewer() {
+    long deviceTime = visits.scenario.getTime() + TimeUnit.MINUTES.toMicros(10);
+    recordFindingAt(tablet, WEIGHT + "kg", deviceTime);
+    recordFindingAt(tablet, WEIGHT + "[lb_av]", deviceTime + TimeUnit.MINUTES.toMicros(1));
+    var _ = tablet.syncActions();
+
+    assertThat(visits.listFindings("a"))
+        .as("the starts of two readings")
+        .map(Fact::getValidFrom)
+        .doesNotHaveDuplicates();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, -600, true", "0, -600, false", "600, 0, true", "600, 0, false"})
   void anAnswerFollowsThoseOfAnotherTabletThatWereSavedBeforeItsPackage(
