@@ -8,7 +8,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Feeds | Seen once on a node, with an item or a contradiction: a final after OBX-11 `N` in a corrected report; an A05, A11 and A01 with one PV1-44; a cancelled duplicate's pending result that arrives after the other order's final; importing again after the upgrade, if a fill's supply, an order's end with only a date, or a disposition is now read otherwise. |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | | Read in the code: beside a halt, a tablet's batches of over 96 KiB can cut an earlier sync, which no digest then confirms. Seen once: a node took 2 minutes to recover from a rolling halt on overloaded CPUs. |
-| Latest fixes | Read in the code: after an A05 without PV1-44, an A08 with a past expected time opens a stay (`VisitReducer`). `RepeatedCorrectionTest` does not count the reads of notices. |
+| Latest fixes | Read in the code: `RepeatedCorrectionTest` does not count the reads of notices. |
 | Backups | A node that keeps reporting while its disk hangs may slow another's backup by 20 s a store. A paused node did not (seen). |
 | | Seen once: an importer and a listener that start during the hold of a restore print nothing until its confirmation, and no metric or line of the node's log names the hold. Read in the code: a checkpoint fails without a change of writer if one of its four concurrent files fits above the disk reserve, but not all do. |
 | Java tablet | `Finding` has no qualifiers or other codings, so it cannot state that an allergen is no drug or that a drug is topical. |

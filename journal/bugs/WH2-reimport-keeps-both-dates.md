@@ -10,4 +10,4 @@
 
 **Cost:** One more field in requests. A posted resource, which its time identifies, was not tried.
 
-**Test:** `PartialReadingsTest#replacesOnlyTheTimeThatAnEarlierImporterRead`, seen to fail, and `FhirReaderTest#aRowStatesTheStartThatEarlierReleasesRead`. The tester's script passes.
+**Test:** `PartialReadingsTest#replacesOnlyTheTimeThatAnEarlierImporterRead`, seen to fail, and `FhirReaderTest#aRowStatesTheStartThatEarlierReleasesRead`. On a node that 0.4.0 had written, results, conditions, a claim and a stay were seen with both readings before the fix, and with one after it.
