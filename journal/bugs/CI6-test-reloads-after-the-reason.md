@@ -15,3 +15,5 @@ passed with all seven delays. A failed browser test's message now has the names,
 **Cost:** None known.
 
 **Test:** That test, which was seen to fail before. "shows the sign-in form once its token is revoked" now also expects the reason on an open page, whose two polls are both refused.
+
+**Second reader:** A model found the test as strict: a newly loaded page with a revoked session must still show the reason.

@@ -11,3 +11,5 @@
 **Cost:** None.
 
 **Test:** `ApiContractTest.everyOperationAnswersAsDocumented`.
+
+**Second reader:** A model found the assertion as strict for the candidate. This test no longer shows that the list waits for a matcher that is less than 2 s behind, which the manual does not promise.

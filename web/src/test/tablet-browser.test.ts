@@ -335,8 +335,9 @@ describe("the tablet app", { concurrency: 4 }, () => {
   ]) {
     test(`drains ${name}`, async (context) => {
       const { tablet, card } = await openCaseload(context, browser);
-      // One wait covers the whole upload, which is up to 9 MB.
-      tablet.setDefaultTimeout(4 * TIMEOUT_MS);
+      // One wait covers the whole upload, which is up to 9 MB. It must end before the periodic
+      // sync after 300 s, which would complete an upload that has stopped.
+      tablet.setDefaultTimeout(3 * TIMEOUT_MS);
       await clickButton(tablet, "Work offline");
       await confirmDecision(card, "Accept");
       await editStoredState(

@@ -1,0 +1,36 @@
+package com.cireda.ledger.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.testing.KnownIssue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An order is held in second 2 and discontinued in second 3. */
+class HeldOrderTest {
+  private static final String HISTORY = "1 START met start=1; 2 END met start=1; 3 END met start=1";
+
+  @Test
+  void endsAtItsHold() {
+    assertThat(reduceHistory(HISTORY)).isEqualTo("a met 1..2");
+  }
+
+  /** The seed is what release 0.3.0 stored of those rows. */
+  @Test
+  @KnownIssue(value = "QV1", failure = "the order after a repeated import")
+  void endsAtItsHoldAfterARepeatedImport() {
+    assertThat(reduceHistory("3 SEED met start=1 end=3; " + HISTORY))
+        .as("the order after a repeated import")
+        .isEqualTo("a met 1..2");
+  }
+
+  private static String reduceHistory(String history) {
+    var rows =
+        new SentRows(
+            Stream.of(history.split(";", -1))
+                .map(notation -> EventRows.parseRow(RecordEvent.Kind.ORDER, notation))
+                .toList());
+    return EventRows.describeReduction(EventRows.reduceRows(rows));
+  }
+}
