@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
@@ -99,30 +100,41 @@ class GrowthTest {
   @KnownIssue(value = "K2", failure = "the old copy is fenced")
   void isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe(
       @TempDir Path directory, @TempDir Path copy) throws Exception {
-    JsonNode status = startCopyFromBeforeGrowth(directory, copy, /* hasArchive= */ false);
+    JsonNode status = startCopyFromBeforeGrowth(directory, copy, ArchiveStart.NEVER);
 
     assertThat(isFenced(status)).as("the old copy is fenced").isTrue();
   }
 
-  @Test
+  enum ArchiveStart {
+    NEVER,
+    AT_ONCE,
+    AFTER_GROWTH
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AT_ONCE", "AFTER_GROWTH"})
   void copyFromBeforeTheGrowthDoesNotServeBesideTheArchive(
-      @TempDir Path directory, @TempDir Path copy) throws Exception {
-    JsonNode status = startCopyFromBeforeGrowth(directory, copy, /* hasArchive= */ true);
+      ArchiveStart archiveStart, @TempDir Path directory, @TempDir Path copy) throws Exception {
+    JsonNode status = startCopyFromBeforeGrowth(directory, copy, archiveStart);
 
     assertThat(status.required("ready").asBoolean()).isFalse();
     assertThat(status.required("waitingFor").toString()).contains("the archive has a later change");
   }
 
   /** Returns the status of the first node's copy once it is ready or waits for an operator. */
-  private static JsonNode startCopyFromBeforeGrowth(Path directory, Path copy, boolean hasArchive)
-      throws Exception {
+  private static JsonNode startCopyFromBeforeGrowth(
+      Path directory, Path copy, ArchiveStart archiveStart) throws Exception {
     try (var cluster = new EmbeddedCluster(directory)) {
       var arguments =
           new ArrayList<Object>(List.of("configure", "--partitions=1", "--memory-budget-mib=64"));
-      if (hasArchive) {
+      Path archive = copy.resolve("archive");
+      if (archiveStart != ArchiveStart.NEVER) {
         runCommand("cluster", "archive", "create-key", copy.resolve("key")).requireSuccess();
         arguments.add("--set=archiveKeyFile=" + copy.resolve("key"));
-        arguments.add("--set=archiveUrl=" + Files.createDirectory(copy.resolve("archive")));
+        arguments.add("--set=archiveUrl=" + archive);
+      }
+      if (archiveStart == ArchiveStart.AT_ONCE) {
+        Files.createDirectory(archive);
       }
       cluster.configureCluster(1, arguments.toArray());
       cluster.startNodes("n1");
@@ -135,7 +147,11 @@ class GrowthTest {
       CompletableFuture<CommandResult> adding = startGrowth(directory, "n2", "n3");
       cluster.restartNodes("n1", "n2", "n3");
       adding.thenApply(CommandResult::requireSuccess).join();
-      if (hasArchive) {
+      if (archiveStart == ArchiveStart.AFTER_GROWTH) {
+        cluster.waitUntilHealthy();
+        Files.createDirectory(archive);
+      }
+      if (archiveStart != ArchiveStart.NEVER) {
         waitUntilArchived(cluster);
       }
       List.of("n1", "n2", "n3").forEach(cluster::stopNode);

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.archive;
 
 import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.server.topology.Topology;
 import java.util.Optional;
 
 /** What the archive's tasks need from their cluster. Thread-safe. */
@@ -9,6 +10,9 @@ public interface ArchiveCluster {
   Optional<ArchiveProgress> findProgress();
 
   void saveProgress(ArchiveProgress progress);
+
+  /** Returns the latest topology that this node's catalog has applied. */
+  Topology getTopology();
 
   /** Returns the node that should write, or nothing while none can. */
   Optional<String> findWriterId();

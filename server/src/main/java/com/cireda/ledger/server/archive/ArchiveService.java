@@ -168,7 +168,7 @@ public final class ArchiveService implements AutoCloseable {
         head = found.head();
         archiver = current;
       }
-      head = current.appendSegment(progress.getDamageIndex());
+      head = current.appendSegment(progress.getDamageIndex(), cluster.getTopology());
       if (hasUsableCheckpoint(head)) {
         failuresByTask.remove(DAMAGE_KEY);
       }

@@ -7,6 +7,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
+import com.cireda.ledger.server.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class LogArchiver implements AutoCloseable {
   private final BooleanSupplier awaitsPredecessor;
   private final Set<Integer> partitions;
   private final List<ArchiveEntry> entries = new ArrayList<>();
+  private final HeadTopology headTopology;
   private ArchiveHead head;
   private LogTail tail;
   private volatile ArchiveCheckpoint checkpoint = ArchiveCheckpoint.getDefaultInstance();
@@ -53,6 +55,7 @@ final class LogArchiver implements AutoCloseable {
     this.awaitsPredecessor = awaitsPredecessor;
     this.writer = writer;
     this.log = log;
+    headTopology = new HeadTopology(log);
     partitions = IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
     if (head.getLastIndex() > log.submitBarrier().join().index()) {
       throw createForkException();
@@ -74,8 +77,11 @@ final class LogArchiver implements AutoCloseable {
    * Collects and writes one segment, and returns the new head.
    *
    * @param damageIndex as after a gap, the head needs a checkpoint from this index on
+   * @param topology the latest that this node has applied
    */
-  ArchiveHead appendSegment(long damageIndex) throws IOException, InterruptedException {
+  ArchiveHead appendSegment(long damageIndex, Topology topology)
+      throws IOException, InterruptedException {
+    headTopology.offerTopology(head, topology);
     try {
       collectEntries();
     } catch (LogTruncatedException _) {
@@ -91,7 +97,9 @@ final class LogArchiver implements AutoCloseable {
     if (head.getFirstIndex() < damageIndex) {
       head = head.toBuilder().setFirstIndex(damageIndex).clearCheckpointSystemTime().build();
     }
-    head = writer.writeSegment(head, entries, checkpoint);
+    head =
+        writer.writeSegment(
+            headTopology.addTopology(head, entries.getLast().getIndex()), entries, checkpoint);
     entries.subList(0, entries.size() - 1).clear();
     return head;
   }

@@ -156,9 +156,7 @@ public record RestorePlan(
 
   /** Returns the last one in the archived entries, also after {@link #systemTime}. */
   Topology decodeLatestTopology() {
-    return head.getTopology().isEmpty()
-        ? Topology.NONE
-        : Topology.decode(head.getTopology().toByteArray());
+    return HeadTopology.decodeTopology(head);
   }
 
   LaterAccess readLaterAccess(Archive archive) throws IOException {

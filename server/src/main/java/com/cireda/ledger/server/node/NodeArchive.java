@@ -16,6 +16,7 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 import java.io.IOException;
@@ -154,6 +155,11 @@ final class NodeArchive implements ArchiveCluster {
     var proposal = new Proposal();
     proposal.editCatalog().setArchiveProgress(progress);
     cluster.awaitCatalog(cluster.commitUnconditional(proposal).index());
+  }
+
+  @Override
+  public Topology getTopology() {
+    return replicas.getTopology();
   }
 
   @Override

@@ -11,6 +11,7 @@ import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.CheckpointListing;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.google.crypto.tink.StreamingAead;
@@ -439,6 +440,11 @@ final class ArchiveSimulation {
         throw new CompletionException(new IOException("the log is unreachable"));
       }
       progress = ArchiveProgresses.selectCurrent(progress, next);
+    }
+
+    @Override
+    public Topology getTopology() {
+      return Topology.NONE;
     }
 
     @Override
