@@ -11,3 +11,6 @@
 **Cost:** None.
 
 **Test:** `RestoreSetupTest` expects the step in the command's output.
+
+**Second reader (QV2):** A model followed the printed steps after a restore with hosts. Clients then connected, but commands with `--dir` did not, because `cluster.json` still named the generated authority, and the manual's `curl` failed too.
+The output and the manual now also name `cluster configure` and `https-ca.pem`; with those, both worked on a running node.

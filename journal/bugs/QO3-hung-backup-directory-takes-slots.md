@@ -11,3 +11,6 @@
 **Cost:** One slot stays taken until the volume returns. Meanwhile a running backup's progress cannot be read.
 
 **Test:** `BackupsTest.onlyOneRequestWaitsForAHungDirectory`, which failed without the fix.
+
+**Second reader:** A model sent 90 requests to a node whose `backupDir` hung. All got 503 and none left a backup, while reads and writes were answered. Once the volume returned, a new backup restored the same facts.
+On a working volume, 40 concurrent requests got no refusal.

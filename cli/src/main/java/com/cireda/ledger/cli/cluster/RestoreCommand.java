@@ -291,7 +291,10 @@ final class RestoreCommand implements Callable<Integer> {
             : "Copy each node's directory to its host and run: cireda node --config node.json");
     output.println(
         "If the old nodes had an https-cert.pem and https-key.pem, first copy them to each new node's directory, and https-ca.pem to "
-            + path);
+            + path
+            + (hosts.isEmpty()
+                ? ""
+                : "; then run cireda cluster configure with that --dir and these hosts"));
     if (!keepsTokens) {
       output.println(
           "Then register each device, source and user again, which returns its new token.");

@@ -331,7 +331,7 @@ class RestoreSetupTest {
     try (var restored = new EmbeddedCluster(directory.resolve("restored"))) {
       CommandResult result =
           restored.configureCluster(1, "restore", "--backup", backup, "--memory-budget-mib=64");
-      assertThat(result.output()).contains("https-cert.pem", "https-ca.pem");
+      assertThat(result.output()).contains("https-cert.pem", "https-ca.pem", "cluster configure");
       NodeConfig config = restored.readConfig("n1");
       Path data = Files.move(config.dataDir().resolve("restored"), directory.resolve("data"));
 
