@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
 
 /** The codes and ingredients of some facts, which tell whether another has the same substance. */
 final class SharedCodes {
+  /** Matches any position that is not between two digits. */
+  private static final String OUTSIDE_NUMBER = "(?!(?<=\\d)\\d)";
+
   private final SetMultimap<Code, String> displaysByCode = HashMultimap.create();
   private final Set<Integer> ingredients = new HashSet<>();
   private final boolean comparesDisplays;
@@ -73,7 +76,12 @@ final class SharedCodes {
     return !name.isEmpty()
         && !Code.isPlaceholder(name)
         && display.contains(name)
-        && Pattern.compile("(?<!\\p{L})" + Pattern.quote(name) + "(?!\\p{L})")
+        && Pattern.compile(
+                "(?<!\\p{L})"
+                    + OUTSIDE_NUMBER
+                    + Pattern.quote(name)
+                    + OUTSIDE_NUMBER
+                    + "(?!\\p{L})")
             .matcher(display)
             .find();
   }
