@@ -315,6 +315,32 @@ class Hl7ReaderTest {
         .containsExactly("Twice daily; With food", "Ada Okafor");
   }
 
+  @ParameterizedTest
+  @CsvSource({"N/A, '', 06", "na, '', 06", "N/A, 1, 11", "3 RF, '', 21", "1RF, '', 11"})
+  void readsAbbreviatedRefills(String refills, String remaining, String expectedEndDay)
+      throws IOException {
+    String order =
+        "ORC|NW|p1\rRXE||860975^^RXNORM||||||||||%s||||%s\rTQ1|1|||||5^d|202603010800+0000"
+            .formatted(refills, remaining);
+    assertThat(translateMessages(createMessage("RDE^O11", 1, order)).getSingleEffective().validTo())
+        .isEqualTo("2026-03-" + expectedEndDay + "T08:00:00Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ORU^R01, 'ORC|OC\rOBR|1||o||||20260304', provisional",
+    "ORU^R01, 'ORC|OC\rOBR|1||o||||20260304||||||||||||||||||X', correction",
+    "ORU^R01, 'ORC|OC\rOBR|1||o||||20260304\rOBX|1|NM|K||||||||X', correction",
+    "ADT^A07, PV1|1|O|||||||||||||||||v, correction",
+    "ADT^A08, PV1|1|O|||||||||||||||||v, update"
+  })
+  void marksOnlyAnExplicitChangeAsACorrection(String type, String segments, String expectedRole)
+      throws IOException {
+    assertThat(translateMessages(createMessage(type, 1, segments)).observations())
+        .extracting("instance.role")
+        .containsOnly(expectedRole);
+  }
+
   @Test
   void statesTheEventOfEachOrderMessage() throws IOException {
     String order = "ORC|%s|p1\rRXE||860975^^RXNORM\rTQ1|1||||||20260101";

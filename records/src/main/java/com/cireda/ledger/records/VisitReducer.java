@@ -154,14 +154,34 @@ final class VisitReducer extends NumberedRecordReducer {
         record.beforeAdmission = record.copyState();
       } else if (omitsDischarge(record, event)) {
         // A ward has taken over the patient, or the class of the ended visit is corrected.
-        Fact stay = completeStart(event, record.versions.getFirst());
-        record.setVersions(Stream.concat(record.versions.stream(), Stream.of(stay)));
-        record.latest = event;
-        record.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
+        addDisputedVersion(record, event, completeStart(event, record.versions.getFirst()));
         return;
       }
     }
+    if (mayDescribeLaterVisit(record, event)) {
+      addDisputedVersion(record, event, changeVisit(record.versions.getFirst(), record, event));
+      return;
+    }
     record.applyChange(event, visit -> changeVisit(visit, record, event));
+  }
+
+  private static void addDisputedVersion(RecordState record, RowEvent event, Fact version) {
+    record.setVersions(Stream.concat(record.versions.stream(), Stream.of(version)));
+    record.latest = event;
+    record.addDoubt(Dispute.Cause.AMBIGUOUS_TARGET, event);
+  }
+
+  /** An update without times may state the patient's present class, not that of an ended stay. */
+  private static boolean mayDescribeLaterVisit(RecordState record, RowEvent event) {
+    Fact row = event.fact();
+    return isMention(event)
+        && event.inheritsStart()
+        && !row.hasValidTo()
+        && row.getFiling().getInstance().getRole() != RecordInstance.Role.CORRECTION
+        && !Set.of(INPATIENT_CLASS, UNKNOWN_CLASS).contains(row.getCode())
+        && record
+            .streamEffective()
+            .anyMatch(visit -> visit.getCode().equals(INPATIENT_CLASS) && visit.hasValidTo());
   }
 
   private static boolean isUnchanged(Fact visit, RecordState record, RowEvent event) {

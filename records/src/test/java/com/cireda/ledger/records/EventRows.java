@@ -81,7 +81,8 @@ final class EventRows {
         .setRole(
             switch (action) {
               case START -> RecordInstance.Role.ORIGINAL;
-              case SNAPSHOT, MENTION, CLEAR -> RecordInstance.Role.PROVISIONAL;
+              case SNAPSHOT, MENTION, CLEAR ->
+                  RecordInstance.Role.valueOf(fields.getOrDefault("role", "PROVISIONAL"));
               default -> RecordInstance.Role.valueOf(fields.getOrDefault("role", "UPDATE"));
             });
     if (action == RecordEvent.Action.SEED) {

@@ -36,6 +36,13 @@ class ReductionTest {
           1 START I start=1; 2 CHANGE I start=1 end=4; 3 START I start=3 | a I 1..4; a I 3
           2 CHANGE E start=1 end=2; 3 CHANGE IMP start=1 role=CORRECTION; 4 CHANGE IMP start=1 | a E 1..2 AMBIGUOUS_TARGET; a IMP 1 AMBIGUOUS_TARGET
           2 CHANGE E start=1 end=2; 3 CHANGE IMP start=1 role=CORRECTION; 5 CHANGE IMP start=1 end=5 | a IMP 1..5
+          2 CHANGE IMP start=1 end=2; 3 MENTION AMB; 4 MENTION AMB | a AMB 1..2 AMBIGUOUS_TARGET; a IMP 1..2 AMBIGUOUS_TARGET
+          2 CHANGE IMP start=1 end=2; 3 MENTION AMB; 4 MENTION IMP | a IMP 1..2
+          2 CHANGE IMP start=1 end=2; 3 MENTION AMB; 4 CHANGE AMB start=1 end=2 | a AMB 1..2
+          2 CHANGE IMP start=1 end=2; 3 MENTION AMB role=CORRECTION | a AMB 1..2
+          2 CHANGE IMP start=1 end=2; 3 MENTION AMB end=2 | a AMB 1..2
+          2 CHANGE IMP start=1 end=2; 3 MENTION U | a IMP 1..2
+          1 START IMP start=1; 3 MENTION AMB | a AMB 1
           1 START E start=1; 2 START IMP start=1; 3 CANCEL; 4 CHANGE IMP start=1 | a E 1
           1 START E start=1; 2 START IMP start=1; 3 CANCEL; 4 CHANGE E start=1 end=4 | a E 1..4
           1 START E start=1; 2 CHANGE E start=1 end=2; 3 START IMP start=1; 4 CANCEL | a E 1..2

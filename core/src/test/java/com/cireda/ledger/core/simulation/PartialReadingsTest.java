@@ -16,6 +16,7 @@ import com.cireda.ledger.core.service.records.RecordLimits;
 import com.cireda.ledger.core.service.records.UnorderedRows;
 import com.cireda.ledger.core.view.FactView;
 import com.cireda.ledger.records.SentRows;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.OptionalLong;
@@ -198,6 +199,32 @@ class PartialReadingsTest {
         .map(Fact::getRecordId)
         .containsExactlyInAnyOrder(
             "OBX/patient/PV1-1/W/", "OBX/patient/2026-03-01/W/#2", "OBX/patient/2026-03-02/W/");
+  }
+
+  /** The undated row repeats the visit's first weight, so it adds no measurement of its own. */
+  @Test
+  @KnownIssue(value = "JR4", failure = "times of the weights")
+  void keepsADatedMeasurementThatEqualsAnUndatedOneOfItsTime() {
+    String weight = " vital loinc:29463-7 %d value=80";
+    Fact.Builder dated = createRow("OBX/patient/2026-03-02/W/" + weight.formatted(3));
+    sendRows(dated);
+    upgradeEngine();
+    sendRows(dated);
+    assertThat(listFacts()).hasSize(1);
+
+    for (int ageDays : List.of(6, 3)) {
+      Fact.Builder undated =
+          createEvent(
+              "OBX/patient/PV1-1/W/" + weight.formatted(ageDays), RecordEvent.Kind.MEASUREMENT);
+      undated.getFilingBuilder().getEventBuilder().setAction(RecordEvent.Action.CHANGE);
+      undated.getFilingBuilder().getInstanceBuilder().setLabel("80");
+      sendRows(undated);
+    }
+
+    assertThat(listFacts())
+        .map(Fact::getValidFrom)
+        .as("times of the weights")
+        .contains(dated.getValidFrom());
   }
 
   @Test

@@ -17,10 +17,10 @@ record Refills(int count, boolean unlimited) {
   /** Takes the first that {@code segments} state of RXE-12, RXE-16 with RXE-17, and RXO-13. */
   static Refills readRefills(List<Hl7Segment> segments) {
     Hl7Segment encoded = findLast(segments, "RXE");
-    if (!encoded.getText(12).isEmpty()) {
+    if (isStated(encoded, 12)) {
       return parseField(encoded, 12);
     }
-    if (!encoded.getText(16).isEmpty()) {
+    if (isStated(encoded, 16)) {
       Refills remaining = parseField(encoded, 16);
       return remaining.unlimited
           ? remaining
@@ -33,7 +33,7 @@ record Refills(int count, boolean unlimited) {
   /** As {@link #readRefills}, without RXE-17. */
   static Refills readUndispensed(List<Hl7Segment> segments) {
     Hl7Segment encoded = findLast(segments, "RXE");
-    return encoded.getText(12).isEmpty() && !encoded.getText(16).isEmpty()
+    return !isStated(encoded, 12) && isStated(encoded, 16)
         ? parseField(encoded, 16)
         : readRefills(segments);
   }
@@ -51,13 +51,17 @@ record Refills(int count, boolean unlimited) {
     return unlimited || count > 0;
   }
 
+  private static boolean isStated(Hl7Segment segment, int field) {
+    return !segment.getText(field).matches("(?i)(N/?A)?");
+  }
+
   private static Refills parseField(Hl7Segment segment, int field) {
     String text = segment.getText(field).toUpperCase(Locale.ROOT);
-    String count = text.replaceFirst("(?<=\\w) ?REFILLS?$", "");
+    String count = text.replaceFirst("(?<=\\w) ?(REFILLS?|RF)$", "");
     if (NUMBER_WORDS.contains(count)) {
       return new Refills(NUMBER_WORDS.indexOf(count), false);
     }
-    if (Set.of("", "NO", "NONE", "NR").contains(count)) {
+    if (!isStated(segment, field) || Set.of("NO", "NONE", "NR").contains(count)) {
       return NONE;
     }
     if (count.equals("PRN") || count.equals("AS NEEDED")) {

@@ -123,6 +123,11 @@ final class ResultSegments {
           "ORC cancels the order, but an OBX reports a result; state which holds in OBR-25");
     }
     if (order.getCode(25).equals("X") || isCancelledByControl) {
+      // ORC cancels only the request. OBR-25 or OBX-11 must withdraw a final result.
+      boolean withdrawsResults =
+          !isCancelledByControl
+              || results.stream()
+                  .anyMatch(result -> WITHDRAWAL_STATUSES.contains(result.getCode(11)));
       context.addFact(
           Observation.builder(context.getPatientId(), getOrderPrefix(), getRevision("X"))
               .status("retracted")
@@ -134,7 +139,7 @@ final class ResultSegments {
               .namespace(getOrderNumber().namespace())
               .instance(
                   new Observation.Instance(
-                      "correction",
+                      withdrawsResults ? "correction" : "provisional",
                       null,
                       null,
                       order.findTime(7).orElse(null),

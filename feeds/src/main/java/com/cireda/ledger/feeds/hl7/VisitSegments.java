@@ -65,7 +65,8 @@ final class VisitSegments {
     String recordedAt = context.getRecordedTime();
     long revision = context.getEventRevision();
     boolean isAdmission = event.equals("A01") || event.equals("A04");
-    String role = isAdmission ? "original" : event.equals("A06") ? "correction" : "update";
+    boolean correctsClass = event.equals("A06") || (event.equals("A07") && isMention);
+    String role = isAdmission ? "original" : correctsClass ? "correction" : "update";
     var instance = Observation.Instance.of(role, "", "");
     if (event.equals("A11")) {
       context.addEvent(

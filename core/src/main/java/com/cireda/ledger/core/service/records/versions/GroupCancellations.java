@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.records.versions;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.legacy.EarlierWithdrawals;
 import com.cireda.ledger.core.service.records.RecordConflicts;
@@ -127,7 +128,7 @@ final class GroupCancellations {
     }
     Decision decision = decideRecord(cancellation, matcher, baseId, reports, hasTarget);
     Fact retraction =
-        cancellation.toBuilder()
+        toCorrection(cancellation).toBuilder()
             .clearPrefix()
             .setGroupPrefix(cancellation.getRecordId())
             .setRecordId(baseId + record.getFirst().getStoredSuffix())
@@ -178,7 +179,29 @@ final class GroupCancellations {
             ? hasTarget.getAsBoolean()
             : hasOtherUse(cancellation, baseId, reports.getFirst());
     Decision decision = matcher.decide(reports, isOwn, hasOtherTarget);
-    return (decision == Decision.WITHDRAW && !hasSameLabel) ? Decision.DISPUTE : decision;
+    boolean isUndetermined = !hasSameLabel || followsFinalReport(cancellation, reports);
+    return (decision == Decision.WITHDRAW && isUndetermined) ? Decision.DISPUTE : decision;
+  }
+
+  /** Whether {@code cancellation} is only that of a request, which had already been fulfilled. */
+  private static boolean followsFinalReport(Fact cancellation, List<RecordInstance> reports) {
+    long sentAt = cancellation.getFiling().getOrder().getSentAt();
+    return cancelsOnlyRequest(cancellation)
+        && reports.stream()
+            .anyMatch(known -> known.getRole() != Role.PROVISIONAL && known.getSentAt() <= sentAt);
+  }
+
+  private static boolean cancelsOnlyRequest(Fact cancellation) {
+    return cancellation.getFiling().getInstance().getRole() == Role.PROVISIONAL;
+  }
+
+  /** The directory identifies a withdrawal by the role {@code CORRECTION}. */
+  private static Fact toCorrection(Fact cancellation) {
+    Fact.Builder correction = cancellation.toBuilder();
+    if (cancelsOnlyRequest(cancellation)) {
+      correction.getFilingBuilder().getInstanceBuilder().setRole(Role.CORRECTION);
+    }
+    return correction.build();
   }
 
   /**
@@ -259,7 +282,7 @@ final class GroupCancellations {
   }
 
   private static WithdrawalMatcher createMatcher(Fact cancellation) {
-    RecordInstance stated = cancellation.getFiling().getInstance();
+    RecordInstance stated = toCorrection(cancellation).getFiling().getInstance();
     return new WithdrawalMatcher(
         stated.toBuilder()
             .clearRecurring()
