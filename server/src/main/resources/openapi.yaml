@@ -2582,7 +2582,7 @@ components:
           description: >-
             With status retracted. Also withdraws this patient's lower revisions of every record whose id starts with recordId,
             whenever they arrive. With an instance, it reaches only the records of that groupPrefix that have its patient and time,
-            and disputes others that it may mean.
+            and disputes others that it may mean. With the role provisional, it only disputes an earlier original or correction.
         groupPrefix:
           type: string
           description: >-
