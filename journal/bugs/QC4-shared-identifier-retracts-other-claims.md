@@ -11,3 +11,5 @@
 **Cost:** The claim that was meant is disputed too, because the directory has no dates. While only one claim with the number has arrived, it is taken for the prior one, and a later arrival does not restore it.
 
 **Test:** `ClaimReplacementTest#aNumberThatSeveralOriginalsShareDisputesThem`. The tester's script failed before the fix, and passes.
+
+**Still open:** `AmbiguousWithdrawalTest#aReplacementWhosePriorClaimHasNotArrivedKeepsAnotherWithItsIdentifier` shows that cost, and is expected to fail. No code was tried for it. Until the second claim arrives, the input equals a replacement that corrects its claim's date, so comparing dates would flag ordinary adjustments. Restoring the claim then needs a derived revision above a stored prefix retraction.
