@@ -269,16 +269,60 @@ class SplitAfterUpgradeTest {
   }
 
   @Test
-  void upgradeFlagsADeathThatAnEarlierSplitLeftWithTheOtherPerson() {
+  void splitMovesADeathThatItsSourceRedated() {
+    storeReport("a", "b", IdentityLedger.addDeath(MARY, 90_000));
+    Demographics redated = IdentityLedger.addDeath(MARY, 90_100);
+    storeReport("a", "b", redated);
+
+    splitAfterUpgrade();
+
+    assertThat(readSnapshot().getMember("a").getDemographics()).isEqualTo(MARY);
+    assertThat(readSnapshot().getMember("b").getDemographics()).isEqualTo(redated);
+  }
+
+  @Test
+  void splitMovesADeathThatASourcesLinkCopied() {
     Demographics deceased = IdentityLedger.addDeath(MARY, 90_000);
+    storeReport("a", "b", deceased);
     ledger
-        .getRequestServices(null)
-        .patients()
-        .registerPatients(
-            sourcePrincipal,
-            SOURCE_ID,
-            List.of(createUpdate("b", deceased)),
-            new PatientService.Options(false, false));
+        .getSetup()
+        .enrollMembers(
+            ROOT, List.of(createMember("c").toBuilder().setDemographics(deceased).build()));
+    var link =
+        IdentityChange.newBuilder().setChangeId("link").setFromMemberId("c").setIntoMemberId("a");
+    ledger.getIdentity().commitChange(ROOT, link.build());
+    var proposal = new Proposal();
+    for (String memberId : List.of("a", "b", "c")) {
+      proposal
+          .editCatalog()
+          .addMembers(readSnapshot().getMember(memberId).toBuilder().clearDeathStatements());
+    }
+    gateway.submitProposal(proposal);
+
+    splitAfterUpgrade();
+
+    assertThat(readSnapshot().getMember("a").getDemographics()).isEqualTo(MARY);
+    assertThat(readSnapshot().getMember("b").getDemographics()).isEqualTo(deceased);
+  }
+
+  @Test
+  @KnownIssue(value = "JU3", failure = "items about the death")
+  void upgradeOpensNoItemForADeathThatFollowsAReversedOne() {
+    storeReport("a", "b", IdentityLedger.addDeath(MARY, 90_000));
+    storeReport("a", "b", MARY);
+    storeReport("a", "b", IdentityLedger.addDeath(MARY, 90_100));
+
+    BundleUpgradeTest.upgradeCluster(scenario);
+    new MatchLedger(scenario).runMatcher();
+
+    assertThat(listCauses()).as("items about the death").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradeFlagsADeathThatAnEarlierSplitLeftWithTheOtherPerson(boolean isReversed) {
+    Demographics deceased = IdentityLedger.addDeath(MARY, 90_000);
+    storeReport("a", "b", deceased);
     // The split of 0.2.0 copied the demographics to both members.
     new IdentityService(
             new Transactions(gateway, null),
@@ -288,6 +332,9 @@ class SplitAfterUpgradeTest {
                     .getMembersBuilderList()
                     .forEach(member -> member.setDemographics(deceased).clearDeathStatements()))
         .commitChange(ROOT, createSplit());
+    if (isReversed) {
+      storeReport("b", "b", MARY);
+    }
     assertThat(readSnapshot().getMember("a").getDemographics()).isEqualTo(deceased);
 
     BundleUpgradeTest.upgradeCluster(scenario);
@@ -481,6 +528,18 @@ class SplitAfterUpgradeTest {
         .editCatalog()
         .addSourcePatients(
             patient.toBuilder().clearCorrections().clearFieldUpdatedAt().clearOrder());
+    gateway.submitProposal(proposal);
+  }
+
+  /** Stores {@code person} for both, without the statements that 0.2.0 lacked. */
+  private void storeReport(String memberId, String patientId, Demographics person) {
+    var proposal = new Proposal();
+    proposal
+        .editCatalog()
+        .addMembers(readSnapshot().getMember(memberId).toBuilder().setDemographics(person))
+        .addSourcePatientsBuilder()
+        .setIdentifier(createIdentifier(patientId))
+        .setCurrent(person);
     gateway.submitProposal(proposal);
   }
 

@@ -26,10 +26,12 @@ import java.util.OptionalLong;
  */
 final class DeathReplay {
   private final Snapshot snapshot;
+  private final RelatedVersions versions;
   private final PlannedIdentities replayed;
 
-  private DeathReplay(Snapshot snapshot) {
+  private DeathReplay(Snapshot snapshot, RelatedVersions versions) {
     this.snapshot = snapshot;
+    this.versions = versions;
     replayed = new PlannedIdentities(snapshot);
   }
 
@@ -42,7 +44,7 @@ final class DeathReplay {
     if (!versions.hasDeath()) {
       return Optional.empty();
     }
-    var replay = new DeathReplay(snapshot);
+    var replay = new DeathReplay(snapshot, versions);
     versions.listInitialPatients().forEach(replay.replayed::putPatient);
     for (long time : versions.listTimes()) {
       replay.replayEntry(time, versions.listMemberChanges(time), versions.listPatientChanges(time));
@@ -132,12 +134,35 @@ final class DeathReplay {
         change.before() == null
             ? Demographics.getDefaultInstance()
             : change.before().getDemographics();
-    if (!DeathReports.hasEqualDeaths(before, after)) {
-      OptionalLong stated = new EarlierDeaths(snapshot.rewindTo(time), memberId).findStewardDeath();
-      if (stated.isPresent() || !after.hasDeceasedAt()) {
-        applyEdit(time, memberId, stated);
-      }
+    // Before 0.3.0, a source's link or merge enrolled an unknown id with the other member's death.
+    if (DeathReports.hasEqualDeaths(before, after)
+        || (isUnversioned(time)
+            && change.before() == null
+            && versions.hasDeathBefore(time, after))) {
+      return;
     }
+    OptionalLong stated = new EarlierDeaths(snapshot.rewindTo(time), memberId).findStewardDeath();
+    if (stated.isPresent() || !after.hasDeceasedAt()) {
+      applyEdit(time, memberId, stated);
+    } else if (isUnversioned(time)) {
+      // A source could redate only its own report.
+      clearStatedDeath(time, memberId);
+    }
+  }
+
+  /**
+   * Releases before 0.3.0 stored only a patient's last report, so its earlier ones read as a
+   * steward's statements.
+   */
+  private boolean isUnversioned(long time) {
+    return time < snapshot.catalog().getEnvironments().findEngineStartTime(3);
+  }
+
+  private void clearStatedDeath(long time, String memberId) {
+    Member.Builder member = replayed.getMember(memberId).toBuilder();
+    member.getDeathStatementsBuilder().clearStated();
+    replayed.putMember(member.build());
+    getDeaths(time, memberId).updateMember();
   }
 
   /** An empty {@code deceasedAt} states that the member is alive. */
@@ -181,7 +206,7 @@ final class DeathReplay {
         && target.getDemographics().hasDeceasedAt()
         && !getDeaths(time, target.getMemberId())
             .hasStatement(target.getDemographics().getDeceasedAt())
-        && !(time < snapshot.catalog().getEnvironments().findEngineStartTime(3)
+        && !(isUnversioned(time)
             && DeathReports.hasEqualDeaths(
                 target.getDemographics(),
                 before.getMember(split.getFromMemberId()).getDemographics()))) {
@@ -189,6 +214,17 @@ final class DeathReplay {
     }
     new SplitDeaths(before, split.setChangeId(Long.toString(time)).build(), replayed)
         .divideDeaths(origin, ArrayListMultimap.create());
+    // The death may be a moved patient's report, which its source has reversed since.
+    String keptId = split.getFromMemberId();
+    if (isUnversioned(time)
+        && split.getIdentifiersList().stream()
+            .map(replayed::getPatient)
+            .anyMatch(SourcePatient::hasIdentifier)
+        && getDeaths(time, keptId)
+            .isOnlyStatedSince(
+                new MemberHistory(before, keptId).findLinkTime(split.getIdentifiersList()) - 1)) {
+      clearStatedDeath(time, keptId);
+    }
   }
 
   private Optional<String> findHolder(long time, PatientChange change) {

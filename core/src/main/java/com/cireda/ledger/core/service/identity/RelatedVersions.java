@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
@@ -97,6 +98,14 @@ final class RelatedVersions {
   /** If false, the patients have not been read. */
   boolean hasDeath() {
     return hasDeath;
+  }
+
+  /** Returns whether a member had the death of {@code person} before {@code systemTime}. */
+  boolean hasDeathBefore(long systemTime, Demographics person) {
+    return memberChanges.entries().stream()
+        .filter(entry -> entry.getKey() < systemTime)
+        .anyMatch(entry ->
+            DeathReports.hasEqualDeaths(entry.getValue().after().getDemographics(), person));
   }
 
   /** Lists the patients before their first version, which releases before 0.3.0 did not store. */
