@@ -27,7 +27,10 @@ class ReadingsAfterUpgradeTest {
 
   private final ScenarioLedger scenario = new ScenarioLedger(4, RuleBundles.readBundledSource());
 
-  /** Each reading is R or F for provisional or final, its day, and its value. */
+  /**
+   * Each reading is R or F for provisional or final, its day, and its value. A further digit is the
+   * hours after the time of its order.
+   */
   @ParameterizedTest
   @CsvSource({
     "home, R1:70 R2:70 R3:74, 70 70 74, false",
@@ -35,7 +38,11 @@ class ReadingsAfterUpgradeTest {
     "home, R1:70 R2:74 F2:75, 70 75, false",
     "home, R1:70 R1:71 F1:72, 72, false",
     "lab, R1:70 R2:74, 70 74, true",
-    "lab, R1:70 F2:74, 74, false"
+    "lab, R1:70 F2:74, 74, false",
+    "lab, R1:70 R2:74 F3:75, 75, false",
+    "lab, R11:70 R13:74, 74, false",
+    "home, R11:70 R13:74, 70 74, false",
+    "home, R11:70 R13:74 F15:75, 75, false"
   })
   void aResendRestoresTheReadingsThatOthersReplaced(
       String sourceId, String history, String values, boolean isFlagged) {
@@ -81,6 +88,7 @@ class ReadingsAfterUpgradeTest {
               rows.forEach(row ->
                   entry.addInstances(
                       row.getFiling().getInstance().toBuilder()
+                          .clearGroupTime()
                           .setPatientId("a")
                           .setContentDigest(FactContents.hashEssentials(row).asInt())
                           .setSentAt(row.getFiling().getOrder().getSentAt())));
@@ -92,7 +100,10 @@ class ReadingsAfterUpgradeTest {
 
   private static Fact createRow(String sourceId, String reading, int index) {
     boolean isFinal = reading.startsWith("F");
-    long time = IdentityLedger.NOW - TimeUnit.DAYS.toMicros('9' - reading.charAt(1));
+    int colonIndex = reading.indexOf(':');
+    long orderTime = IdentityLedger.NOW - TimeUnit.DAYS.toMicros('9' - reading.charAt(1));
+    long time =
+        orderTime + TimeUnit.HOURS.toMicros(Long.parseLong("0" + reading.substring(2, colonIndex)));
     long sentAt = IdentityLedger.NOW - TimeUnit.HOURS.toMicros(24 - index);
     Fact.Builder row =
         Fact.newBuilder()
@@ -102,13 +113,16 @@ class ReadingsAfterUpgradeTest {
             .setRevision((isFinal ? 2 : 1) * TIER + 4 * TimeUnit.MICROSECONDS.toSeconds(sentAt))
             .setType(Fact.Type.VITAL)
             .setCode("29463-7")
-            .setValue(Double.parseDouble(reading.substring(3)))
+            .setValue(Double.parseDouble(reading.substring(colonIndex + 1)))
             .setValidFrom(time);
     row.getFilingBuilder().getOrderBuilder().setSentAt(sentAt);
     row.getFilingBuilder()
         .getInstanceBuilder()
         .setRole(isFinal ? Role.ORIGINAL : Role.PROVISIONAL)
         .setTime(time);
+    if (time != orderTime) {
+      row.getFilingBuilder().getInstanceBuilder().setGroupTime(orderTime);
+    }
     return row.build();
   }
 }

@@ -142,6 +142,7 @@ public final class InstanceDirectory {
     List<RecordInstance> others =
         select(own, known -> known.getStoredSuffix().equals(suffix) && !repeated.contains(known));
     if (matcher.isOtherProvisionalResult(row, others, hasSpecimens)
+        && !mayHaveLaterStage(matcher, others, hasSpecimens)
         && isReplacedByEarlierRelease(row, baseId + suffix)) {
       entries.putEntry(
           baseId,
@@ -150,6 +151,27 @@ public final class InstanceDirectory {
               .addAllInstances(select(entry.getInstancesList(), known -> !repeated.contains(known)))
               .build());
     }
+  }
+
+  /**
+   * Whether one of {@code others} may supersede the row: a final that has no provisional value of
+   * its own time, or a report of the same specimen. Such a release stored no {@code group_time}.
+   */
+  private static boolean mayHaveLaterStage(
+      InstanceMatcher matcher, List<RecordInstance> others, boolean hasSpecimens) {
+    Set<Long> provisionalTimes =
+        select(others, known -> known.getRole() == Role.PROVISIONAL).stream()
+            .map(RecordInstance::getTime)
+            .collect(Collectors.toSet());
+    boolean hasOrderTime = hasSpecimens && !matcher.isRecurring() && matcher.row().hasGroupTime();
+    return others.stream()
+        .anyMatch(known ->
+            provisionalTimes.contains(known.getTime())
+                ? hasOrderTime && !known.hasGroupTime() && matcher.isNear(known)
+                : known.getRole() == Role.ORIGINAL
+                    && (matcher.isRecurring()
+                        ? matcher.isNear(known)
+                        : matcher.mayBeRedated(known)));
   }
 
   /**
