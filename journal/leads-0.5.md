@@ -13,6 +13,7 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 | Identity | Seen once, before the fix of QO1 and not since tried: a split that came before the matcher's item left nobody flagged. |
 | Archive | Seen once: a listing of S3 that is cut is not retried, and fails `verify`; after the upgrade, the status says that the archive has no checkpoint until the store answers. |
 | Upgrade | Seen once: after an interrupted `nodes add`, `waitingFor` asks for a restart, although that command must be repeated. |
+| Upgrade | Seen once on a node: importing again neither restores nor flags a result that 0.4.0 withdrew for an OBX-11 `D` of its number with another time, which a first import keeps. In process: each deceased member replays all members that merges and splits connect it with, which took about 3 s for 200 of them and grows faster than their number. |
 | Log | A cluster that 0.4.0 kept running on old disks beside its forked archive may be unready after the upgrade, until it has a new `archiveUrl`. |
 | | Read in the code: beside a halt, a tablet's batches of over 96 KiB can cut an earlier sync, which no digest then confirms. Seen once: a node took 2 minutes to recover from a rolling halt on overloaded CPUs. |
 | Latest fixes | Read in the code: `RepeatedCorrectionTest` does not count the reads of notices. |
