@@ -13,3 +13,6 @@ A topology ahead of the head's last entry would make a current node look outdate
 **Cost:** One empty log entry for a topology that the head lacks. The format is unchanged.
 
 **Test:** `GrowthTest.copyFromBeforeTheGrowthDoesNotServeBesideTheArchive` keeps its case, and has a second whose archive begins after the growth. Both failed without the fix.
+
+**Second reader:** A model found `GrowthTest` as strict, and tried late archives on real nodes, once each: after a growth, from 0.4.0 through the upgrade, and in a restored cluster. Current disks served after kills and an added node,
+a copy from before the growth waited, and both restores had every member. Suspensions, removed nodes and gaps were not tried.
