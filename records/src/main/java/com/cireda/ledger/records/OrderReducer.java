@@ -118,23 +118,29 @@ final class OrderReducer extends NumberedRecordReducer {
         other ->
             other.fact().getValidTo() == row.getValidTo()
                 && other.fact().getCode().equals(order.getCode());
-    boolean repeatsEnd =
-        Stream.concat(Stream.of(event), record.statements.reversed().stream())
+    // The end of a hold says nothing about the timing that its release resumes.
+    Stream<RowEvent> earlier =
+        record.statements.reversed().stream()
+            .filter(other -> !other.fact().getQualifiersList().contains(STOPPED));
+    List<RowEvent> fromApproval =
+        Stream.concat(Stream.of(event), earlier)
             .takeWhile(hasSameEnd.or(OrderReducer::approvesRefills))
             .dropWhile(other -> !approvesRefills(other))
-            .skip(1)
-            .anyMatch(hasSameEnd);
-    if (!repeatsEnd || !row.getCode().equals(order.getCode())) {
+            .toList();
+    if (fromApproval.stream().skip(1).noneMatch(hasSameEnd)
+        || !row.getCode().equals(order.getCode())) {
       return event;
     }
-    long recordedAt = TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond());
-    long end = order.getValidTo();
-    if (approvesRefills(event)) {
-      int refillDays = Math.max(FILL_DAYS, event.getDetails().getSupplyDays() - FILL_DAYS);
-      end = Math.max(end, recordedAt + TimeUnit.DAYS.toMicros(refillDays));
-    } else if (row.getQualifiersList().contains(STOPPED)) {
-      end = Math.min(end, recordedAt);
-    }
+    RowEvent approval = fromApproval.getFirst();
+    int refillDays = Math.max(FILL_DAYS, approval.getDetails().getSupplyDays() - FILL_DAYS);
+    long approvedEnd =
+        hasSameEnd.test(approval)
+            ? getRecordedTime(approval) + TimeUnit.DAYS.toMicros(refillDays)
+            : approval.fact().getValidTo();
+    long end =
+        row.getQualifiersList().contains(STOPPED)
+            ? Math.min(order.getValidTo(), getRecordedTime(event))
+            : Math.max(order.getValidTo(), approvedEnd);
     if (end <= row.getValidTo()) {
       return event;
     }
@@ -144,6 +150,10 @@ final class OrderReducer extends NumberedRecordReducer {
             .setValidToDate(end == order.getValidTo() ? order.getValidToDate() : "")
             .build();
     return new RowEvent(extended, event.sending(), event.key());
+  }
+
+  private static long getRecordedTime(RowEvent event) {
+    return TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond());
   }
 
   private static boolean approvesRefills(RowEvent event) {
@@ -239,7 +249,7 @@ final class OrderReducer extends NumberedRecordReducer {
 
   /** A renewal that is sent in advance continues the current course. */
   private static boolean isEarlyRenewal(Fact order, RowEvent event) {
-    long recordedAt = TimeUnit.SECONDS.toMicros(event.sending().getRecordedSecond());
+    long recordedAt = getRecordedTime(event);
     return event.isOriginal()
         && order.getValidFrom() < recordedAt
         && recordedAt < event.fact().getValidFrom();
@@ -282,7 +292,7 @@ final class OrderReducer extends NumberedRecordReducer {
     long statedAt = row.getValidTo() - TimeUnit.DAYS.toMicros(details.getSupplyDays());
     long endedAt =
         statements.stream().anyMatch(other -> repeatsTransactionTime(ending, statedAt, other))
-            ? Math.max(statedAt, TimeUnit.SECONDS.toMicros(ending.sending().getRecordedSecond()))
+            ? Math.max(statedAt, getRecordedTime(ending))
             : statedAt;
     long end =
         details.getSupplyDays() == 0
@@ -295,7 +305,7 @@ final class OrderReducer extends NumberedRecordReducer {
         : row.toBuilder().setValidTo(end).clearValidToDate().build();
   }
 
-  /** Returns when the fills of a completed order run out, counted from the start of its course. */
+  /** Returns when the fills of a completed order run out. */
   private static long computeSupplyEnd(
       RowEvent completion, long endedAt, List<RowEvent> statements) {
     int supplyDays = completion.getDetails().getSupplyDays();
@@ -303,14 +313,27 @@ final class OrderReducer extends NumberedRecordReducer {
       return (completion.inheritsStart() ? endedAt : completion.fact().getValidFrom())
           + TimeUnit.DAYS.toMicros(supplyDays);
     }
-    RowEvent first =
-        statements.reversed().stream()
-            .filter(RowEvent::isOriginal)
-            .findFirst()
-            .orElse(statements.getFirst());
-    return Math.min(endedAt, first.fact().getValidFrom())
+    return Math.min(endedAt, findSupplyStart(statements))
         + TimeUnit.DAYS.toMicros(
             Math.max(supplyDays, statements.getLast().getDetails().getSupplyDays()));
+  }
+
+  /**
+   * Fills count from the latest row that starts a course, approves refills or changes their number.
+   */
+  private static long findSupplyStart(List<RowEvent> statements) {
+    long start = statements.getFirst().fact().getValidFrom();
+    int statedDays = statements.getFirst().getDetails().getSupplyDays();
+    for (RowEvent statement : statements) {
+      int supplyDays = statement.getDetails().getSupplyDays();
+      if (statement.isOriginal()) {
+        start = statement.fact().getValidFrom();
+      } else if (supplyDays > 0 && (approvesRefills(statement) || supplyDays != statedDays)) {
+        start = Math.max(start, getRecordedTime(statement));
+      }
+      statedDays = supplyDays > 0 ? supplyDays : statedDays;
+    }
+    return start;
   }
 
   /** Release 0.4.0 kept a transaction time only as the start of an order without a timing. */
