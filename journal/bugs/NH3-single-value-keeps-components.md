@@ -10,4 +10,6 @@
 
 **Cost:** One more read of the directory for a result's second version. A claims source has no such directory entries, and a posted or renumbered version is not compared.
 
-**Test:** `fhir-histories.txt`. Its cases were seen to fail on a node before the fix.
+**Still open:** A model tester saw an omitted component stay without an item, as in 0.4.0, if nothing orders the two versions or the source is of kind `claims`. No further fix was tried.
+
+**Test:** `fhir-histories.txt`. Its cases were seen to fail on a node before the fix. `OpenRecordIssuesTest` has the open part.

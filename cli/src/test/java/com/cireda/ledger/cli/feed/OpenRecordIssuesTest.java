@@ -46,6 +46,31 @@ class OpenRecordIssuesTest {
   }
 
   @Test
+  @KnownIssue(value = "JF2", failure = "values of the reworded test")
+  void aFinalThatRewordsALocalTestReplacesItsResult() throws IOException {
+    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=K^%s 5=%d 11=%s";
+
+    importRecords(
+        feed, result.formatted("01", "Potassium", 6, "P"), result.formatted("02", "Kalium", 7, "F"));
+
+    assertThat(feed.readFactField("@a", "value"))
+        .as("values of the reworded test")
+        .containsExactly("7");
+  }
+
+  @Test
+  @KnownIssue(value = "NH3", failure = "codes or items of the undated versions")
+  void aComponentThatAnUndatedVersionOmitsIsWithdrawnOrDisputed() throws IOException {
+    String result = "Observation a 'status':'final','valueInteger':4";
+
+    importRecords(feed, result + ",'component':[{'code':{'text':'Na'}}]", result);
+
+    assertThat(feed.readFactField("@a", "code").contains("Na") && feed.readQuarantine().isEmpty())
+        .as("codes or items of the undated versions")
+        .isFalse();
+  }
+
+  @Test
   @KnownIssue(value = "RD43", failure = "items after the merge")
   void aResultThatIsResentBeforeItsMergeNeedsNoSteward() throws IOException {
     importRecords(
