@@ -126,7 +126,7 @@ abstract sealed class FindingApplication
   private void decideFindings(MemberStore.Head head, Timeline timeline) {
     Revalidation revalidation = createRevalidation(FlatState.of(head.state()));
     var recorder =
-        new FindingRecorder(authors, context, deviceId, memberId, timeline.getRecords().values());
+        new FindingRecorder(authors, context, deviceId, sync, timeline.getRecords().values());
     Iterator<DecidedAction> findings =
         sync.unpackFindings(Collections.nCopies(verdicts.length, Verdict.getDefaultInstance()))
             .iterator();

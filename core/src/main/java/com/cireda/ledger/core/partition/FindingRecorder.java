@@ -4,13 +4,16 @@ import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.EffectiveFindings;
 import com.cireda.ledger.core.timeline.FindingMarkers;
 import com.cireda.ledger.core.timeline.FindingRetraction;
 import com.cireda.ledger.core.timeline.Findings;
 import com.cireda.ledger.core.timeline.RecordHistory;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Turns one sync's findings and retractions into facts and markers of one member's chart. */
 final class FindingRecorder {
@@ -21,6 +24,7 @@ final class FindingRecorder {
   private final ApplyContext context;
   private final String deviceId;
   private final String memberId;
+  private final LongSupplier lastSequence;
 
   /** The chart's findings and markers after the actions so far. */
   private final EffectiveFindings effective;
@@ -34,12 +38,13 @@ final class FindingRecorder {
       DeviceAuthors authors,
       ApplyContext context,
       String deviceId,
-      String memberId,
+      FlatMemberSync sync,
       Iterable<RecordHistory> records) {
     this.authors = authors;
     this.context = context;
     this.deviceId = deviceId;
-    this.memberId = memberId;
+    memberId = Keys.decodeId(sync.memberKey());
+    lastSequence = Suppliers.memoize(sync::findLastFindingSequence)::get;
     effective = new EffectiveFindings(Findings.listEffective(records));
     codes = new FindingCodes(context.environment(), () -> records);
   }
@@ -141,6 +146,7 @@ final class FindingRecorder {
   }
 
   private Fact createFinding(Action action) {
+    int engineVersion = context.environment().engineVersion();
     return codes
         .addCodeSource(
             Findings.createFact(
@@ -148,8 +154,9 @@ final class FindingRecorder {
                 deviceId,
                 findAuthor(action),
                 getIssueTime(action),
-                context.systemTime(),
-                context.environment().engineVersion()))
+                Findings.computeLatestStart(
+                    action, context.systemTime(), lastSequence, engineVersion),
+                engineVersion))
         .setPatientId(action.getMemberId().isEmpty() ? memberId : action.getMemberId())
         .setSystemTime(context.systemTime())
         .build();

@@ -12,7 +12,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.timeline.Findings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +95,18 @@ record FlatMemberSync(
             Findings.isFinding(decided.getAction())
                 && decided.getAction().getInvalidCause().isEmpty())
         .toList();
+  }
+
+  /** Returns the highest sequence of the own and referred findings, of which there must be one. */
+  long findLastFindingSequence() {
+    return Stream.concat(
+            referredFindings.stream(),
+            unpackFindings(Collections.nCopies(citations.size(), Verdict.getDefaultInstance()))
+                .stream()
+                .map(DecidedAction::getAction))
+        .mapToLong(Action::getSequence)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the row that stores {@code event}, which is flat. */

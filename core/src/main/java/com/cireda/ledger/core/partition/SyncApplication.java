@@ -178,7 +178,7 @@ final class SyncApplication {
               DeviceAuthors.of(catalog, device, context.systemTime()),
               context,
               device,
-              memberId,
+              sync,
               List.of());
       MemberStore.Head head = store.getHead(memberId);
       boolean isMerged = head != null && !head.member().getMergedInto().isEmpty();

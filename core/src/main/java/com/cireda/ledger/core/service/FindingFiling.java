@@ -214,8 +214,19 @@ final class FindingFiling {
         reviewed.deviceId(),
         findAuthor(),
         issuedAt,
-        reviewed.systemTime(),
+        findLatestStart(),
         snapshot.getEnvironment().engineVersion());
+  }
+
+  /** A marker has the start that orders the finding among its sync's others in that chart. */
+  private long findLatestStart() {
+    return Stream.concat(charts.listEffective(targetId).stream(), charts.listEffective().stream())
+        .filter(Fact::hasPossibleFinding)
+        .map(Fact::getPossibleFinding)
+        .filter(finding -> finding.getRecordId().equals(recordId))
+        .mapToLong(Fact::getValidFrom)
+        .findFirst()
+        .orElse(reviewed.systemTime());
   }
 
   private void fileRetraction() {

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.google.common.collect.FluentIterable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The facts that clinicians record at visits. They have a reserved source, whose patient id is the
@@ -78,17 +79,39 @@ public final class Findings {
   }
 
   /**
-   * A device's clock may be wrong, so the fact starts no later than {@code savedAt}. From engine
-   * version 5, if {@code occurredAt} precedes {@code issuedAt}, the system time of the action's
-   * package, a start that was read from that clock is raised to it, plus one microsecond per
-   * sequence number, which keeps the order of recording.
+   * Returns the latest start of a finding that was saved at {@code savedAt}. From engine version 5,
+   * one that is dated after that time precedes it by one microsecond per sequence number up to
+   * {@code lastSequence}, which keeps the order of recording, but never precedes its package.
+   *
+   * @param lastSequence supplies that of the sync's last finding for the same chart
+   */
+  public static long computeLatestStart(
+      Action action, long savedAt, LongSupplier lastSequence, int engineVersion) {
+    if (engineVersion < 5 || getStatedTime(action) <= savedAt) {
+      return savedAt;
+    }
+    long issuedAt = PackageTimes.parseIssueTime(action.getPackageId());
+    long start = savedAt - (lastSequence.getAsLong() - action.getSequence());
+    return Math.min(Math.max(start, issuedAt), savedAt);
+  }
+
+  private static long getStatedTime(Action action) {
+    Fact observation = action.getObservation();
+    return statesTime(observation) ? observation.getValidFrom() : action.getOccurredAt();
+  }
+
+  /**
+   * A device's clock may be wrong, so the fact starts no later than {@code latestStart}. From
+   * engine version 5, if {@code occurredAt} precedes {@code issuedAt}, the system time of the
+   * action's package, a start that was read from that clock is raised to it, plus one microsecond
+   * per sequence number, which keeps the order of recording.
    */
   public static Fact.Builder createFact(
       Action action,
       String deviceId,
       String clinicianId,
       long issuedAt,
-      long savedAt,
+      long latestStart,
       int engineVersion) {
     Fact.Builder fact =
         action.getObservation().toBuilder()
@@ -96,25 +119,25 @@ public final class Findings {
             .setRecordId(formatRecordId(deviceId, action.getSequence()))
             .setRevision(1)
             .setAuthor(clinicianId);
-    long statedTime = statesTime(fact) ? fact.getValidFrom() : action.getOccurredAt();
+    long statedTime = getStatedTime(action);
     fact.getOriginBuilder()
         .setPackageId(action.getPackageId())
         .setOccurredAt(action.getOccurredAt())
         .setStatedTime(statedTime);
-    if (engineVersion >= 5 && statedTime > savedAt) {
+    if (engineVersion >= 5 && statedTime > latestStart) {
       fact.clearValidFromDate();
     }
     if (engineVersion >= 5
         && fact.getValidFromDate().isEmpty()
         && Math.max(statedTime, action.getOccurredAt()) < issuedAt
         && Math.abs(statedTime - action.getOccurredAt()) <= CLOCK_TOLERANCE_MICROS) {
-      long start = Math.min(issuedAt + action.getSequence(), savedAt);
+      long start = Math.min(issuedAt + action.getSequence(), latestStart);
       if (fact.hasValidTo() && fact.getValidTo() <= start) {
         fact.clearValidToDate().setValidTo(fact.getValidTo() + start - statedTime);
       }
       return fact.setValidFrom(start);
     }
-    return fact.setValidFrom(Math.min(statedTime, savedAt));
+    return fact.setValidFrom(Math.min(statedTime, latestStart));
   }
 
   /**

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.cireda.ledger.core.catalog.Suspensions.Suspension;
 import com.cireda.ledger.core.model.Action;
@@ -532,18 +533,44 @@ class FindingReviewTest {
         .containsExactly(issuedAt + 1, issuedAt + 2);
   }
 
-  @Test
-  @KnownIssue(value = "QH3", failure = "the starts of two readings")
-  void aFastClockLeavesTheLaterReadingNewer() {
+  @ParameterizedTest
+  @CsvSource({"1, false", "9, false", "9, true"})
+  void aFastClockKeepsTheOrderOfFindings(int batchSize, boolean needsFiling) {
+    visits.scenario.ingestFacts(
+        "a", "c condition icd:I50.22 90; w " + WEIGHT.replace(" 0 ", " 2 ") + "[lb_av]");
+    var _ = tablet.syncActions();
     long deviceTime = visits.scenario.getTime() + TimeUnit.MINUTES.toMicros(10);
     recordFindingAt(tablet, WEIGHT + "kg", deviceTime);
     recordFindingAt(tablet, WEIGHT + "[lb_av]", deviceTime + TimeUnit.MINUTES.toMicros(1));
+    if (needsFiling) {
+      visits.mergeMembers("b", "a");
+    }
+    var _ = tablet.syncActions(batchSize);
+    List<ReviewView> reviews = visits.listFindingReviews();
+    assertThat(reviews).hasSize(needsFiling ? 2 : 0);
+    reviews.reversed().forEach(review -> visits.fileReview(review, "a"));
     var _ = tablet.syncActions();
 
+    assertThat(tablet.findAlert("a", "heart-failure-weight")).isEmpty();
     assertThat(visits.listFindings("a"))
-        .as("the starts of two readings")
-        .map(Fact::getValidFrom)
-        .doesNotHaveDuplicates();
+        .map(Fact::getRecordId, Fact::getValidFrom)
+        .containsExactlyInAnyOrder(
+            tuple("tablet/1", tablet.results.getFirst().systemTime() - (batchSize == 1 ? 0 : 1)),
+            tuple("tablet/2", tablet.results.getLast().systemTime()));
+  }
+
+  @Test
+  void aFastClockStartsNoFindingBeforeItsPackage() {
+    long issuedAt = tablet.packages.get("a").getSystemTime();
+    for (int index = 0; index < 200; index++) {
+      recordFindingAt(tablet, WEIGHT + "[lb_av]", issuedAt + FactNotation.DAY);
+    }
+    var _ = tablet.syncActions();
+
+    long savedAt = tablet.results.getLast().systemTime();
+    assertThat(visits.listFindings("a"))
+        .hasSize(200)
+        .allSatisfy(finding -> assertThat(finding.getValidFrom()).isBetween(issuedAt, savedAt));
   }
 
   @ParameterizedTest
