@@ -1,6 +1,8 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FindingOrigin;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.timeline.Findings;
@@ -10,6 +12,7 @@ import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +53,23 @@ final class Confirmations {
    * knowing that contradiction.
    */
   static boolean reversesContradiction(
-      RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
+      RecommendationVersion earlier,
+      RecommendationVersion later,
+      RuleBundle rules,
+      Directory directory) {
+    return reversesContradiction(
+        earlier,
+        later,
+        rules,
+        (other, finding) -> wasVisible(other, finding) && wasInChart(other, finding, directory));
+  }
+
+  /** {@code isAnswered} takes a contradiction and an earlier affirmation. */
+  private static boolean reversesContradiction(
+      RecommendationVersion earlier,
+      RecommendationVersion later,
+      RuleBundle rules,
+      BiPredicate<Fact, Fact> isAnswered) {
     Set<Fact> support = Set.copyOf(earlier.getSupportingList());
     for (Fact added :
         Iterables.filter(later.getSupportingList(), fact -> !support.contains(fact))) {
@@ -65,7 +84,7 @@ final class Confirmations {
           .filter(fact ->
               hasSameSubject(added, fact, rules)
                   || negatesClass(fact, added, earlier.getRuleId(), rules))
-          .anyMatch(fact -> affirmations.stream().noneMatch(own -> wasVisible(fact, own)))) {
+          .anyMatch(fact -> affirmations.stream().noneMatch(own -> isAnswered.test(fact, own)))) {
         return true;
       }
     }
@@ -79,7 +98,7 @@ final class Confirmations {
   static boolean hasNewSupport(
       RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
     Set<Fact> cited = collectEvidence(earlier);
-    return reversesContradiction(earlier, later, rules)
+    return reversesContradiction(earlier, later, rules, Confirmations::wasVisible)
         || later.getSupportingList().stream()
             .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
   }
@@ -99,6 +118,21 @@ final class Confirmations {
     return (other.hasOrigin() && other.getAuthor().equals(finding.getAuthor()))
         ? Findings.wasRecordedBefore(other, finding)
         : other.getSystemTime() <= PackageIds.parseSystemTime(finding.getOrigin().getPackageId());
+  }
+
+  /**
+   * Whether the patient of {@code other} belonged to the member of the package of {@code finding}
+   * at its issue. A fact keeps its system time when a link, merge or split moves it.
+   */
+  private static boolean wasInChart(Fact other, Fact finding, Directory directory) {
+    FindingOrigin origin = finding.getOrigin();
+    long issuedAt = PackageIds.parseSystemTime(origin.getPackageId());
+    String holderId =
+        other.hasOrigin()
+            ? directory.resolveMerges(other.getPatientId(), issuedAt)
+            : directory.getHolder(other.getSourceId(), other.getPatientId(), issuedAt);
+    return holderId.equals(
+        origin.getMemberId().isEmpty() ? finding.getPatientId() : origin.getMemberId());
   }
 
   private static boolean hasSameConclusion(

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Fact;
@@ -39,6 +40,8 @@ final class StepwiseFindingApplication extends FindingApplication {
   /** Bounds the writes that only tell {@code WITHDRAWN} from {@code SUPERSEDED}. */
   private static final int MAX_STATUS_WRITE_COUNT = 16;
 
+  private final Directory directory;
+
   /** The standing versions that a preview has replaced other than by a confirmation. */
   private final Set<String> supersededRuleIds = new HashSet<>();
 
@@ -73,6 +76,7 @@ final class StepwiseFindingApplication extends FindingApplication {
       String deviceId,
       FlatMemberSync sync) {
     super(store, evaluator, catalog, context, deviceId, sync);
+    directory = catalog.getDirectory();
   }
 
   @Override
@@ -166,7 +170,8 @@ final class StepwiseFindingApplication extends FindingApplication {
               : Confirmations.findConfirmer(earlier, issued, context.environment().rules());
       if (clinicianId != null && confirmers.getOrDefault(ruleId, clinicianId).equals(clinicianId)) {
         confirmers.put(ruleId, clinicianId);
-        if (Confirmations.reversesContradiction(earlier, issued, context.environment().rules())) {
+        if (Confirmations.reversesContradiction(
+            earlier, issued, context.environment().rules(), directory)) {
           reopenedRuleIds.add(ruleId);
         }
       } else {

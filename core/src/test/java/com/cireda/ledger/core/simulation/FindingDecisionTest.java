@@ -172,6 +172,41 @@ class FindingDecisionTest {
     assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, OPEN",
+    "true, false, OPEN",
+    "false, true, DISMISSED",
+    "false, false, DISMISSED"
+  })
+  void anAffirmationDoesNotAnswerAContradictionThatALaterMergeAdds(
+      boolean affirmsBeforeMerge, boolean isFinding, Disposition expected) {
+    visits.scenario.enrollMember("b");
+    Device tablet = openChart(ALLERGY_ALERT);
+    String negation = "allergy rx:723 0 negated";
+    if (isFinding) {
+      tablet.recordFinding("b", negation);
+    } else {
+      visits.scenario.ingestFacts("b", "n " + negation);
+    }
+    var _ = tablet.syncActions();
+    if (!affirmsBeforeMerge) {
+      visits.mergeMembers("b", "a");
+      var _ = tablet.syncActions();
+    }
+    tablet.recordFinding("a", "allergy rx:723 0");
+    var _ = tablet.syncActions();
+    if (affirmsBeforeMerge) {
+      visits.mergeMembers("b", "a");
+      var _ = tablet.syncActions();
+    }
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", "allergy rx:723 0");
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(expected);
+  }
+
   @Test
   void aDecisionSurvivesAConfirmationBesideTheNegationOfAnotherClass() {
     Device tablet =
