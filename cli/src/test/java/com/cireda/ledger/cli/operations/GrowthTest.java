@@ -153,6 +153,8 @@ class GrowthTest {
       }
       if (archiveStart != ArchiveStart.NEVER) {
         waitUntilArchived(cluster);
+        // The first segment lacks the topology if its barrier commits after that segment ends.
+        waitUntilArchived(cluster);
       }
       List.of("n1", "n2", "n3").forEach(cluster::stopNode);
 
