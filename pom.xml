@@ -5,7 +5,7 @@
 
   <groupId>com.cireda.ledger</groupId>
   <artifactId>cireda-ledger</artifactId>
-  <version>0.5.0-SNAPSHOT</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Cireda Ledger</name>
 

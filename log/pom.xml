@@ -6,7 +6,7 @@
   <parent>
     <groupId>com.cireda.ledger</groupId>
     <artifactId>cireda-ledger</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>cireda-log</artifactId>

@@ -51,7 +51,9 @@ class OpenRecordIssuesTest {
     String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=K^%s 5=%d 11=%s";
 
     importRecords(
-        feed, result.formatted("01", "Potassium", 6, "P"), result.formatted("02", "Kalium", 7, "F"));
+        feed,
+        result.formatted("01", "Potassium", 6, "P"),
+        result.formatted("02", "Kalium", 7, "F"));
 
     assertThat(feed.readFactField("@a", "value"))
         .as("values of the reworded test")

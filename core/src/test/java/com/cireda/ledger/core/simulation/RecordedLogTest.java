@@ -61,7 +61,13 @@ class RecordedLogTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"engine-1.log.gz", "engine-2.log.gz", "engine-3.log.gz", "engine-4.log.gz"})
+      strings = {
+        "engine-1.log.gz",
+        "engine-2.log.gz",
+        "engine-3.log.gz",
+        "engine-4.log.gz",
+        "engine-5.log.gz"
+      })
   void replayWritesTheRecordedRows(String fileName) throws Exception {
     try (InputStream resource = getClass().getResourceAsStream(fileName);
         var input = new DataInputStream(new GZIPInputStream(resource))) {
