@@ -12,4 +12,4 @@
 
 **Cost:** None known.
 
-**Test:** `FindingDecisionTest.anAffirmationDoesNotAnswerAContradictionThatALaterMergeAdds`, of which both cases that affirm before the merge were seen failing.
+**Test:** `FindingDecisionTest.anAffirmationDoesNotAnswerAContradictionThatALaterMergeAdds`, of which both cases that affirm before the merge were seen failing. `theUpgradeOpensAnAlertWhoseContradictionAMergeAdded` shows the limit, as a known issue.

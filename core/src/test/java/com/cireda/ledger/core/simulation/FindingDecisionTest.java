@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.simulation.VisitScenario.Device;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.RecommendationView.Disposition;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -346,6 +347,46 @@ class FindingDecisionTest {
     tablet.retractFinding("a", stop.getObservation());
     var _ = tablet.syncActions();
     assertThat(tablet.findAlert("a", "anticoagulant-nsaid")).isPresent();
+  }
+
+  @Test
+  @KnownIssue(value = "JH1", failure = "disposition after the answer")
+  void takingAStoppedDrugOpensItsRefillGap() {
+    Device tablet =
+        openChart(
+            "a fill rx:314231 150; b fill rx:314231 60; s statement rx:314231 3 qualifier=stopped to=-20");
+    assertThat(visits.scenario.formatStanding("a", "refill-gap")).contains("-s");
+    tablet.dismissAlert("a", "refill-gap");
+    tablet.recordFinding("a", "statement rx:314231 0");
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "refill-gap"))
+        .as("disposition after the answer")
+        .isEqualTo(Disposition.OPEN);
+  }
+
+  @Test
+  @KnownIssue(value = "JC1", failure = "disposition after the upgrade")
+  void theUpgradeOpensAnAlertWhoseContradictionAMergeAdded() {
+    visits = new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a");
+    visits.scenario.enrollMember("b");
+    Device tablet = openChart(ALLERGY_ALERT);
+    visits.scenario.ingestFacts("b", "n allergy rx:723 0 negated");
+    var _ = tablet.syncActions();
+    tablet.recordFinding("a", "allergy rx:723 0");
+    var _ = tablet.syncActions();
+    visits.mergeMembers("b", "a");
+    var _ = tablet.syncActions();
+    tablet.dismissAlert("a", "drug-allergy");
+    tablet.recordFinding("a", "allergy rx:723 0");
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+
+    visits.scenario.cluster.getLog().raiseEngineVersion(5);
+    var _ = tablet.syncActions();
+
+    assertThat(getDisposition(tablet, "drug-allergy"))
+        .as("disposition after the upgrade")
+        .isEqualTo(Disposition.OPEN);
   }
 
   private Device openChart(String facts) {
