@@ -35,4 +35,4 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's [partial dates](bugs/RC15-checker-tolerates-needless-flags.md) and [late confirmations](bugs/RC16-late-recall-confirmation.md) are tightened.
 - `FixtureGenerator` still depends on one race, which it has not lost. The [stricter K21 and O5, and L9 without its timeout](release-0.5.0-controls.patch), pass, but the cause of L9's timeouts is not proven.
 - The scripts in `finds/scale` and the matching benchmark have not run on this release's final code.
-- The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) must be measured again on the final code, and at capacity.
+- The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) has not been traced to single fixes, or measured at capacity.

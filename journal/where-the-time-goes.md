@@ -55,3 +55,15 @@ The same runs alternated with three of 0.4.0. In every row, the two ranges overl
 | Backfill reflected, s | 40, 32, 31 | 37, 31, 30 |
 
 The host withheld 82 to 136 CPU-seconds from the first two runs of 0.4.0 and the first of `bf9ccae6`. In the undisturbed third pair, a sync with charts takes 14% longer, and one without 5%.
+
+The release, `aa5d7670`, is clearly slower: [the manual](../docs/performance.md#release-050) has its runs, in which the host withheld at most 4.4 CPU-seconds. The cost was measured only at the end, so no fix between the two commits is known to cause it. The stages without charts, as means in ms:
+
+| Stage | 0.4.0 | `aa5d7670` |
+|---|---|---|
+| Planning | 0.41, 0.41, 0.44 | 0.80, 0.83, 0.95 |
+| Waiting for the commit | 3.8, 3.5, 3.5 | 5.5, 4.5, 5.3 |
+| Waiting for the replicas' rows | 1.6, 1.2, 1.2 | 3.0, 2.3, 3.6 |
+| Assembling | 1.1, 1.1, 1.1 | 1.9, 1.6, 2.2 |
+| Rendering | 0.86, 0.86, 0.85 | 1.1, 1.1, 1.2 |
+
+Every stage is slower, which would fit bulk decoding no longer running at `SCHED_IDLE` ([RC29](bugs/RC29-recovery-on-starved-cpus.md)). That was not tested.
