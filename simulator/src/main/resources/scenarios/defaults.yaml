@@ -25,9 +25,15 @@ population:
   profilesPerMember: 3        # Roughly the recommendations of a visited member; at most 11.
   hasVariedCodes: false       # Thousands of drug and lab codes, with display texts and local codes.
   largeChartCount: 0          # Visited members with 30,000 facts, who also get more rows.
+  history:                    # Of visited members. With `years`, each also takes 12 drugs.
+    years: 0                  # The age of the oldest facts; 0 is one year of routine facts.
+    longChartShare: 0         # Those with at least longChartFactCount facts, in addition to factCount.
+    longChartFactCount: 0     # At most 30,000.
+    heartFailureShare: 0
 
 devices:
   count: 8000
+  warmupCount: 0              # Further devices, which then make all syncs of the warm-up and of probes.
   memberCount: 25             # Members that a device holds and acts on.
   packageCount: 20            # Of those, the members whose packages a timed sync downloads.
   exclusiveShare: 0.9         # Visited members that are on one device only.
@@ -44,6 +50,14 @@ syncs:
   seconds: 20
   arrival: poisson            # uniform, poisson, peak, surge or burst
   actionCount: 200
+  visit:                      # With `sizes`, these actions replace the actionCount decisions.
+    sizes: []                 # Such as [{memberCount: 1, share: 0.4}, {memberCount: 7, share: 0.6}].
+    vitalCount: 5             # Per member, like the next two.
+    statementCount: 2         # Needs population.history.years.
+    decisionCount: 3
+    notTakingShare: 0.05      # Per statement.
+    retractionShare: 0.02     # Per sync.
+  otherGatewayShare: 0        # Syncs that first try another gateway than the device's own.
   sharedMemberWeight: 0.5     # Actions on a shared member, relative to an exclusive one.
   heldVersionShare: 0         # Of the versions that a device has, those that it asks to omit.
                               # For an incremental client, the share of packages that it offers.
@@ -60,6 +74,8 @@ syncs:
   unscheduledShare: 0         # Devices that open three unscheduled visits before their first sync.
   warmupCount: 4000           # Untimed full syncs before the devices download their packages.
   warmupSeconds: 0            # An untimed phase after that, with syncs and live rows.
+  feedAloneSeconds: 0         # A phase of live rows alone after that, for cpuMicrosPerSync's apartFromFeed.
+  hasColdMembers: false       # Then sends a lab result for each visited member, which outdates cached charts.
   skipOverlapping: false      # Whether a device skips the syncs that fall due while it waits.
   cooldownPerSecond: 0        # A second rate that follows the first.
   cooldownSeconds: 0

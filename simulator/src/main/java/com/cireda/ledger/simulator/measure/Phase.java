@@ -13,6 +13,8 @@ public record Phase(int index, Instant start, double syncsPerSecond, double seco
   public enum Kind {
     /** Lets the nodes compile their hot paths; its waits are no result. */
     WARMUP,
+    /** The live feeds without syncs, for their share of the CPU time. */
+    FEED,
     /** A short trial of a rate. */
     PROBE,
     /** The only kind with events, a backfill and a cooldown. */

@@ -85,12 +85,21 @@ public final class Population {
   public List<Fact> generateFacts(int memberIndex) {
     RandomGenerator random = Seeds.createRandom(spec.seed(), "facts", memberIndex);
     List<Finding> findings = new ArrayList<>();
-    selectProfiles(memberIndex).forEach(profile -> findings.addAll(profile.findings()));
+    List<Profile> profiles = selectProfiles(memberIndex);
+    profiles.forEach(profile -> findings.addAll(profile.findings()));
+    LongChart longChart = null;
+    if (hasHistory(memberIndex)) {
+      longChart = new LongChart(profiles, spec.size().history().years());
+      findings.addAll(longChart.listCurrentFills());
+    }
     List<SourceKind> kinds = getKinds(memberIndex);
     int factCount = drawFactCount(memberIndex, random);
     while (findings.size() < factCount) {
+      SourceKind kind = kinds.get(random.nextInt(kinds.size()));
       findings.add(
-          RoutineFindings.selectHistorical(kinds.get(random.nextInt(kinds.size())), random));
+          longChart == null
+              ? RoutineFindings.selectHistorical(kind, random)
+              : longChart.selectFinding(kind, random));
     }
     List<Fact> facts = new ArrayList<>(findings.size());
     for (Finding finding : findings) {
@@ -105,6 +114,30 @@ public final class Population {
               .generateFact(identifier, recordId, epoch, random));
     }
     return facts;
+  }
+
+  /** Generates a routine lab result of the epoch's last day for a visited member. */
+  public Fact generateRecentResult(int memberIndex, String recordPrefix) {
+    RandomGenerator random = Seeds.createRandom(spec.seed(), recordPrefix, memberIndex);
+    return varyFinding(RoutineFindings.selectRecent(SourceKind.LAB, random), memberIndex, random)
+        .generateFact(
+            getIdentifier(memberIndex, SourceKind.LAB),
+            Seeds.formatRecordId(recordPrefix, memberIndex),
+            epoch,
+            random);
+  }
+
+  /** Lists the products that a member takes, or none if the member has no years of history. */
+  public List<Concept> listDrugs(int memberIndex) {
+    if (!hasHistory(memberIndex)) {
+      return List.of();
+    }
+    RandomGenerator random = Seeds.createRandom(spec.seed(), "drugs", memberIndex);
+    return new LongChart(selectProfiles(memberIndex), spec.size().history().years())
+        .listDispenses().stream()
+            .map(fill -> varyFinding(fill, memberIndex, random).concept())
+            .distinct()
+            .toList();
   }
 
   public OptionalInt findMemberIndex(String memberId) {
@@ -149,7 +182,14 @@ public final class Population {
       return List.of();
     }
     List<Profile> profiles = new ArrayList<>(Profile.ALL);
-    Collections.shuffle(profiles, Seeds.createRandom(spec.seed(), "profiles", memberIndex));
+    RandomGenerator random = Seeds.createRandom(spec.seed(), "profiles", memberIndex);
+    Collections.shuffle(profiles, random);
+    if (hasHistory(memberIndex)) {
+      profiles.remove(Profile.HEART_FAILURE_WEIGHT);
+      if (random.nextDouble() < spec.size().history().heartFailureShare()) {
+        profiles.addFirst(Profile.HEART_FAILURE_WEIGHT);
+      }
+    }
     return profiles.subList(0, Math.min(spec.size().profilesPerMember(), profiles.size()));
   }
 
@@ -169,10 +209,20 @@ public final class Population {
     return memberIndex < spec.size().visitedMemberCount();
   }
 
+  private boolean hasHistory(int memberIndex) {
+    return isVisited(memberIndex) && spec.size().history().years() > 0;
+  }
+
   private int drawFactCount(int memberIndex, RandomGenerator random) {
     int largeChartOffset = memberIndex - getFirstLargeChartIndex();
     if (largeChartOffset >= 0 && largeChartOffset < spec.size().largeChartCount()) {
       return LARGE_CHART_FACT_COUNT;
+    }
+    double sigma = spec.size().factSkew();
+    ChartHistory history = spec.size().history();
+    if (hasHistory(memberIndex) && random.nextDouble() < history.longChartShare()) {
+      double factor = Math.max(1, StrictMath.exp(sigma * random.nextGaussian()));
+      return (int) Math.min(history.longChartFactCount() * factor, LARGE_CHART_FACT_COUNT);
     }
     long visitedFactCount = (long) spec.size().visitedMemberCount() * spec.size().visitedFactMean();
     double mean =
@@ -180,7 +230,6 @@ public final class Population {
             ? spec.size().visitedFactMean()
             : (double) (spec.size().factCount() - visitedFactCount)
                 / (spec.size().memberCount() - spec.size().visitedMemberCount());
-    double sigma = spec.size().factSkew();
     // StrictMath gives the same population on every machine.
     double count = mean * StrictMath.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
     return (int) Math.min(count + random.nextDouble(), MAX_FACTS_PER_MEMBER);

@@ -22,7 +22,8 @@ public record PopulationSize(
     double factSkew,
     int profilesPerMember,
     boolean hasVariedCodes,
-    int largeChartCount) {
+    int largeChartCount,
+    ChartHistory history) {
   public PopulationSize(
       int sourceCount,
       int memberCount,
@@ -40,7 +41,8 @@ public record PopulationSize(
         factSkew,
         profilesPerMember,
         false,
-        0);
+        0,
+        ChartHistory.NONE);
   }
 
   public PopulationSize {

@@ -31,6 +31,16 @@ record Profile(List<Finding> findings, List<Finding> changes) {
   private static final Finding HIGH_POTASSIUM =
       new Finding(ofLab("2823-3", "mmol/L"), 5.6, 6.6, 2, 20);
 
+  static final Profile HEART_FAILURE_WEIGHT =
+      new Profile(
+          List.of(
+              createCondition("88805009"),
+              new Finding(ofVital("29463-7", "[lb_av]"), 170, 172, 4, 5),
+              new Finding(ofVital("29463-7", "[lb_av]"), 178, 181, 1, 1)),
+          List.of(
+              createClaim(ICD_10_CM, "I50.22"),
+              new Finding(ofVital("29463-7", "[lb_av]"), 181, 184, 0, 0)));
+
   static final List<Profile> ALL =
       List.of(
           METFORMIN_RENAL,
@@ -71,15 +81,7 @@ record Profile(List<Finding> findings, List<Finding> changes) {
                   createFill("979492").withAgeDays(150, 170),
                   createFill("979492").withAgeDays(70, 100)),
               List.of(createRefill("979492"))),
-          // heart-failure-weight
-          new Profile(
-              List.of(
-                  createCondition("88805009"),
-                  new Finding(ofVital("29463-7", "[lb_av]"), 170, 172, 4, 5),
-                  new Finding(ofVital("29463-7", "[lb_av]"), 178, 181, 1, 1)),
-              List.of(
-                  createClaim(ICD_10_CM, "I50.22"),
-                  new Finding(ofVital("29463-7", "[lb_av]"), 181, 184, 0, 0))),
+          HEART_FAILURE_WEIGHT,
           // discharge-reconciliation
           new Profile(
               List.of(Finding.of(Concept.INPATIENT_STAY, 10, 25)),

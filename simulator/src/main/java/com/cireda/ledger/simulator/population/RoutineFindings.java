@@ -35,7 +35,7 @@ final class RoutineFindings {
           createMeasurement(ofVital("8867-4", "/min"), 52, 104),
           createMeasurement(ofVital("59408-5", "%"), 90, 99));
 
-  private static final List<Finding> DISPENSES =
+  static final List<Finding> DISPENSES =
       Stream.of("197361", "966222", "313782", "310798", "745679", "863669", "866412", "665078")
           .map(code -> Finding.of(Concept.ofDispense(code), 0, MAX_AGE_DAYS))
           .toList();

@@ -36,6 +36,25 @@ final class CpuReport {
     }
   }
 
+  /** Subtracts the CPU time per second of {@code feedAlone}, a phase without syncs. */
+  static void writeCpuApartFromFeed(
+      ObjectNode target, Measurement measurement, Measurement feedAlone) {
+    var report = new CpuReport(measurement);
+    if (report.syncCount > 0) {
+      long feedNanos =
+          Math.round(
+              sumValues(feedAlone.selectCounters("cpuNanos"))
+                  / feedAlone.computeEndSeconds("cpuWindow")
+                  * measurement.computeEndSeconds("cpuWindow"));
+      target
+          .withObjectProperty("cluster")
+          .put(
+              "apartFromFeed",
+              report.toMicrosPerSync(
+                  sumValues(measurement.selectCounters("cpuNanos")) - feedNanos));
+    }
+  }
+
   private void writeNodes(ObjectNode target) {
     Map<String, Long> totals = measurement.selectCounters("cpuNanos");
     Map<String, Long> clusterGroups = new HashMap<>();

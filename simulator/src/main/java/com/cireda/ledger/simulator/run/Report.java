@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The report of one run. docs/simulator.md defines its fields. */
 public final class Report implements SimulationReport {
 
-  private static final String CPU_PER_SYNC = "cpuMicrosPerSync";
+  static final String CPU_PER_SYNC = "cpuMicrosPerSync";
 
   private final ObjectNode json = Json.MAPPER.createObjectNode();
   private final Scenario scenario;
@@ -97,6 +97,9 @@ public final class Report implements SimulationReport {
     CpuReport.writeCpuPerSync(json.putObject(CPU_PER_SYNC), measurement, shards.size());
     writeCpu(json.putObject("cpu"));
     StageReport.writeSections(json, measurement);
+    if (scenario.syncs().visit().isEnabled()) {
+      VisitReport.writeFields(json, scenario, phases);
+    }
     if (scenario.search().enabled() || phase.syncsPerSecond() > 0) {
       boolean sustained = new PhaseResult(phase, measurement).isSustained(scenario);
       json.putPOJO("sustainedPerSecond", sustained ? json.requiredAt("/syncs/perSecond") : 0);
@@ -320,7 +323,7 @@ public final class Report implements SimulationReport {
   }
 
   /** Returns the quotient to three decimals, or 0 if the divisor is 0. */
-  private static BigDecimal computeRatio(Number dividend, Number divisor) {
+  static BigDecimal computeRatio(Number dividend, Number divisor) {
     double quotient =
         divisor.doubleValue() == 0 ? 0 : dividend.doubleValue() / divisor.doubleValue();
     return BigDecimal.valueOf(quotient).setScale(3, RoundingMode.HALF_UP);

@@ -4,6 +4,7 @@ import com.cireda.ledger.simulator.cluster.MetricSampler;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** What the nodes measured during a phase: the stages of syncs, caches and garbage collection. */
 final class StageReport {
@@ -39,6 +40,11 @@ final class StageReport {
     }
   }
 
+  /** Counts the syncs that gateways submitted to the log. */
+  static long countCommits(Measurement measurement) {
+    return measurement.getCount(STAGES + "bucket.commit." + LAST_BUCKET);
+  }
+
   /** {@code countsByBound} is cumulative, and its keys are seconds. */
   private static void writeHistogram(
       ObjectNode target, long sumNanos, Map<String, Long> countsByBound) {
@@ -47,13 +53,18 @@ final class StageReport {
     if (count > 0) {
       target.put("meanMicros", sumNanos / count / 1000);
       target.put("over10MsCount", count - countsByBound.getOrDefault(TAIL_BUCKET, count));
-      countsByBound.entrySet().stream()
-          .filter(
-              bucket -> !bucket.getKey().equals(LAST_BUCKET) && bucket.getValue() >= 0.99 * count)
-          .mapToLong(bucket -> Math.round(Double.parseDouble(bucket.getKey()) * 1e6))
-          .min()
+      findBoundMicros(countsByBound, 0.5 * count)
+          .ifPresent(micros -> target.put("p50AtMostMicros", micros));
+      findBoundMicros(countsByBound, 0.99 * count)
           .ifPresent(micros -> target.put("p99AtMostMicros", micros));
     }
+  }
+
+  private static OptionalLong findBoundMicros(Map<String, Long> countsByBound, double minCount) {
+    return countsByBound.entrySet().stream()
+        .filter(bucket -> !bucket.getKey().equals(LAST_BUCKET) && bucket.getValue() >= minCount)
+        .mapToLong(bucket -> Math.round(Double.parseDouble(bucket.getKey()) * 1e6))
+        .min();
   }
 
   private static void writeHitShares(ObjectNode target, Map<String, Long> counts) {

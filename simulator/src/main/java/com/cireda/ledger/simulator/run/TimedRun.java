@@ -6,6 +6,8 @@ import com.cireda.ledger.simulator.cluster.MetricSampler;
 import com.cireda.ledger.simulator.events.EventContext;
 import com.cireda.ledger.simulator.events.EventRunner;
 import com.cireda.ledger.simulator.events.MemberReader;
+import com.cireda.ledger.simulator.feeds.RecentResults;
+import com.cireda.ledger.simulator.feeds.Watermarks;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
@@ -110,6 +112,19 @@ final class TimedRun implements AutoCloseable {
     if (scenario.syncs().warmupSeconds() > 0) {
       runPhase(awaitEarliestStart(), syncsPerSecond, Phase.Kind.WARMUP);
     }
+    if (scenario.syncs().feedAloneSeconds() > 0) {
+      context.observer().awaitRecomputed();
+      runPhase(awaitEarliestStart(), 0, Phase.Kind.FEED);
+    }
+    if (scenario.syncs().hasColdMembers() && isFirstShard()) {
+      LOG.info("Sending a result for each visited member");
+      RecentResults.sendResults(
+          context.population(),
+          context.sources(),
+          context.transport().getTransport(),
+          context.plan().runNumber() + ".r-");
+      context.observer().awaitApplied(Watermarks.readClusterTime(context.admin()));
+    }
   }
 
   private boolean runTrial(double syncsPerSecond, boolean isProbe)
@@ -180,6 +195,7 @@ final class TimedRun implements AutoCloseable {
     double seconds =
         switch (kind) {
           case WARMUP -> scenario.syncs().warmupSeconds();
+          case FEED -> scenario.syncs().feedAloneSeconds();
           case PROBE -> scenario.search().probeSeconds();
           case FULL -> scenario.syncs().seconds();
         };
@@ -228,7 +244,9 @@ final class TimedRun implements AutoCloseable {
     Instant earliest = awaitEarliestStart();
     Instant startAt = options.startAt();
     if (startAt == null
-        || results.stream().anyMatch(result -> result.phase().kind() != Phase.Kind.WARMUP)) {
+        || results.stream()
+            .anyMatch(
+                result -> result.phase().isFull() || result.phase().kind() == Phase.Kind.PROBE)) {
       return earliest;
     }
     if (startAt.isBefore(earliest)) {

@@ -59,6 +59,7 @@ public record Scenario(
   /** The tablets and the members that each one holds. */
   public record Devices(
       int count,
+      int warmupCount,
       int memberCount,
       int packageCount,
       double exclusiveShare,
@@ -73,6 +74,11 @@ public record Scenario(
       Checks.requireShare("hotMemberShare", hotMemberShare);
       Checks.requirePositive(
           "latestVisitHours - earliestVisitHours", latestVisitHours - earliestVisitHours);
+    }
+
+    /** Counts the timed devices and those of the warm-up, whose indexes follow. */
+    public int countAll() {
+      return count + warmupCount;
     }
   }
 
@@ -89,12 +95,16 @@ public record Scenario(
       double seconds,
       Arrival arrival,
       int actionCount,
+      Visit visit,
+      double otherGatewayShare,
       double sharedMemberWeight,
       double heldVersionShare,
       double noteShare,
       double unscheduledShare,
       int warmupCount,
       double warmupSeconds,
+      double feedAloneSeconds,
+      boolean hasColdMembers,
       boolean skipOverlapping,
       double cooldownPerSecond,
       double cooldownSeconds,
@@ -110,6 +120,7 @@ public record Scenario(
       Checks.requirePositive("sharedMemberWeight", sharedMemberWeight);
       Checks.requireShare("heldVersionShare", heldVersionShare);
       Checks.requireShare("noteShare", noteShare);
+      Checks.requireShare("otherGatewayShare", otherGatewayShare);
       Checks.requireShare("unscheduledShare", unscheduledShare);
       Checks.requireShare("checkedShareAbove", checkedShareAbove);
     }
@@ -122,6 +133,37 @@ public record Scenario(
     /** Returns the share of syncs whose packages are recorded in full. */
     public double getCheckedShare(double syncsPerSecond) {
       return syncsPerSecond <= checkAllUpToPerSecond ? 1 : checkedShareAbove;
+    }
+  }
+
+  /** What a visit sync uploads for each member. Without {@code sizes}, syncs are full syncs. */
+  public record Visit(
+      List<SyncSize> sizes,
+      int vitalCount,
+      int statementCount,
+      int decisionCount,
+      double notTakingShare,
+      double retractionShare) {
+    public Visit {
+      Checks.requireShare("notTakingShare", notTakingShare);
+      Checks.requireShare("retractionShare", retractionShare);
+      double shareSum = sizes.stream().mapToDouble(SyncSize::share).sum();
+      if (!sizes.isEmpty() && Math.abs(shareSum - 1) > 1e-6) {
+        throw new IllegalArgumentException("the shares of sizes must add up to 1, not " + shareSum);
+      }
+    }
+
+    @JsonIgnore
+    public boolean isEnabled() {
+      return !sizes.isEmpty();
+    }
+  }
+
+  /** The share of the visit syncs that cover {@code memberCount} members. */
+  public record SyncSize(int memberCount, double share) {
+    public SyncSize {
+      Checks.requirePositive("memberCount", memberCount);
+      Checks.requireShare("share", share);
     }
   }
 

@@ -1,19 +1,24 @@
 package com.cireda.ledger.simulator.tablets;
 
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.simulator.checker.wire.PackageSummary;
 import com.cireda.ledger.simulator.checker.wire.Trace;
+import com.cireda.ledger.simulator.population.Population;
 import com.cireda.ledger.simulator.scenario.Scenario;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** Generates one device's decisions, with consecutive sequence numbers. */
+/** Generates one device's decisions and findings, with consecutive sequence numbers. */
 final class ActionGenerator {
   private static final Duration SHIFT_LENGTH = Duration.ofHours(8);
   private static final double ACCEPT_SHARE = 0.6;
@@ -33,9 +38,14 @@ today tomorrow next week visit since last with no and will follow up left messag
   private final Scenario.Syncs settings;
   private final double invalidActionShare;
   private final RandomGenerator random;
+  private final String deviceId;
+  private final FindingGenerator findingGenerator;
   private long lastSequence;
+  private List<Action> lastActions = List.of();
 
   ActionGenerator(
+      Population population,
+      String deviceId,
       Set<String> sharedMemberIds,
       Scenario.Syncs settings,
       double invalidActionShare,
@@ -44,10 +54,114 @@ today tomorrow next week visit since last with no and will follow up left messag
     this.settings = settings;
     this.invalidActionShare = invalidActionShare;
     this.random = random;
+    this.deviceId = deviceId;
+    findingGenerator = new FindingGenerator(population, settings.visit(), random);
   }
 
-  /** Returns {@code actionCount} actions, or none if no package has a recommendation. */
+  /** Returns the actions of one sync. A visit sync ignores {@code actionCount}, unless it is 0. */
   List<Action> generateActions(Collection<PackageSummary> packages, int actionCount) {
+    lastActions =
+        settings.visit().isEnabled() && actionCount > 0
+            ? generateVisits(List.copyOf(packages))
+            : generateDecisions(packages, actionCount);
+    return lastActions;
+  }
+
+  /** Whether {@code sequence}, which the last call generated, is a finding or a retraction. */
+  boolean isFinding(long sequence) {
+    long index = lastActions.size() - 1 - (lastSequence - sequence);
+    return index >= 0
+        && index < lastActions.size()
+        && lastActions.get((int) index).observation() != null;
+  }
+
+  /** Returns {@code count} of {@code items}, in random order. */
+  static <T> List<T> selectSample(List<T> items, int count, RandomGenerator random) {
+    List<T> shuffled = new ArrayList<>(items);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(0, Math.min(count, shuffled.size()));
+  }
+
+  private List<Action> generateVisits(List<PackageSummary> packages) {
+    Scenario.Visit visit = settings.visit();
+    Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    List<Action> actions = new ArrayList<>();
+    for (PackageSummary held : selectSample(packages, drawMemberCount(), random)) {
+      for (Finding finding : findingGenerator.generateFindings(held.memberId(), now)) {
+        actions.add(createFindingAction(held, "observe", now, finding));
+      }
+      List<Trace.Version> versions = selectSample(held.versions(), visit.decisionCount(), random);
+      for (int index = 0; index < visit.decisionCount() && !versions.isEmpty(); index++) {
+        actions.add(generateDecision(held, versions.get(index % versions.size()), now));
+      }
+    }
+    if (random.nextDouble() < visit.retractionShare()) {
+      generateRetraction(packages, actions, now).ifPresent(actions::add);
+    }
+    return actions;
+  }
+
+  private int drawMemberCount() {
+    double draw = random.nextDouble();
+    for (Scenario.SyncSize size : settings.visit().sizes()) {
+      if ((draw -= size.share()) < 0) {
+        return size.memberCount();
+      }
+    }
+    return settings.visit().sizes().getLast().memberCount();
+  }
+
+  /** Retracts the last vital sign of the previous sync, or else the first one of this sync. */
+  private Optional<Action> generateRetraction(
+      List<PackageSummary> packages, List<Action> actions, Instant now) {
+    List<Action> previous =
+        lastActions.isEmpty() || lastActions.getLast().kind().equals("retract")
+            ? List.of()
+            : lastActions.reversed();
+    for (Action action : Stream.concat(previous.stream(), actions.stream()).toList()) {
+      Finding finding = action.observation();
+      for (PackageSummary held : packages) {
+        if (finding != null
+            && finding.type().equals("vital")
+            && held.memberId().equals(action.memberId())) {
+          var retracted =
+              new Finding(
+                  finding.type(),
+                  finding.system(),
+                  finding.code(),
+                  finding.display(),
+                  finding.value(),
+                  finding.unit(),
+                  false,
+                  null,
+                  null,
+                  deviceId + "/" + action.sequence());
+          return Optional.of(createFindingAction(held, "retract", now, retracted));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Action createFindingAction(
+      PackageSummary held, String kind, Instant occurredAt, Finding finding) {
+    return new Action(
+        ++lastSequence,
+        held.memberId(),
+        held.packageId(),
+        "",
+        0,
+        kind,
+        occurredAt,
+        null,
+        null,
+        null,
+        null,
+        finding);
+  }
+
+  /** Returns {@code actionCount} decisions, or none if no package has a recommendation. */
+  private List<Action> generateDecisions(Collection<PackageSummary> packages, int actionCount) {
     List<PackageSummary> candidates =
         packages.stream().filter(held -> !held.versions().isEmpty()).toList();
     List<Action> actions = new ArrayList<>(actionCount);
@@ -57,14 +171,15 @@ today tomorrow next week visit since last with no and will follow up left messag
       if (!sharedMemberIds.contains(held.memberId())
           || random.nextDouble() < settings.sharedMemberWeight()) {
         long offsetSeconds = SHIFT_LENGTH.toSeconds() * actions.size() / actionCount;
-        actions.add(generateAction(held, shiftStart.plusSeconds(offsetSeconds)));
+        Trace.Version recommendation = held.versions().get(random.nextInt(held.versions().size()));
+        actions.add(generateDecision(held, recommendation, shiftStart.plusSeconds(offsetSeconds)));
       }
     }
     return actions;
   }
 
-  private Action generateAction(PackageSummary held, Instant occurredAt) {
-    Trace.Version recommendation = held.versions().get(random.nextInt(held.versions().size()));
+  private Action generateDecision(
+      PackageSummary held, Trace.Version recommendation, Instant occurredAt) {
     double draw = random.nextDouble();
     String kind =
         draw < ACCEPT_SHARE ? "accept" : draw < ACCEPT_SHARE + DISMISS_SHARE ? "dismiss" : "defer";

@@ -31,7 +31,7 @@ public final class Roster {
     this.devices = devices;
     sharedCount =
         (int) Math.round(population.size().visitedMemberCount() * (1 - devices.exclusiveShare()));
-    for (int deviceIndex = 0; deviceIndex < devices.count(); deviceIndex++) {
+    for (int deviceIndex = 0; deviceIndex < devices.countAll(); deviceIndex++) {
       membersByDevice.add(assignMembers(deviceIndex));
     }
   }
@@ -50,7 +50,7 @@ public final class Roster {
         IntStream.iterate(
                 sharedCount + deviceIndex,
                 index -> index < population.size().visitedMemberCount(),
-                index -> index + devices.count())
+                index -> index + devices.countAll())
             .limit(devices.memberCount())
             .boxed()
             .toList();

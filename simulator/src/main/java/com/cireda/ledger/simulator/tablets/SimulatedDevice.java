@@ -16,10 +16,12 @@ import com.cireda.ledger.simulator.checker.wire.IncrementalReplies;
 import com.cireda.ledger.simulator.checker.wire.KnownContent;
 import com.cireda.ledger.simulator.checker.wire.PackageSummary;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
+import com.cireda.ledger.simulator.checker.wire.Verdict;
 import com.cireda.ledger.simulator.history.Body;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
+import com.cireda.ledger.simulator.population.Population;
 import com.cireda.ledger.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,6 +69,7 @@ public final class SimulatedDevice {
   private final Map<String, PackageSummary> packagesByMemberId = new LinkedHashMap<>();
   private final KnownContent heldContent = new KnownContent();
   private PreparedSync nextSync;
+  private boolean usesOtherGateway;
   private @Nullable PreparedSync syncWithGap;
   private @Nullable PreparedSync syncWithReuse;
   private @Nullable Runnable replyProcessor;
@@ -130,7 +133,13 @@ public final class SimulatedDevice {
     encoder = new DeviceClient(transport.getTransport(), deviceId, token);
     random = plan.createRandom("device", deviceId.hashCode());
     actionGenerator =
-        new ActionGenerator(sharedMemberIds, settings, faults.invalidActionShare(), random);
+        new ActionGenerator(
+            new Population(plan.population()),
+            deviceId,
+            sharedMemberIds,
+            settings,
+            faults.invalidActionShare(),
+            random);
     nextSync = encodeSync(List.of());
   }
 
@@ -167,6 +176,8 @@ public final class SimulatedDevice {
               .collect(Collectors.toSet());
     }
     nextSync = encodeSync(actions);
+    usesOtherGateway =
+        settings.otherGatewayShare() > 0 && random.nextDouble() < settings.otherGatewayShare();
     syncWithGap =
         actions.size() > 1 && random.nextDouble() < faults.sequenceGapShare()
             ? encodeSync(actions.subList(1, actions.size()))
@@ -292,6 +303,9 @@ public final class SimulatedDevice {
     var recorder = new AttemptRecorder(nextSync, true);
     while (true) {
       Request request = nextSync.request().withTag(recorder);
+      if (usesOtherGateway) {
+        request = request.withAffinityKey(createNextGatewayKey(encoder.getDeviceId()));
+      }
       if (isIncremental()) {
         receiveStream(request);
       } else {
@@ -315,6 +329,12 @@ public final class SimulatedDevice {
     }
   }
 
+  /** Returns a key whose hash code is one higher, so that it selects the next gateway. */
+  private static String createNextGatewayKey(String key) {
+    int lastIndex = key.length() - 1;
+    return key.substring(0, lastIndex) + (char) (key.charAt(lastIndex) + 1);
+  }
+
   private void receiveStream(Request request) {
     StreamedReply reply = transport.getTransport().openStream(request);
     try (InputStream body = reply.body()) {
@@ -336,6 +356,15 @@ public final class SimulatedDevice {
                 result -> Objects.requireNonNullElse(result.reason(), result.outcome()),
                 Collectors.counting()))
         .forEach((verdict, count) -> meter.addCount("verdict." + verdict, count));
+    if (settings.visit().isEnabled()) {
+      for (Verdict result : reply.results()) {
+        boolean isFinding = actionGenerator.isFinding(result.sequence());
+        meter.addCount(isFinding ? "finding.count" : "decision.count", 1);
+        if (result.outcome().equals("applied")) {
+          meter.addCount(isFinding ? "finding.applied" : "decision.applied", 1);
+        }
+      }
+    }
     for (var recall : reply.recalls()) {
       packagesByMemberId.values().removeIf(held -> held.packageId().equals(recall.packageId()));
     }

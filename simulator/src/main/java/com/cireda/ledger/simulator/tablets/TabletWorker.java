@@ -57,7 +57,7 @@ public final class TabletWorker implements Worker {
     this.plan = plan;
     syncs = plan.scenario().syncs();
     roster = new Roster(plan.population(), plan.scenario().devices());
-    deviceIndexes = slice.listIndexes(plan.scenario().devices().count());
+    deviceIndexes = slice.listIndexes(plan.scenario().devices().countAll());
     ClusterFile cluster = plan.readClusterFile();
     link = new ShapedLink(plan.scenario().link(), cluster.toTransportOptions().gateways());
     int eventLoopCount =
@@ -236,10 +236,16 @@ public final class TabletWorker implements Worker {
                 Arrays.stream(cooldown).map(offset -> phase.seconds() + offset))
             .toArray();
     var budget = new SlowSyncBudget(plan, phase);
+    Scenario.Devices settings = plan.scenario().devices();
+    boolean usesWarmupDevices = !phase.isFull() && settings.warmupCount() > 0;
+    int firstIndex = usesWarmupDevices ? settings.count() : 0;
+    int deviceCount = usesWarmupDevices ? settings.warmupCount() : settings.count();
     TaskGroup.runForEach(
-        deviceIndexes,
+        deviceIndexes.stream()
+            .filter(index -> index >= firstIndex && index < firstIndex + deviceCount)
+            .toList(),
         deviceIndexes.size(),
-        index -> runDevice(index, offsets, phase, budget, meter));
+        index -> runDevice(index, index - firstIndex, deviceCount, offsets, phase, budget, meter));
     if (emulatedLinks != null) {
       emulatedLinks.addCounts(meter);
     }
@@ -258,17 +264,21 @@ public final class TabletWorker implements Worker {
         device -> device.prepareSync(syncs.actionCount()));
   }
 
-  /** Runs the device's syncs; the schedule assigns syncs to devices in round-robin order. */
+  /** Runs the syncs at {@code firstSyncIndex} and at every {@code stride} after it. */
   private void runDevice(
-      int deviceIndex, double[] offsets, Phase phase, SlowSyncBudget budget, Meter meter)
+      int deviceIndex,
+      int firstSyncIndex,
+      int stride,
+      double[] offsets,
+      Phase phase,
+      SlowSyncBudget budget,
+      Meter meter)
       throws IOException, InterruptedException {
     SimulatedDevice device = Objects.requireNonNull(devices.get(deviceIndex));
     boolean skipsOverlapping =
         syncs.skipOverlapping() || !phase.isFull() || plan.scenario().search().enabled();
     long busyUntilNanos = meter.toNanoTime(0);
-    for (int index = deviceIndex;
-        index < offsets.length;
-        index += plan.scenario().devices().count()) {
+    for (int index = firstSyncIndex; index < offsets.length; index += stride) {
       if (budget.isExhausted()) {
         meter.addCount("sync.abandoned", 1);
         return;
@@ -283,7 +293,7 @@ public final class TabletWorker implements Worker {
         continue;
       }
       try {
-        if (phase.isFull() && index == deviceIndex) {
+        if (phase.isFull() && index == firstSyncIndex) {
           openUnscheduledVisits(deviceIndex, device);
         }
         busyUntilNanos =
@@ -294,7 +304,7 @@ public final class TabletWorker implements Worker {
         meter.addFailure("device %d stopped: %s".formatted(deviceIndex, e.getMessage()));
         return;
       }
-      if (index + plan.scenario().devices().count() < offsets.length) {
+      if (index + stride < offsets.length) {
         device.prepareSync(syncs.actionCount());
       }
     }

@@ -82,7 +82,8 @@ class PopulationTest {
             new PopulationSpec(
                 7,
                 1_800_000_000,
-                new PopulationSize(40, 24_000, 1_800, 300_000, 100, 0.8, 3, true, 1)));
+                new PopulationSize(
+                    40, 24_000, 1_800, 300_000, 100, 0.8, 3, true, 1, ChartHistory.NONE)));
     List<Fact> facts =
         IntStream.range(0, 1_800).mapToObj(varied::generateFacts).flatMap(List::stream).toList();
     Map<String, Set<String>> codesBySystem =
