@@ -97,16 +97,20 @@ final class OpenApi {
     validateValue(reference, value);
   }
 
+  List<String> listQueryNames(Operation operation) {
+    return operation
+        .definition()
+        .path("parameters")
+        .valueStream()
+        .map(this::resolveReference)
+        .filter(parameter -> parameter.get("in").asText().equals("query"))
+        .map(parameter -> parameter.get("name").asText())
+        .toList();
+  }
+
   private void checkRequest(Operation operation, String query, String body) {
-    List<String> documented =
-        operation
-            .definition()
-            .path("parameters")
-            .valueStream()
-            .map(parameter -> resolveReference(parameter).get("name").asText())
-            .toList();
     assertThat(Pattern.compile("(\\w+)=").matcher(query).results().map(match -> match.group(1)))
-        .isSubsetOf(documented);
+        .isSubsetOf(listQueryNames(operation));
     JsonNode schema = operation.definition().at("/requestBody/content/application~1json/schema");
     if (schema.isObject()) {
       validateValue(schema, TestNode.parseJson(body));

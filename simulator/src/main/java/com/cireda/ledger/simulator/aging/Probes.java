@@ -30,7 +30,7 @@ final class Probes {
           Map.entry("memberAudit", "/v1/audit?limit=25&memberId=m0"),
           Map.entry("facts", "/v1/members/m0/facts?limit=25"),
           Map.entry("recommendations", "/v1/members/m0/recommendations"),
-          Map.entry("versions", "/v1/members/m0/versions?limit=25"),
+          Map.entry("versions", "/v1/members/m0/versions"),
           Map.entry("actions", "/v1/members/m0/actions?limit=25"),
           Map.entry("packages", "/v1/members/m0/packages?limit=25"));
 

@@ -206,8 +206,9 @@ final class Exchange implements Ticket.Task {
 
   private Request createRequest() {
     var request = new Request(match, headers, caller, body.takeContent(this::reserveBytes));
-    if (caller != null) {
-      request.checkQueryNames();
+    ApiDescription.Operation operation = match.operation();
+    if (operation != null) {
+      request.checkQueryNames(operation.queryNames());
     }
     return request;
   }

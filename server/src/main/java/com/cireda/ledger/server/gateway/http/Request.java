@@ -26,48 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** An authorized request with its complete, decompressed body. */
 public final class Request {
   private static final int REQUEST_ID_BYTES = 16;
-  private static final List<String> QUERY_NAMES =
-      List.of(
-          "asOf",
-          "cursor",
-          "from",
-          "limit",
-          "memberId",
-          "namespace",
-          "occurredAt",
-          "prefix",
-          "recordId",
-          "replaces",
-          "revision",
-          "status");
-
-  /** The parameters that only some lists accept, with the last path segment of each such list. */
-  private static final Map<String, List<String>> LISTS_BY_QUERY_NAME =
-      Map.ofEntries(
-          Map.entry("actor", List.of("audit")),
-          Map.entry("after", List.of("events")),
-          Map.entry("birthDate", List.of("members")),
-          Map.entry("clinicianId", List.of("devices", "visits", "packages")),
-          Map.entry("delivered", List.of("recommendations")),
-          Map.entry("disposition", List.of("recommendations")),
-          Map.entry("format", List.of("decisions")),
-          Map.entry("grade", List.of("candidates")),
-          Map.entry("history", List.of("facts")),
-          Map.entry("holdsWatermark", List.of("quarantine")),
-          Map.entry("name", List.of("members")),
-          Map.entry("nodeId", List.of("vouch")),
-          Map.entry("order", List.of("audit", "packages")),
-          Map.entry("otherMemberId", List.of("preview")),
-          Map.entry("patientId", List.of("preview")),
-          Map.entry("period", List.of("decisions")),
-          Map.entry("severity", List.of("recommendations")),
-          Map.entry("since", List.of("visits", "audit", "packages", "events")),
-          Map.entry("sourceId", List.of("events", "candidates", "preview")),
-          Map.entry("timeZone", List.of("decisions")),
-          Map.entry("to", List.of("decisions")),
-          Map.entry("types", List.of("events")),
-          Map.entry("until", List.of("visits", "audit", "packages")),
-          Map.entry("validAt", List.of("facts")));
 
   private final HttpMethod method;
   private final String path;
@@ -87,27 +45,24 @@ public final class Request {
     this.body = body;
   }
 
-  /** A misspelled {@code asOf} must not be answered as of now. */
-  void checkQueryNames() {
-    for (var parameter : query.entrySet()) {
-      String name = parameter.getKey();
-      if (parameter.getValue().size() > 1) {
+  /** An ignored {@code asOf} or filter would give the answer to another question. */
+  void checkQueryNames(List<String> acceptedNames) {
+    query.forEach((name, values) -> {
+      if (!acceptedNames.contains(name)) {
+        throw Problem.INVALID_REQUEST
+            .toException(
+                acceptedNames.isEmpty()
+                    ? "This route accepts no query parameter"
+                    : "This route accepts only the query parameters "
+                        + String.join(", ", acceptedNames))
+            .withProperty("field", name);
+      }
+      if (values.size() > 1) {
         throw Problem.INVALID_REQUEST
             .toException(name + " must not be repeated")
             .withProperty("field", name);
       }
-      List<String> lists = LISTS_BY_QUERY_NAME.get(name);
-      if (lists != null && !lists.contains(path.substring(path.lastIndexOf('/') + 1))) {
-        throw Problem.INVALID_REQUEST
-            .toException(name + " applies only to lists of " + String.join(" and ", lists))
-            .withProperty("field", name);
-      }
-      if (lists == null && !QUERY_NAMES.contains(name)) {
-        throw Problem.INVALID_REQUEST
-            .toException("The query has an unknown parameter; the known ones are " + QUERY_NAMES)
-            .withProperty("field", name);
-      }
-    }
+    });
   }
 
   /** Returns the bearer of the token. Public routes have none. */

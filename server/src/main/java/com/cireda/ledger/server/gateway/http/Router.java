@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the route of a request's method and target. */
 final class Router {
@@ -19,12 +20,17 @@ final class Router {
   /** A request's route, with its raw path and its decoded parameters. */
   record Match(
       Route route,
+      ApiDescription.@Nullable Operation operation,
       RouteMetrics metrics,
       String path,
       Map<String, String> pathParameters,
       Map<String, List<String>> query) {}
 
-  private record Entry(Route route, RouteMetrics metrics, List<String> template) {}
+  private record Entry(
+      Route route,
+      ApiDescription.@Nullable Operation operation,
+      RouteMetrics metrics,
+      List<String> template) {}
 
   private final List<Entry> entries;
 
@@ -32,7 +38,11 @@ final class Router {
     entries =
         routes.stream()
             .map(route ->
-                new Entry(route, new RouteMetrics(route, meters), parseTemplate(route.path())))
+                new Entry(
+                    route,
+                    ApiDescription.findOperation(route),
+                    new RouteMetrics(route, meters),
+                    parseTemplate(route.path())))
             .toList();
   }
 
@@ -58,7 +68,13 @@ final class Router {
         List<HttpMethod> methods = entry.route().listAcceptedMethods();
         if (methods.contains(method)) {
           Map<String, String> parameters = extractParameters(entry.template(), segments);
-          return new Match(entry.route(), entry.metrics(), decoder.rawPath(), parameters, query);
+          return new Match(
+              entry.route(),
+              entry.operation(),
+              entry.metrics(),
+              decoder.rawPath(),
+              parameters,
+              query);
         }
         methods.forEach(allowed -> allowedMethods.add(allowed.name()));
       }
