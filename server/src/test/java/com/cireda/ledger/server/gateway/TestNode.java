@@ -25,9 +25,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -37,7 +34,6 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 final class TestNode implements AutoCloseable {
   static final String ADMIN = "admin-token-".repeat(4);
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final int MAX_UNREADY_PERIOD_COUNT = 5;
 
   final OpenApi openApi = new OpenApi();
   final NodeConfig config;
@@ -46,8 +42,6 @@ final class TestNode implements AutoCloseable {
       List.of(new ReservedPort(), new ReservedPort(), new ReservedPort());
   private Node node;
   private final HttpClient client;
-  private final AtomicBoolean isUnready = new AtomicBoolean();
-  private final AtomicInteger unreadyPeriodCount = new AtomicInteger();
 
   record Response(int status, HttpResponse<String> http, JsonNode json) {
     String getText(String pointer) {
@@ -128,16 +122,16 @@ final class TestNode implements AutoCloseable {
 
   /** Sends a request that must succeed. */
   Response get(String uri, String token) {
-    return requireOk(() -> send("GET", uri, token, null));
+    return requireOk(send("GET", uri, token, null));
   }
 
   /** Sends a request that must succeed. Single quotes in {@code json} stand for double quotes. */
   Response post(String uri, String token, String json) {
-    return requireOk(() -> tryPost(uri, token, json));
+    return requireOk(tryPost(uri, token, json));
   }
 
   Response postWithKey(String uri, String token, String json, String idempotencyKey) {
-    return requireOk(() -> tryPostWithKey(uri, token, json, idempotencyKey));
+    return requireOk(tryPostWithKey(uri, token, json, idempotencyKey));
   }
 
   Response tryPostWithKey(String uri, String token, String json, String idempotencyKey) {
@@ -150,7 +144,7 @@ final class TestNode implements AutoCloseable {
 
   /** As {@link #post}, for a request that deliberately departs from the OpenAPI file. */
   Response postUnchecked(String uri, String token, String json) {
-    return requireOk(() -> sendUnchecked("POST", uri, token, json.replace('\'', '"')));
+    return requireOk(sendUnchecked("POST", uri, token, json.replace('\'', '"')));
   }
 
   /** Starts a request whose body is sent only when {@code delay} has completed. */
@@ -209,7 +203,7 @@ final class TestNode implements AutoCloseable {
 
   String putSource(String sourceId, String kind) {
     String body = "{\"kind\": \"" + kind + "\", \"scope\": \"linked\"}";
-    return requireOk(() -> send("PUT", "/v1/sources/" + sourceId, ADMIN, body)).getText("/token");
+    return requireOk(send("PUT", "/v1/sources/" + sourceId, ADMIN, body)).getText("/token");
   }
 
   String putDevice(String deviceId, String clinicianId) {
@@ -266,29 +260,8 @@ final class TestNode implements AutoCloseable {
     StoreDirectory.deleteRecursively(directory);
   }
 
-  /**
-   * Repeats a request that the node refused unread, as it does while its CPUs are starved. A node
-   * that loses its readiness regularly fails the test.
-   */
-  private Response requireOk(Supplier<Response> request) {
-    Response response = request.get();
-    if (isNotReady(response)) {
-      if (!isUnready.getAndSet(true)) {
-        System.err.println("TestNode repeats a request after " + response.http().body());
-        assertThat(unreadyPeriodCount.incrementAndGet())
-            .as("periods in which the node refused requests with %s", response.http().body())
-            .isLessThanOrEqualTo(MAX_UNREADY_PERIOD_COUNT);
-      }
-      response =
-          new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
-              .waitForValue("a reply other than notReady", request, reply -> !isNotReady(reply));
-    }
-    isUnready.set(false);
+  private static Response requireOk(Response response) {
     assertThat(response.status()).as(response.http().body()).isEqualTo(200);
     return response;
-  }
-
-  private static boolean isNotReady(Response response) {
-    return response.json().path("code").asText().equals("notReady");
   }
 }
