@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -79,6 +80,7 @@ class LargestRequestsTest {
   }
 
   @Test
+  @Tag("slow")
   @EnabledIfSystemProperty(named = "routes.callerCount", matches = ".+")
   void noOperationStopsTheNodeOrAnotherTablet() throws Exception {
     try (var cluster = new TemporaryCluster(JavaProcesses::createBuilder);
