@@ -94,6 +94,15 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "A restore from the archive would lose {{ $value }} s of writes"}
+      - alert: CiredaNoOutsideCopy
+        expr: min(cireda_outside_copy_age_seconds) == +Inf
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "Nothing would survive the loss of the nodes' disks; set archiveUrl, or take a backup to another file system"}
+      - alert: CiredaOutsideCopyOld
+        expr: min(cireda_outside_copy_age_seconds) > 172800 < +Inf
+        labels: {severity: warning}
+        annotations: {summary: "The loss of the nodes' disks would lose {{ $value }} s of writes"}
       - alert: CiredaWebhookBehind
         expr: max by (subscription) (cireda_subscription_lag_seconds) > 900
         labels: {severity: warning}

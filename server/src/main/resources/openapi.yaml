@@ -3684,6 +3684,10 @@ components:
         ready: {type: boolean}
         waitingFor: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}, description: "Faults that delay nothing yet, such as a wrong clock."}
+        outsideCopyTime:
+          $ref: "#/components/schemas/SystemTime"
+          description: The latest time that a backup or the archive could restore after the loss of the nodes' disks.
+        outsideCopyWarning: {type: string, description: "A ready node has this instead of `outsideCopyTime` while there is no such copy."}
         clockSkewMillis:
           description: By node id, how far this node's clock and each reachable voter's are ahead of the majority's.
           type: object
@@ -3750,6 +3754,7 @@ components:
         state: {enum: [running, complete, failed]}
         directory: {type: string}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+        outsideCopy: {type: boolean, description: Whether a complete backup shares no file system with the node's data.}
         error: {type: string}
     Health:
       type: object

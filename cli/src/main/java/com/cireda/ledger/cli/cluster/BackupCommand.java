@@ -59,6 +59,13 @@ final class BackupCommand implements Callable<Integer> {
           .printf(
               "%s  as of %s%n",
               backup.required("directory").asText(), backup.required("systemTime").asText());
+      if (!backup.path("outsideCopy").asBoolean(true)) {
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "Warning: the backup is on the file system of the node's data, and would not survive the loss of that disk. Set backupDir to another file system.");
+      }
     }
     return 0;
   }

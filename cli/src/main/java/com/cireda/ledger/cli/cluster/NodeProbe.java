@@ -11,18 +11,27 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Queries the readiness of single nodes. */
 final class NodeProbe implements AutoCloseable {
   /** A ready node can lack a serving replica of some partition, and then fails its requests. */
   record Result(
-      boolean ready, boolean servesAllPartitions, String description, List<String> warnings) {
+      boolean ready,
+      boolean servesAllPartitions,
+      String description,
+      List<String> warnings,
+      @Nullable String outsideCopyWarning) {
     Result(String failure) {
-      this(false, false, failure, List.of());
+      this(false, false, failure, List.of(), null);
     }
   }
 
-  private record Status(boolean ready, List<String> waitingFor, List<String> warnings) {}
+  private record Status(
+      boolean ready,
+      List<String> waitingFor,
+      List<String> warnings,
+      @Nullable String outsideCopyWarning) {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -69,7 +78,8 @@ final class NodeProbe implements AutoCloseable {
             && status.waitingFor().stream()
                 .noneMatch(reason -> reason.startsWith(NodeStatus.UNSERVED_PREFIX)),
         description,
-        status.warnings());
+        status.warnings(),
+        status.outsideCopyWarning());
   }
 
   @Override

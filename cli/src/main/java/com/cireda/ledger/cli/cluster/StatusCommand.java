@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,6 +22,8 @@ final class StatusCommand implements Callable<Integer> {
 
   @Mixin private ClusterOption connection;
 
+  private @Nullable String outsideCopyWarning;
+
   @Override
   public Integer call() throws IOException {
     Path directory = connection.findDirectory();
@@ -28,7 +31,16 @@ final class StatusCommand implements Callable<Integer> {
         (directory != null && LocalCluster.exists(directory))
             ? printLocalNodes(directory)
             : printUrls();
+    if (outsideCopyWarning != null) {
+      command.commandLine().getErr().println("Warning: " + outsideCopyWarning);
+    }
     return allReady ? 0 : 1;
+  }
+
+  private void recordWarning(NodeProbe.Result result) {
+    if (result.outsideCopyWarning() != null) {
+      outsideCopyWarning = result.outsideCopyWarning();
+    }
   }
 
   private boolean printUrls() throws IOException {
@@ -38,6 +50,7 @@ final class StatusCommand implements Callable<Integer> {
       for (ClusterFile.Node node : file.nodes()) {
         NodeProbe.Result result = probe.probeNode(node.url());
         command.commandLine().getOut().printf("%s  %s%n", node.url(), result.description());
+        recordWarning(result);
         allReady &= result.servesAllPartitions();
       }
     }
@@ -59,6 +72,7 @@ final class StatusCommand implements Callable<Integer> {
           NodeProbe.Result result = probe.probeNode(node);
           output.printf(
               "%s  %s  pid %d  %s%n", node.id(), node.toUrl(), process.pid(), result.description());
+          recordWarning(result);
           allReady &= result.servesAllPartitions();
         }
       }

@@ -68,6 +68,7 @@ class PrometheusTest {
             Files.readAllBytes(certificate),
             StandardOpenOption.APPEND);
         assertThat(waitForAlert(address, "CiredaCertificateExpiring")).hasSize(1);
+        waitForAlert(address, "CiredaNoOutsideCopy", "pending");
         cluster.stopNode("n3");
         assertThat(waitForAlert(address, "CiredaNodeDown"))
             .containsOnlyOnce("CiredaNodeDown")
@@ -109,8 +110,12 @@ class PrometheusTest {
     assertThat(process.waitFor()).as(report).isZero();
   }
 
-  /** Returns the names of the firing alerts, once {@code name} is among them. */
   private static List<String> waitForAlert(String address, String name) {
+    return waitForAlert(address, name, "firing");
+  }
+
+  /** Returns the names of the alerts in {@code state}, once {@code name} is among them. */
+  private static List<String> waitForAlert(String address, String name, String state) {
     try (var client = HttpClient.newHttpClient()) {
       Supplier<List<String>> names =
           () ->
@@ -123,12 +128,12 @@ class PrometheusTest {
                       Json.decode(response.body(), JsonNode.class)
                           .at("/data/alerts")
                           .valueStream()
-                          .filter(alert -> alert.path("state").asText().equals("firing"))
+                          .filter(alert -> alert.path("state").asText().equals(state))
                           .map(alert -> alert.at("/labels/alertname").asText())
                           .toList())
                   .exceptionally(_ -> List.of())
                   .join();
-      EmbeddedCluster.POLLING.waitUntil(name + " fires", () -> names.get().contains(name));
+      EmbeddedCluster.POLLING.waitUntil(name + " is " + state, () -> names.get().contains(name));
       return names.get();
     }
   }

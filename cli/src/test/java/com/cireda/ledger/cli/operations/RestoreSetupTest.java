@@ -21,7 +21,6 @@ import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LogDisk;
 import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
@@ -30,6 +29,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -248,12 +248,21 @@ class RestoreSetupTest {
   }
 
   @Test
-  @KnownIssue(value = "RC11", failure = "a backup without backupDir")
-  void aBackupIsNotInTheDirectoryThatItProtects() throws IOException {
+  void backupBesideTheDataIsReportedAsNoOutsideCopy() throws IOException {
     try (var cluster = new RestorableCluster(directory)) {
-      assertThat(cluster.createBackup())
-          .as("a backup without backupDir")
-          .doesNotStartWith(cluster.getDirectory().resolve("n1").toString());
+      Path path = cluster.getDirectory();
+      assertThat(
+              CommandResult.runCommand("cluster", "backup", "--dir", path, "daily")
+                  .requireSuccess()
+                  .errorOutput())
+          .contains("would not survive the loss of that disk");
+      assertThat(cluster.getAdmin().get("/v1/status").required("outsideCopyWarning").asText())
+          .contains("nothing would survive");
+      assertThat(
+              new String(
+                  cluster.getTransport().execute(Request.get("/metrics", null)).decodeBody(),
+                  StandardCharsets.UTF_8))
+          .contains("cireda_outside_copy_age_seconds +Inf");
     }
   }
 

@@ -7,13 +7,19 @@ import java.util.List;
 import java.util.Optional;
 
 /** Named objects, each of which appears whole or not at all. Thread-safe. */
-interface ObjectStore extends AutoCloseable {
+public interface ObjectStore extends AutoCloseable {
   /** {@code url} is a directory's absolute path, or as {@link S3ObjectStore} describes. */
   static ObjectStore open(String url) {
+    return findDirectory(url)
+        .<ObjectStore>map(DirectoryObjectStore::new)
+        .orElseGet(() -> new S3ObjectStore(URI.create(url)));
+  }
+
+  /** Returns nothing for the URL of a bucket. */
+  static Optional<Path> findDirectory(String url) {
     return url.startsWith("s3://")
-        ? new S3ObjectStore(URI.create(url))
-        : new DirectoryObjectStore(
-            url.startsWith("file:") ? Path.of(URI.create(url)) : Path.of(url));
+        ? Optional.empty()
+        : Optional.of(url.startsWith("file:") ? Path.of(URI.create(url)) : Path.of(url));
   }
 
   /** Returns once the object is durable. */

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.backup;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -68,6 +69,10 @@ public record BackupManifest(
   public void write(Path directory) throws IOException {
     DurableFiles.writeAtomically(
         directory.resolve(FILE_NAME), MAPPER.writeValueAsBytes(withChecksum()));
+  }
+
+  boolean belongsTo(HistoryId history) {
+    return history.value().equals(historyId) || history.getOriginal().value().equals(historyId);
   }
 
   BackupManifest withHold(Credential.Hold newHold) {

@@ -30,7 +30,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,8 +57,10 @@ public final class Backups implements AutoCloseable {
    * A backup's progress.
    *
    * @param systemTime when complete, the backup holds exactly the writes up to this time
+   * @param isOutside when complete, whether it shares no file system with this node's data
    */
-  public record Status(Path directory, State state, long systemTime, @Nullable String error) {}
+  public record Status(
+      Path directory, State state, long systemTime, boolean isOutside, @Nullable String error) {}
 
   private final NodeConfig config;
   private final ReplicatedLog log;
@@ -68,6 +69,7 @@ public final class Backups implements AutoCloseable {
   private final CheckpointSource checkpoints;
   private final ApplyContext context;
   private final Runnable journalStarter;
+  private final OutsideCopies outsideCopies;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("backup").daemon().factory());
   private final Lock requestLock = new ReentrantLock(true);
@@ -81,7 +83,9 @@ public final class Backups implements AutoCloseable {
       StorageEngine engine,
       CheckpointSource checkpoints,
       ApplyContext context,
+      OutsideCopies outsideCopies,
       Runnable journalStarter) {
+    this.outsideCopies = outsideCopies;
     this.journalStarter = journalStarter;
     this.config = config;
     this.log = log;
@@ -123,7 +127,7 @@ public final class Backups implements AutoCloseable {
     if (isRunning()) {
       throw new LedgerException(LedgerException.Code.UNAVAILABLE, "another backup is running");
     }
-    var status = new Status(getDirectory(name), State.RUNNING, 0, null);
+    var status = new Status(getDirectory(name), State.RUNNING, 0, false, null);
     latest = status;
     thread.execute(() -> latest = runBackup(status.directory()));
     return status;
@@ -148,8 +152,7 @@ public final class Backups implements AutoCloseable {
 
   private BackupManifest requireOwnBackup(Path directory, BackupManifest manifest) {
     HistoryId history = config.resolveHistoryId();
-    if (Stream.of(history, history.getOriginal())
-        .noneMatch(own -> own.value().equals(manifest.historyId()))) {
+    if (!manifest.belongsTo(history)) {
       throw new LedgerException(
           LedgerException.Code.INVALID_REQUEST,
           "%s holds a backup without this cluster's historyId %s; choose another name"
@@ -215,6 +218,7 @@ public final class Backups implements AutoCloseable {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupManifest manifest = writeBackup(incomplete);
         publishBackup(incomplete, directory);
+        outsideCopies.scanBackups();
         return describeComplete(directory, manifest);
       } finally {
         StoreDirectory.deleteRecursively(incomplete);
@@ -224,10 +228,11 @@ public final class Backups implements AutoCloseable {
           directory,
           State.FAILED,
           0,
+          false,
           "the log exceeded twice logRetentionMiB during the backup; raise it or copyMiBPerSecond");
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       LOG.warn("Backup to {} failed", directory, e);
-      return new Status(directory, State.FAILED, 0, e.toString());
+      return new Status(directory, State.FAILED, 0, false, e.toString());
     } finally {
       lock.unlock();
     }
@@ -287,8 +292,13 @@ public final class Backups implements AutoCloseable {
     }
   }
 
-  private static Status describeComplete(Path directory, BackupManifest manifest) {
-    return new Status(directory, State.COMPLETE, manifest.logState().systemTimeMicros(), null);
+  private Status describeComplete(Path directory, BackupManifest manifest) {
+    return new Status(
+        directory,
+        State.COMPLETE,
+        manifest.logState().systemTimeMicros(),
+        outsideCopies.isOutside(directory),
+        null);
   }
 
   /** Abandons a backup whose {@code backupDir} hangs, which ignores interrupts. */

@@ -93,6 +93,10 @@ final class NodeMetrics {
                 runtime.measureArchiveLag().map(lag -> lag.toMillis() / 1000.0).orElse(Double.NaN))
         .register(meters);
     Gauge.builder(
+            "cireda.outside.copy.age.seconds",
+            () -> runtime.isReady() ? measureOutsideCopyAge(runtime) : Double.NaN)
+        .register(meters);
+    Gauge.builder(
             "cireda.matcher.lag.seconds",
             () ->
                 runtime.isReady()
@@ -134,6 +138,12 @@ final class NodeMetrics {
           .forEach((name, value) ->
               Gauge.builder(name, value).tag("lane", EnumNames.format(priority)).register(meters));
     }
+  }
+
+  private static double measureOutsideCopyAge(NodeRuntime runtime) {
+    long copyTime = runtime.getOutsideCopyTime();
+    long now = runtime.getCluster().getCatalog().getPosition().systemTime();
+    return copyTime == 0 ? Double.POSITIVE_INFINITY : Math.max(0, now - copyTime) / 1e6;
   }
 
   private static double measureMatcherLag(Catalog catalog) {

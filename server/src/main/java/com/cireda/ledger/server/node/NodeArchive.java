@@ -181,7 +181,7 @@ final class NodeArchive implements ArchiveCluster {
         .anyMatch(report -> report.getHasPredecessorEntries() || report.getNodeId().isEmpty());
   }
 
-  private long findRestorableTime() {
+  long findRestorableTime() {
     return collectReports()
         .getRestorableTime(findProgress().orElse(ArchiveProgress.getDefaultInstance()));
   }
@@ -190,7 +190,7 @@ final class NodeArchive implements ArchiveCluster {
     return new ArchiveReports(streamReports().toList());
   }
 
-  private Stream<NodeReport> streamReports() {
+  Stream<NodeReport> streamReports() {
     return replicas.getTopology().members().stream().map(member -> reports.getLast(member.id()));
   }
 }

@@ -21,6 +21,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.archive.ArchivedTopology;
 import com.cireda.ledger.server.backup.Backups;
+import com.cireda.ledger.server.backup.OutsideCopies;
 import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.CheckpointFetcher;
@@ -109,6 +110,7 @@ final class NodeServices implements NodeRuntime {
   private final DigestAudit audit;
   private final RecomputeDriver recomputation;
   private final AccessJournals accessJournals;
+  private final OutsideCopies outsideCopies;
   private final Backups backups;
   private final NodeArchive archive;
   private final NodeHealth health;
@@ -190,9 +192,18 @@ final class NodeServices implements NodeRuntime {
     audit = new DigestAudit(nodeId, reports, scrubber);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
     accessJournals = new AccessJournals(config, replicas);
+    outsideCopies = new OutsideCopies(config);
     backups =
         resources.add(
-            new Backups(config, log, writer, engine, fetcher, context, accessJournals::startFile));
+            new Backups(
+                config,
+                log,
+                writer,
+                engine,
+                fetcher,
+                context,
+                outsideCopies,
+                accessJournals::startFile));
     logBudgetBytes = (long) config.logRetentionMiB() << 20;
     var archivedTopology = new ArchivedTopology(config, servesClients);
     resources
@@ -229,9 +240,13 @@ final class NodeServices implements NodeRuntime {
             resources);
     archive.startTasks(resources);
     // A write to a hung backupDir ignores interrupts.
-    resources
-        .add(new BackgroundTasks(Duration.ofSeconds(2)))
-        .schedulePeriodicTask("access-journal", Duration.ofMillis(250), accessJournals::updateFile);
+    var copyTasks = resources.add(new BackgroundTasks(Duration.ofSeconds(2)));
+    copyTasks.schedulePeriodicTask(
+        "access-journal", Duration.ofMillis(250), accessJournals::updateFile);
+    copyTasks.schedulePeriodicTask(
+        "backup-scan", Duration.ofMinutes(1), outsideCopies::scanBackups);
+    copyTasks.schedulePeriodicTask(
+        "archive-location", Duration.ofSeconds(5), outsideCopies::locateArchive);
     var tasks = resources.add(new BackgroundTasks());
     tasks.schedulePeriodicTask(
         "responders",
@@ -358,6 +373,7 @@ final class NodeServices implements NodeRuntime {
             .setPreparedRulesIndex(rulePreparation.getPreparedIndex())
             .setDivergenceCount(audit.getDivergenceCount())
             .setStoragePressure(storage.getPressure())
+            .setOutsideBackupTime(outsideCopies.getBackupTime())
             .setPinsLog(backups.isRunning()));
     budget.updateFromReports(replicas.getTopology(), reports);
   }
@@ -469,6 +485,13 @@ final class NodeServices implements NodeRuntime {
   @Override
   public Optional<Duration> measureArchiveLag() {
     return archive.measureLag().filter(_ -> health.isReady());
+  }
+
+  @Override
+  public long getOutsideCopyTime() {
+    return Math.max(
+        outsideCopies.isArchiveOutside() ? archive.findRestorableTime() : 0,
+        archive.streamReports().mapToLong(NodeReport::getOutsideBackupTime).max().orElse(0));
   }
 
   @Override

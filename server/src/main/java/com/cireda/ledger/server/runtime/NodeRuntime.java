@@ -30,6 +30,12 @@ public interface NodeRuntime {
    */
   Optional<Duration> measureArchiveLag();
 
+  /**
+   * Returns the latest system time that a backup or the archive could restore after the loss of the
+   * nodes' disks, or 0.
+   */
+  long getOutsideCopyTime();
+
   List<String> listArchiveWarnings();
 
   /** Returns the status. It reads storage, so call it off the event loop. */

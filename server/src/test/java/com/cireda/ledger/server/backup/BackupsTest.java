@@ -65,7 +65,14 @@ class BackupsTest {
               8, RuleBundles::compile, _ -> {}, _ -> {}, SyncRowSink.NONE, (_, _) -> List.of());
       try (var backups =
           new Backups(
-              config, log, new LogWriter(log, null, 0), engine, source, context, () -> {})) {
+              config,
+              log,
+              new LogWriter(log, null, 0),
+              engine,
+              source,
+              context,
+              new OutsideCopies(config),
+              () -> {})) {
         var _ = backups.startBackup("daily");
         new Polling(Duration.ofMillis(10), Duration.ofMinutes(1))
             .waitUntil("the backup ends", () -> !backups.isRunning());
@@ -84,7 +91,8 @@ class BackupsTest {
         Files.createDirectories(directory.resolve("backups/daily"))
             .resolve(BackupManifest.FILE_NAME);
     assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor()).isZero();
-    try (var backups = new Backups(createConfig(directory), null, null, null, null, null, null);
+    try (var backups =
+            new Backups(createConfig(directory), null, null, null, null, null, null, null);
         var threads = Executors.newCachedThreadPool()) {
       var _ = threads.submit(() -> backups.startBackup("daily"));
       // Returns once that request has opened the file, which it then reads until this closes.
@@ -104,7 +112,7 @@ class BackupsTest {
     }
   }
 
-  private static NodeConfig createConfig(Path directory) throws IOException {
+  static NodeConfig createConfig(Path directory) throws IOException {
     var address = new NodeAddress("n1", "zone", "127.0.0.1", 1, 2, 3);
     return NodeConfig.withDefaults(
             address,

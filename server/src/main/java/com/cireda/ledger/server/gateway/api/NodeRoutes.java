@@ -17,11 +17,13 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.EnumNames;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -91,6 +93,9 @@ public final class NodeRoutes {
       json.put("ready", status.ready());
       json.putStrings("waitingFor", status.waitingFor());
       json.putStrings("warnings", listWarnings(status));
+      if (status.ready()) {
+        writeOutsideCopy(json, runtime.getOutsideCopyTime());
+      }
       json.put("settled", status.settled());
       json.put("leaderId", status.leaderId());
       json.put("voterCount", status.voterCount());
@@ -103,6 +108,16 @@ public final class NodeRoutes {
       json.putValue("nodes", status.nodes());
       json.putValue("zones", status.zones());
     });
+  }
+
+  private static void writeOutsideCopy(JsonWriter json, long systemTime) throws IOException {
+    if (systemTime == 0) {
+      json.put(
+          "outsideCopyWarning",
+          "nothing would survive the loss of the nodes' disks: set archiveUrl, or put backupDir on another file system and run `cireda cluster backup`");
+    } else {
+      json.putSystemTime("outsideCopyTime", systemTime);
+    }
   }
 
   private List<String> listWarnings(NodeStatus status) {

@@ -130,7 +130,10 @@ public final class OperationsRoutes {
       json.put("directory", status.directory().toString());
       switch (status.state()) {
         case RUNNING -> {}
-        case COMPLETE -> json.putSystemTime("systemTime", status.systemTime());
+        case COMPLETE -> {
+          json.putSystemTime("systemTime", status.systemTime());
+          json.put("outsideCopy", status.isOutside());
+        }
         case FAILED -> json.put("error", status.error());
       }
     });
