@@ -87,19 +87,19 @@ public final class Population {
     List<Finding> findings = new ArrayList<>();
     List<Profile> profiles = selectProfiles(memberIndex);
     profiles.forEach(profile -> findings.addAll(profile.findings()));
-    LongChart longChart = null;
+    HistoricalFindings history = null;
     if (hasHistory(memberIndex)) {
-      longChart = new LongChart(profiles, spec.size().history().years());
-      findings.addAll(longChart.listCurrentFills());
+      history = new HistoricalFindings(profiles, spec.size().history().years());
+      findings.addAll(history.listCurrentFills());
     }
     List<SourceKind> kinds = getKinds(memberIndex);
     int factCount = drawFactCount(memberIndex, random);
     while (findings.size() < factCount) {
       SourceKind kind = kinds.get(random.nextInt(kinds.size()));
       findings.add(
-          longChart == null
+          history == null
               ? RoutineFindings.selectHistorical(kind, random)
-              : longChart.selectFinding(kind, random));
+              : history.selectFinding(kind, random));
     }
     List<Fact> facts = new ArrayList<>(findings.size());
     for (Finding finding : findings) {
@@ -133,11 +133,18 @@ public final class Population {
       return List.of();
     }
     RandomGenerator random = Seeds.createRandom(spec.seed(), "drugs", memberIndex);
-    return new LongChart(selectProfiles(memberIndex), spec.size().history().years())
+    return new HistoricalFindings(selectProfiles(memberIndex), spec.size().history().years())
         .listDispenses().stream()
             .map(fill -> varyFinding(fill, memberIndex, random).concept())
             .distinct()
             .toList();
+  }
+
+  /** Whether the member has at least {@link ChartHistory#longChartFactCount} facts. */
+  public boolean hasLongChart(int memberIndex) {
+    return hasHistory(memberIndex)
+        && Seeds.createRandom(spec.seed(), "longChart", memberIndex).nextDouble()
+            < spec.size().history().longChartShare();
   }
 
   public OptionalInt findMemberIndex(String memberId) {
@@ -219,10 +226,10 @@ public final class Population {
       return LARGE_CHART_FACT_COUNT;
     }
     double sigma = spec.size().factSkew();
-    ChartHistory history = spec.size().history();
-    if (hasHistory(memberIndex) && random.nextDouble() < history.longChartShare()) {
+    if (hasLongChart(memberIndex)) {
       double factor = Math.max(1, StrictMath.exp(sigma * random.nextGaussian()));
-      return (int) Math.min(history.longChartFactCount() * factor, LARGE_CHART_FACT_COUNT);
+      return (int)
+          Math.min(spec.size().history().longChartFactCount() * factor, LARGE_CHART_FACT_COUNT);
     }
     long visitedFactCount = (long) spec.size().visitedMemberCount() * spec.size().visitedFactMean();
     double mean =

@@ -119,6 +119,10 @@ public final class Simulation {
         new ClusterObserver(ClusterFile.read(clusterDirectory), scenario.maxLostNodeCount())) {
       if (options.steps().contains(SimulationOptions.Step.LOAD) && files.readLoaded().isEmpty()) {
         files.writeLoaded(options.shard(), new LoadStep(options, createPlan(0)).loadPopulation());
+        if (options.shard().count() == 1) {
+          // Otherwise each run on a copy of the loaded cluster would start with this work.
+          observer.awaitRecomputed();
+        }
       }
       if (options.steps().contains(SimulationOptions.Step.RUN)) {
         applyZoneDelays();

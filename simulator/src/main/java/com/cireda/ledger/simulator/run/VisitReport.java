@@ -12,6 +12,7 @@ import java.util.List;
 
 /** The fields that a scenario of visit syncs adds to its report. */
 final class VisitReport {
+  private static final String SIZE_PREFIX = "size.";
   private static final List<String> WAIT_FIELDS =
       List.of("p50Ms", "p90Ms", "p99Ms", "p999Ms", "maxMs");
 
@@ -49,6 +50,14 @@ final class VisitReport {
       syncs.set("first", Json.MAPPER.valueToTree(Waits.of(samples.subList(0, firstCount))));
       syncs.set(
           "later", Json.MAPPER.valueToTree(Waits.of(samples.subList(firstCount, samples.size()))));
+      ObjectNode sizes = syncs.putObject("byMemberCount");
+      measurement
+          .series()
+          .forEach((name, series) -> {
+            if (name.startsWith(SIZE_PREFIX)) {
+              sizes.putPOJO(name.substring(SIZE_PREFIX.length()), Waits.of(series));
+            }
+          });
     }
     phases.stream()
         .filter(other -> other.phase().kind() == Phase.Kind.FEED)

@@ -38,10 +38,12 @@ today tomorrow next week visit since last with no and will follow up left messag
   private final Scenario.Syncs settings;
   private final double invalidActionShare;
   private final RandomGenerator random;
+  private final Population population;
   private final String deviceId;
   private final FindingGenerator findingGenerator;
   private long lastSequence;
   private List<Action> lastActions = List.of();
+  private String sizeSeries = "size.0";
 
   ActionGenerator(
       Population population,
@@ -54,6 +56,7 @@ today tomorrow next week visit since last with no and will follow up left messag
     this.settings = settings;
     this.invalidActionShare = invalidActionShare;
     this.random = random;
+    this.population = population;
     this.deviceId = deviceId;
     findingGenerator = new FindingGenerator(population, settings.visit(), random);
   }
@@ -75,6 +78,11 @@ today tomorrow next week visit since last with no and will follow up left messag
         && lastActions.get((int) index).observation() != null;
   }
 
+  /** Returns the series of the waits of visit syncs that are as large as the last one. */
+  String getSizeSeries() {
+    return sizeSeries;
+  }
+
   /** Returns {@code count} of {@code items}, in random order. */
   static <T> List<T> selectSample(List<T> items, int count, RandomGenerator random) {
     List<T> shuffled = new ArrayList<>(items);
@@ -86,7 +94,13 @@ today tomorrow next week visit since last with no and will follow up left messag
     Scenario.Visit visit = settings.visit();
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     List<Action> actions = new ArrayList<>();
-    for (PackageSummary held : selectSample(packages, drawMemberCount(), random)) {
+    List<PackageSummary> visited = selectSample(packages, drawMemberCount(), random);
+    boolean hasLongChart =
+        visited.stream()
+            .flatMapToInt(held -> population.findMemberIndex(held.memberId()).stream())
+            .anyMatch(population::hasLongChart);
+    sizeSeries = "size." + visited.size() + (hasLongChart ? "WithLongChart" : "");
+    for (PackageSummary held : visited) {
       for (Finding finding : findingGenerator.generateFindings(held.memberId(), now)) {
         actions.add(createFindingAction(held, "observe", now, finding));
       }

@@ -218,6 +218,9 @@ public final class SimulatedDevice {
           Objects.requireNonNull(attempt.reply()).wireBody().length);
     }
     meter.addSample(SYNC_SERIES, dueNanos, attempt.endNanos());
+    if (settings.visit().isEnabled()) {
+      meter.addSample(actionGenerator.getSizeSeries(), dueNanos, attempt.endNanos());
+    }
     meter.addCount("sync.refused", recorder.wasRefused ? 1 : 0);
     meter.addCount("sync.attempts", recorder.attemptCount.get());
     meter.addCount("sync.requestBytes", sync.request().getWireBody().length);

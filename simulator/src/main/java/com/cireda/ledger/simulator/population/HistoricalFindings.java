@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The findings of one member's years of history, which leave the profiles' conclusions intact. */
-final class LongChart {
+final class HistoricalFindings {
   private static final int DRUG_COUNT = 12;
 
   /** Older fills and results do not change the conclusion of a profile. */
@@ -31,7 +31,7 @@ final class LongChart {
   private final List<Finding> routineDispenses;
   private final List<Finding> dispenses;
 
-  LongChart(List<Profile> profiles, int years) {
+  HistoricalFindings(List<Profile> profiles, int years) {
     maxAgeDays = 365 * years;
     repeatedTests = listRepeats(profiles, SourceKind.LAB);
     List<Finding> repeatedDispenses = listRepeats(profiles, SourceKind.PHARMACY);
