@@ -8,7 +8,7 @@ import { stopUnlocking } from "./passphrase";
 
 const UPLOAD_ROUTE = "**/v1/**";
 
-test("the app of 0.4.0 sends its unsent and sealed actions, upgraded or not", async (context) => {
+test("the app of the last release sends its unsent and sealed actions, upgraded or not", async (context) => {
   const cluster = new TestCluster();
   cluster.command = [getVariable("CIREDA_RELEASED_COMMAND")];
   const openTablet = await launchForRestores(context, cluster);
@@ -21,7 +21,7 @@ test("the app of 0.4.0 sends its unsent and sealed actions, upgraded or not", as
     await tablet.getByRole("tab", { name: "Vitals" }).click();
     await tablet.getByRole("textbox", { name: "Weight" }).fill("160");
     await clickButton(tablet, "Save vitals");
-    await waitForText(tablet, "2 decisions to send");
+    await waitForText(tablet, "1 decision and 1 finding to send");
     return tablet;
   }
   const released = await decideOffline("released");

@@ -12,7 +12,7 @@ import java.time.InstantSource;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * A program written for 0.4.0, which ReleasedClientsTest runs on that release's jars. Arguments:
+ * A program written for 0.4.0, which ReleasedClientsTest runs on a release's jars. Arguments:
  * the cluster directory, the device id, its token, its storage directory, and "record" or "sync".
  */
 final class ReleasedTablet {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@link ReleasedCasesTest} notices a changed answer only on a route that has a recorded one. */
 @Order(SharedCluster.BEFORE_START)
 class AsOfCoverageTest {
-  private static final String LATEST_RELEASE = "0.4.0";
+  private static final String LATEST_RELEASE = "0.5.0";
 
   @Test
   void everyAsOfRouteHasAnAnswerOfTheLatestRelease(@TempDir Path directory) throws IOException {

@@ -6,6 +6,8 @@ import com.cireda.ledger.cli.feed.RecordHistories;
 import com.cireda.ledger.cli.feed.RecordHistoryCase;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,11 +28,17 @@ import org.junit.jupiter.api.io.TempDir;
  * Writes one release's archive for {@link ReleasedCasesTest}; docs/development.md has the command.
  * The release continues each case under load, and gets SIGKILL with requests in flight. In the case
  * of an earlier release, it also flushes its stores, evaluates every member again and imports
- * files.
+ * files. A new case has {@link ReleasedVisits} before and after a flush.
  */
 class KilledCaseGenerator {
   private static final String CASE_PATTERN = System.getProperty("killed.cases", "0.2.0-C10-.*");
   private static final int WRITER_COUNT = 4;
+  private static final String VISITS_SUFFIX = "-visits";
+  private static final int FLUSHED_VISIT_COUNT = 2;
+  private static final int UNFLUSHED_VISIT_COUNT = 4;
+
+  /** A longer answer lists a whole chart, and is kept only as of the last visit. */
+  private static final int MAX_REPEATED_ANSWER_LENGTH = 50_000;
 
   /** Each member has a review, and 0.1.0 listed more than the 200 of a later page. */
   private static final int MIN_MEMBER_COUNT = 201;
@@ -50,6 +58,10 @@ class KilledCaseGenerator {
             original, outputDirectory.resolve(release + "-killed-after-" + original.getName()));
       }
     }
+    var empty = new ReleasedCase(directory.resolve("input").resolve(release + VISITS_SUFFIX));
+    Files.createDirectory(empty.directory());
+    Files.writeString(empty.getSettingsFile(), "{}");
+    recordCase(empty, outputDirectory.resolve(empty.getName()));
     String ownCasesDirectory = System.getProperty("killed.ownCases");
     if (ownCasesDirectory != null) {
       for (ReleasedCase original : ReleasedCase.listAll(Path.of(ownCasesDirectory))) {
@@ -75,9 +87,18 @@ class KilledCaseGenerator {
     Process node = startNode(cluster);
     try {
       Instant start = client.readSystemTime();
-      Instant earlierTime = start;
       String sourceToken = admin.putSource(ReleasedLoad.SOURCE_ID, Source.of("clinic"));
-      try (var load = new ReleasedLoad(clusterFile, sourceToken, start)) {
+      ReleasedVisits visits =
+          original.getName().endsWith(VISITS_SUFFIX) ? new ReleasedVisits(client, start) : null;
+      List<Instant> visitTimes = new ArrayList<>();
+      if (visits != null) {
+        new FeedClient(cluster.getTransport(), ReleasedLoad.SOURCE_ID, sourceToken)
+            .sendBatch(ObservationBatch.of(List.of(), start));
+        visitTimes.addAll(visits.uploadVisits(FLUSHED_VISIT_COUNT));
+        admin.post("/v1/admin/compact", Map.of());
+      }
+      Instant earlierTime = visits == null ? start : visitTimes.getLast();
+      try (var load = new ReleasedLoad(clusterFile, sourceToken, start, findLastNumber(admin))) {
         List<CompletableFuture<Void>> writers =
             Stream.generate(() ->
                     CompletableFuture.runAsync(load::writeUntilFailure, Thread::startVirtualThread))
@@ -93,6 +114,10 @@ class KilledCaseGenerator {
             waitForProgress(load, writers);
           } while (load.getFinishedCount() < MIN_MEMBER_COUNT);
         }
+        if (visits != null) {
+          // The load's first merge has just caused a flush, and the next is seconds away.
+          visitTimes.addAll(visits.uploadVisits(UNFLUSHED_VISIT_COUNT));
+        }
         node.destroyForcibly().waitFor();
         writers.forEach(writer -> writer.exceptionally(_ -> null).join());
         for (String name : ReleasedCase.DATA_DIRECTORY_NAMES) {
@@ -104,6 +129,8 @@ class KilledCaseGenerator {
         Instant from = start.minus(Duration.ofDays(1));
         reads.recordAll(from, earlierTime, load::isRecentOrUnrelated);
         reads.recordMemberHistories(from, earlierTime, load::isRecentOrUnrelated);
+        visitTimes.forEach(
+            time -> reads.recordAll(from, time, ReleasedVisits.MEMBER_IDS::contains));
         reads.recordAll(
             from,
             load.getLastAcknowledgedTime(),
@@ -114,12 +141,25 @@ class KilledCaseGenerator {
         }
         answers.addAll(load.listAnswers());
         answers.addAll(client.drainAnswers());
+        if (visits != null) {
+          answers.removeIf(answer ->
+              answer.expected().toString().length() > MAX_REPEATED_ANSWER_LENGTH
+                  && !answer.path().contains(visitTimes.getLast().toString()));
+        }
         FixtureAnswer.writeAll(killed.getAnswerFile(), answers);
         Files.copy(original.getSettingsFile(), killed.getSettingsFile());
       }
     } finally {
       node.destroyForcibly().waitFor();
     }
+  }
+
+  /** A case from an earlier archive already has members of {@link ReleasedLoad}. */
+  private static int findLastNumber(AdminClient admin) {
+    return admin.getAllPages("/v1/members", "members").stream()
+        .mapToInt(member -> ReleasedLoad.parseNumber(member.required("memberId").asText()))
+        .max()
+        .orElse(0);
   }
 
   private Process startNode(EmbeddedCluster cluster) throws IOException {

@@ -32,14 +32,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Runs the node, archive writer, importer and tablets of 0.4.0, and then this build beside them.
- */
+/** Runs a release's node, archive writer, importer and tablets, and then this build beside them. */
 @Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 @EnabledIfSystemProperty(named = "released.distribution", matches = ".+")
 class ReleasedClientsTest {
-  private static final String RELEASE = "0.4.0";
+  private static final String RELEASE = "0.5.0";
   private static final List<String> DEVICE_IDS = List.of("upgraded", "released");
 
   private final Path distribution = Path.of(System.getProperty("released.distribution"));

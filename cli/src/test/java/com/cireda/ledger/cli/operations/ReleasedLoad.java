@@ -32,12 +32,15 @@ final class ReleasedLoad implements AutoCloseable {
   private final HttpClient http;
   private final String sourceToken;
   private final FixtureFacts facts;
+  private final int lastEarlierNumber;
   private final AtomicInteger startedCount = new AtomicInteger();
   private final AtomicInteger finishedCount = new AtomicInteger();
   private final ConcurrentSkipListSet<Instant> acknowledgedTimes = new ConcurrentSkipListSet<>();
   private final Queue<FixtureAnswer> answers = new ConcurrentLinkedQueue<>();
 
-  ReleasedLoad(ClusterFile cluster, String sourceToken, Instant start) throws IOException {
+  ReleasedLoad(ClusterFile cluster, String sourceToken, Instant start, int lastEarlierNumber)
+      throws IOException {
+    this.lastEarlierNumber = lastEarlierNumber;
     this.cluster = cluster;
     this.sourceToken = sourceToken;
     http = FixtureAnswer.createHttpClient(cluster);
@@ -59,13 +62,18 @@ final class ReleasedLoad implements AutoCloseable {
 
   /** Selects the members that were being written at the kill, and those of the case itself. */
   boolean isRecentOrUnrelated(String memberId) {
-    return !memberId.matches("load-\\d+.*")
-        || Integer.parseInt(memberId.split("-", -1)[1]) > finishedCount.get() - 4;
+    int number = parseNumber(memberId);
+    return number == 0 || number > lastEarlierNumber + finishedCount.get() - 4;
+  }
+
+  /** Returns 0 for a member that this class did not enroll. */
+  static int parseNumber(String memberId) {
+    return memberId.matches("load-\\d+.*") ? Integer.parseInt(memberId.split("-", -1)[1]) : 0;
   }
 
   void writeUntilFailure() {
     while (true) {
-      int number = startedCount.incrementAndGet();
+      int number = lastEarlierNumber + startedCount.incrementAndGet();
       writeMemberHistory("load-" + number);
       if (number % MEMBERS_PER_READ == 0) {
         recordAnswers("load-" + number);
