@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.acceptance;
 
 import static com.cireda.ledger.testing.LossyProxy.UNLIMITED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,7 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.testing.LossyProxy;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -37,6 +39,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -92,6 +95,35 @@ class IncrementalSyncTest {
             "/v1/members/%s/packages/%s/renewal?asOf=%s"
                 .formatted(payload.memberId(), payload.packageId(), asOf))
         .path("payload");
+  }
+
+  @Test
+  void syncRecordsEveryStageAndItsLogEntry() {
+    downloadCaseload(1);
+    List<String> series =
+        Stream.concat(
+                Stream.of("parse", "plan", "commit", "rows", "assemble", "render")
+                    .map(stage -> "cireda_sync_stage_seconds_count{stage=\"" + stage + "\"}"),
+                Stream.of("cireda_sync_entries_total"))
+            .toList();
+    Map<String, Double> earlierCounts = Maps.toMap(series, this::sumSeries);
+
+    // The second sync outlasts the rendering of the first.
+    syncTablet();
+    syncTablet();
+
+    earlierCounts.forEach(
+        (name, count) -> assertThat(sumSeries(name)).as(name).isGreaterThan(count));
+  }
+
+  private double sumSeries(String name) {
+    return ledger.getClusterFile().nodes().stream()
+        .map(node ->
+            ledger.getTransport().sendOnce(Request.get("/metrics", null), node.url()).join())
+        .flatMap(attempt -> new String(attempt.reply().decodeBody(), UTF_8).lines())
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .sum();
   }
 
   @Test

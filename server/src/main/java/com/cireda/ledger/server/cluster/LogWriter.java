@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
+import static com.cireda.ledger.core.model.Slice.DEVICE_SYNC_FIELD_NUMBER;
+
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -8,6 +10,7 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
@@ -19,6 +22,8 @@ import com.cireda.ledger.log.Update;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.topology.Topology;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -36,6 +41,8 @@ public final class LogWriter {
 
   /** The log register that holds the version of the topology that last replaced the secret. */
   private static final String SECRET_REGISTER = "cluster:secret";
+
+  private static final Counter SYNC_ENTRIES = Metrics.counter("cireda.sync.entries");
 
   private final long secretFingerprint;
   private final ReplicatedLog log;
@@ -157,10 +164,14 @@ public final class LogWriter {
     var slices = new ArrayList<Slice>();
     proposal
         .encodeSlices()
-        .forEach((partition, slice) ->
-            slices.add(
-                new Slice(
-                    partition, ByteBuffer.wrap(slice.data(), slice.start(), slice.getLength()))));
+        .forEach((partition, slice) -> {
+          if (new WireReader(slice).seekField(DEVICE_SYNC_FIELD_NUMBER)) {
+            SYNC_ENTRIES.increment();
+          }
+          slices.add(
+              new Slice(
+                  partition, ByteBuffer.wrap(slice.data(), slice.start(), slice.getLength())));
+        });
     return slices;
   }
 

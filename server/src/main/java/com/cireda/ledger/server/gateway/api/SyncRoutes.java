@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** The sync, and the public keys that verify its packages. */
 public final class SyncRoutes {
@@ -67,26 +68,23 @@ public final class SyncRoutes {
       throw Problem.NOT_READY.toException(runtime.getRefusalDetail());
     }
     IncrementalSync incremental = codec.findIncrementalSync(ledger, request);
-    if (incremental != null) {
-      return incremental.startSync(eventLoop);
-    }
     long parsedNanos = timer.recordParsed();
-    CompletableFuture<SyncReply> assembled =
-        ledger
-            .getSync()
-            .startSync(
-                request.getCaller(),
-                codec.getRequest(),
-                codec.getRenderedVersions(),
-                timer.observeExecutor(eventLoop));
+    Executor observed = timer.observeExecutor(eventLoop);
+    CompletableFuture<Supplier<Reply>> assembled =
+        incremental != null
+            ? incremental.startSync(observed).thenApply(reply -> () -> reply)
+            : ledger
+                .getSync()
+                .startSync(
+                    request.getCaller(), codec.getRequest(), codec.getRenderedVersions(), observed)
+                .thenCompose(SyncRoutes::moveToWorkerIfLarge)
+                .thenApply(reply -> () -> codec.createReply(reply));
     var _ = SyncStage.PLAN.recordSince(parsedNanos);
     // The caller renders the reply within its completion.
     var result = new CompletableFuture<Reply>();
     var _ =
         assembled
-            .thenCompose(SyncRoutes::moveToWorkerIfLarge)
-            .thenAccept(
-                reply -> timer.recordRendering(() -> result.complete(codec.createReply(reply))))
+            .thenAccept(reply -> timer.recordRendering(() -> result.complete(reply.get())))
             .exceptionally(failure -> {
               result.completeExceptionally(failure);
               return null;
