@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ArchiveProgress;
@@ -82,7 +83,9 @@ public final class Catalog {
 
   /** Whether a source existed before engine version 3, which began to index its merges. */
   private boolean hasUnindexedMerges() {
-    long time = Math.min(environments.findEngineStartTime(3) - 1, position.systemTime());
+    long time =
+        Math.min(
+            environments.findStartTime(EngineFeature.INDEXED_MERGES) - 1, position.systemTime());
     return !environments.get(time).sources().isEmpty();
   }
 
@@ -93,7 +96,7 @@ public final class Catalog {
   public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {
     lostIntervals.applyChange(change, systemTime, writer);
     KeyValueWriter historyWriter =
-        environments.get(position.systemTime()).engineVersion() == 1
+        !environments.get(position.systemTime()).isEnabled(EngineFeature.ARCHIVED_CATALOG_HISTORY)
             ? writer
             : new HistoryArchiver(
                 reader, writer, systemTime, HistoryArchiver.DIRECTORY_AND_SCHEDULE_TABLES);
@@ -119,7 +122,7 @@ public final class Catalog {
     Environment environment = environments.get(systemTime);
     List<HolderFacts> routed =
         directory.routeFacts(change.getUnroutedFactsList(), systemTime, environment);
-    if (environment.engineVersion() >= 4) {
+    if (environment.isEnabled(EngineFeature.PATIENT_MATCHING)) {
       matchIndexes.applyChange(
           change,
           Lists.transform(routed, HolderFacts::getHolder),

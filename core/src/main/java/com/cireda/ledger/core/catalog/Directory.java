@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Fact;
@@ -245,7 +246,7 @@ public final class Directory {
       linksChangedAt = systemTime;
     }
     StrongIdIndex.Editor earlierIndex = strongIds.new Editor(systemTime);
-    if (engineVersion < 4) {
+    if (!EngineFeature.PATIENT_MATCHING.isEnabledIn(engineVersion)) {
       for (SourcePatient patient : change.getSourcePatientsList()) {
         Identifier id = patient.getIdentifier();
         earlierIndex.replacePatient(

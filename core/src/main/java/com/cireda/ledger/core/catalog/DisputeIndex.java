@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.QuarantineIds;
 import com.cireda.ledger.core.model.QuarantineItem;
@@ -15,8 +16,6 @@ import java.util.List;
 
 /** Finds the quarantine items that dispute a record. Written from engine version 4 on. */
 public final class DisputeIndex {
-  private static final int ENGINE_VERSION = 4;
-
   private final KeyValueReader reader;
   private final Quarantine quarantine;
 
@@ -60,7 +59,7 @@ public final class DisputeIndex {
   void applyProgress(
       SourceProgress progress, int engineVersion, long systemTime, KeyValueWriter writer) {
     for (QuarantineItem item : progress.getQuarantinedList()) {
-      if (engineVersion >= ENGINE_VERSION
+      if (EngineFeature.DISPUTE_INDEX.isEnabledIn(engineVersion)
           && item.getDisputedRecordIdsCount() > 0
           && quarantine.get(progress.getSourceId(), item.getQuarantineId(), systemTime) == null) {
         addItem(progress.getSourceId(), item, writer);
@@ -70,7 +69,8 @@ public final class DisputeIndex {
 
   /** Adds the open items if {@code after} is the first environment that has the index. */
   void applyUpgrade(Environment before, Environment after, long systemTime, KeyValueWriter writer) {
-    if (before.engineVersion() >= ENGINE_VERSION || after.engineVersion() < ENGINE_VERSION) {
+    if (before.isEnabled(EngineFeature.DISPUTE_INDEX)
+        || !after.isEnabled(EngineFeature.DISPUTE_INDEX)) {
       return;
     }
     var items = VersionedTable.of(reader, Table.QUARANTINE, QuarantineItem.parser());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
@@ -18,7 +19,7 @@ final class EngineVersions {
     this.reader = reader;
   }
 
-  /** See {@link Environments#findEngineStartTime}. */
+  /** See {@link Environments#findStartTime}. */
   long findStartTime(int engineVersion) {
     Long known = startTimes.get(engineVersion);
     if (known != null) {
@@ -39,7 +40,9 @@ final class EngineVersions {
 
   int findVersion(long asOf) {
     List<Row> rows = listRows(Keys.encode(asOf + 1));
-    return rows.isEmpty() ? 1 : (int) Keys.decodeNumber(rows.getLast().value());
+    return rows.isEmpty()
+        ? EngineFeature.FIRST_VERSION
+        : (int) Keys.decodeNumber(rows.getLast().value());
   }
 
   List<Long> listStartTimes() {

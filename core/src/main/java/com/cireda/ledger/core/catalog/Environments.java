@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -137,7 +138,7 @@ public final class Environments {
     if (change.hasSource()) {
       after = sourceWriter.registerSource(after, change.getSource(), systemTime, writer);
     }
-    if (change.getRestoredBackupTime() != 0 && after.engineVersion() >= 3) {
+    if (change.getRestoredBackupTime() != 0 && after.isEnabled(EngineFeature.RESTORE_HOLDS)) {
       after = sourceWriter.holdWatermarks(after, systemTime, writer);
     }
     for (SourceProgress progress :
@@ -155,7 +156,7 @@ public final class Environments {
         invalidatedAt = systemTime;
       }
     }
-    if (after.engineVersion() >= 4) {
+    if (after.isEnabled(EngineFeature.LATENT_ITEMS)) {
       for (SourceProgress opening :
           quarantine.getLatentItems().listOpenings(change.getLinksList())) {
         after =
@@ -171,7 +172,8 @@ public final class Environments {
     }
     // Caches, memos and evaluations are keyed by the activation time, so this invalidates them all.
     boolean changesEvaluation =
-        after.engineVersion() > Math.max(2, before.engineVersion())
+        after.engineVersion() > before.engineVersion()
+            && after.isEnabled(EngineFeature.REACTIVATION_ON_UPGRADE)
             && after.rulesActivatedAt() != 0;
     if (!change.getRuleBundle().isEmpty() || change.hasCodeTables() || changesEvaluation) {
       after = ruleHistory.activateRules(after, change, systemTime, writer);
@@ -193,7 +195,7 @@ public final class Environments {
 
   /** Returns the system time of the upgrade from 0.1.0, if that release registered the source. */
   public OptionalLong findUpgradeTime(String sourceId) {
-    long time = findEngineStartTime(2);
+    long time = findStartTime(EngineFeature.RELEASE_0_2_WRITES);
     byte[] from = Keys.encode(sourceId);
     return reader.scan(Table.SOURCES, from, Keys.append(from, time), 1, false).isEmpty()
         ? OptionalLong.empty()
@@ -201,11 +203,16 @@ public final class Environments {
   }
 
   /**
-   * Returns the system time of the first entry that {@code engineVersion} or a later one decided,
-   * or {@link Long#MAX_VALUE} if the store has none. Requires a version of at least 2.
+   * Returns the system time of the first entry with {@code feature}, or {@link Long#MAX_VALUE} if
+   * the store has none.
    */
-  public long findEngineStartTime(int engineVersion) {
-    return engineVersions.findStartTime(engineVersion);
+  public long findStartTime(EngineFeature feature) {
+    return engineVersions.findStartTime(feature.getVersion());
+  }
+
+  /** As {@link #findStartTime}, for the engine version of this build. */
+  public long findLatestVersionStartTime() {
+    return engineVersions.findStartTime(EngineFeature.LATEST_VERSION);
   }
 
   /**
@@ -213,7 +220,9 @@ public final class Environments {
    * keep their form, without the fields that 0.2.0 added to them.
    */
   public boolean hasFirstReleaseForm(long asOf) {
-    return get(asOf).engineVersion() == 1 && findEngineStartTime(2) == findEngineStartTime(3);
+    return !get(asOf).isEnabled(EngineFeature.RECORDED_ENGINE_VERSIONS)
+        && findStartTime(EngineFeature.RELEASE_0_2_WRITES)
+            == findStartTime(EngineFeature.RELEASE_0_3_WRITES);
   }
 
   private Period loadPeriod(long asOf) {
@@ -227,8 +236,8 @@ public final class Environments {
             TimedRows.findFirstTime(
                 reader, Table.ENGINE_VERSIONS, Keys.encode(asOf + 1), Keys.LAST));
     int engineVersion = engineVersions.findVersion(asOf);
-    if (engineVersion > 1) {
-      startTime = Math.max(startTime, findEngineStartTime(engineVersion));
+    if (EngineFeature.RECORDED_ENGINE_VERSIONS.isEnabledIn(engineVersion)) {
+      startTime = Math.max(startTime, engineVersions.findStartTime(engineVersion));
     }
     var sources = new TreeMap<String, Source>();
     for (Row row : reader.scan(Table.SOURCE_IDS, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {

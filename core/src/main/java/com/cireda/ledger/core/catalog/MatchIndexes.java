@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
@@ -92,7 +93,7 @@ public final class MatchIndexes {
     private final Set<String> queuedStrongIds = new TreeSet<>();
 
     Update(CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
-      checksLinks = engineVersion >= 5;
+      checksLinks = EngineFeature.CHECKED_LINKS.isEnabledIn(engineVersion);
       this.change = change;
       this.systemTime = systemTime;
       this.writer = writer;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -55,7 +56,7 @@ public final class MergedIdFilter {
         .getPatientPair()
         .getMergedIdsList()
         .forEach(id -> addId(id.getSourceId(), id.getPatientId()));
-    if (engineVersion < 3 || change.hasIdentityChange()) {
+    if (!EngineFeature.INDEXED_MERGES.isEnabledIn(engineVersion) || change.hasIdentityChange()) {
       change.getMembersList().forEach(this::addSharedIds);
     }
   }

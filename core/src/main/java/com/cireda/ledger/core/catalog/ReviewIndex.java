@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.ReadNotice;
@@ -111,7 +112,10 @@ public final class ReviewIndex {
           Keys.append(change.getResolvedActionKey().toByteArray(), systemTime),
           new byte[0]);
     }
-    byte[] key = engineVersion >= 3 ? Keys.append(PROGRESS_KEY, systemTime) : PROGRESS_KEY;
+    byte[] key =
+        EngineFeature.TIMED_REVIEW_PROGRESS.isEnabledIn(engineVersion)
+            ? Keys.append(PROGRESS_KEY, systemTime)
+            : PROGRESS_KEY;
     if (change.getNoticeBatch().hasProgress()) {
       ReviewProgress added = change.getNoticeBatch().getProgress();
       putProgress(key, added.getNextKey(), added.getOpenCount(), writer);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
@@ -52,7 +53,9 @@ public final class RoutedFacts {
     for (Fact fact : facts) {
       if (environment.rules().isRelevant(fact)) {
         long setBits =
-            environment.engineVersion() == 1 ? 0 : environment.rules().computeSetBits(fact);
+            !environment.isEnabled(EngineFeature.READ_SETS)
+                ? 0
+                : environment.rules().computeSetBits(fact);
         group.setRelevant(true).setSetBits(group.getSetBits() | setBits);
       }
       if (fact.hasFormerReading()) {
@@ -62,7 +65,7 @@ public final class RoutedFacts {
       group.setHighestRevision(Math.max(group.getHighestRevision(), fact.getRevision()));
       group.setHasRevisionZero(group.getHasRevisionZero() || fact.getRevision() == 0);
     }
-    if (environment.engineVersion() >= 4
+    if (environment.isEnabled(EngineFeature.SOLE_RECORD_HASH)
         && facts.size() == 1
         && !facts.getFirst().getPrefix()
         && facts.getFirst().getOtherCodingsCount() == 0) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.SourcePatient;
@@ -102,7 +103,8 @@ public final class SourcePatients {
       SourcePatient replaced = get(identifier.getSourceId(), identifier.getPatientId());
       byte[] patientKey = Keys.encode(identifier.getSourceId(), identifier.getPatientId());
       SourcePatient.Builder written = patient.toBuilder().setChangedAt(replaced.getChangedAt());
-      if (engineVersion >= 3 && !removeTimes(patient).equals(removeTimes(replaced))) {
+      if (EngineFeature.VERSIONED_PATIENTS.isEnabledIn(engineVersion)
+          && !removeTimes(patient).equals(removeTimes(replaced))) {
         written.setChangedAt(systemTime);
         if (replaced.hasIdentifier()) {
           writer.put(

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
@@ -23,7 +24,9 @@ record SourceWriter(
       Optional<QuarantineItem> item =
           lostIntervals
               .findLastInterval(systemTime)
-              .filter(lost -> lost.restoreTime() >= engineVersions.findStartTime(3))
+              .filter(lost ->
+                  lost.restoreTime()
+                      >= engineVersions.findStartTime(EngineFeature.RESTORE_HOLDS.getVersion()))
               .map(RestoreItems::createForUnknownSource);
       if (item.isPresent()) {
         source = quarantine.openItem(source, item.get(), systemTime, writer);
@@ -41,7 +44,7 @@ record SourceWriter(
     Environment held = environment;
     for (Source source : environment.sources().values()) {
       QuarantineItem item =
-          environment.engineVersion() >= 5
+          environment.isEnabled(EngineFeature.LISTENER_RESTORE_ITEMS)
               ? RestoreItems.createForListeningSource(lost, source)
               : RestoreItems.createForRestoredSource(lost);
       // The item covers what the backup's listeners lost, and a running one registers again.
@@ -60,7 +63,7 @@ record SourceWriter(
             .getOrDefault(configuration.getSourceId(), Source.getDefaultInstance())
             .toBuilder();
     String zone = source.getTimeZone();
-    if (environment.engineVersion() >= 3
+    if (environment.isEnabled(EngineFeature.TIME_ZONE_CHANGE_ITEMS)
         && !zone.isEmpty()
         && !zone.equals(configuration.getTimeZone())
         && !source.getEarlierTimeZonesList().contains(zone)) {

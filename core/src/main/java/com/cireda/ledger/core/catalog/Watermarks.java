@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.ListenerSession;
 import com.cireda.ledger.core.model.ListenerSessionOrBuilder;
 import com.cireda.ledger.core.model.SessionReport;
@@ -104,7 +105,8 @@ final class Watermarks {
     } else if (session.getQuarantineId().isEmpty()
         && systemTime - session.getBehindSince() > CONFIRMATION_TIMEOUT_MICROS) {
       boolean isImport =
-          engineVersion >= 5 && session.getSessionId().startsWith(IMPORT_SESSION_PREFIX);
+          EngineFeature.IMPORT_SESSIONS.isEnabledIn(engineVersion)
+              && session.getSessionId().startsWith(IMPORT_SESSION_PREFIX);
       String kind = isImport ? "import" : "mllp";
       session.setQuarantineId(
           kind + "-" + Keys.computeDigest(session.getSessionId() + '/' + systemTime));

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.freshness;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.RuleBundle;
 import java.util.Collections;
@@ -14,7 +15,9 @@ import java.util.TreeMap;
  */
 public record Environment(
     SortedMap<String, Source> sources, RuleBundle rules, long rulesActivatedAt, int engineVersion) {
-  public static final int ENGINE_VERSION = RuleBundle.LATEST_ENGINE_VERSION;
+  public boolean isEnabled(EngineFeature feature) {
+    return feature.isEnabledIn(engineVersion);
+  }
 
   public boolean hasLinkedSource() {
     return sources.values().stream().anyMatch(source -> source.getScope() == Source.Scope.LINKED);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.AbridgedEvent;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ActionBatch;
@@ -26,7 +27,7 @@ final class AbridgedEvents {
   static void putCopy(
       FlatMemberSync sync, byte[] row, long previousDecisionTime, ApplyContext context) {
     if (sync.packedActions().getLength() < MIN_ACTION_BYTES
-        || context.environment().engineVersion() < 3) {
+        || !context.environment().isEnabled(EngineFeature.ABRIDGED_ACTIONS)) {
       return;
     }
     MemberEvent event = FlatEvent.parseMessage(row);

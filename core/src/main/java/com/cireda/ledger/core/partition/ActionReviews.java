@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.Action;
@@ -66,7 +67,7 @@ public final class ActionReviews {
                 /* partition= */ 0,
                 row.getMemberId(),
                 items.stream().mapToLong(ReviewItem::getActionTime).min().orElseThrow(),
-                catalog.getEnvironments().findEngineStartTime(3)));
+                catalog.getEnvironments().findStartTime(EngineFeature.INDEXED_ACTION_REVIEWS)));
     // Of two causes in one entry, the split counts.
     for (ReviewItem item :
         items.stream()

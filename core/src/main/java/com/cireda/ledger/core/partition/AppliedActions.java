@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
@@ -57,12 +58,15 @@ final class AppliedActions {
   AppliedActions(int engineVersion) {
     this.engineVersion = engineVersion;
     maxBytes =
-        switch (engineVersion) {
-          case 1 -> MAX_LEGACY_BYTES;
-          case 2 -> MAX_VERSION_2_BYTES;
-          default -> MAX_BYTES;
-        };
-    maxScannedBytes = engineVersion == 1 ? Long.MAX_VALUE : MAX_SCANNED_BYTES;
+        EngineFeature.ABRIDGED_ACTIONS.isEnabledIn(engineVersion)
+            ? MAX_BYTES
+            : EngineFeature.BOUNDED_ACTION_SCANS.isEnabledIn(engineVersion)
+                ? MAX_VERSION_2_BYTES
+                : MAX_LEGACY_BYTES;
+    maxScannedBytes =
+        !EngineFeature.BOUNDED_ACTION_SCANS.isEnabledIn(engineVersion)
+            ? Long.MAX_VALUE
+            : MAX_SCANNED_BYTES;
   }
 
   /**
@@ -136,7 +140,8 @@ final class AppliedActions {
               applied.getDeviceId(),
               1 + applied.getOmittedCount(),
               () -> applied);
-          if (engineVersion >= 3 && newestFirst.size() > selectedCount) {
+          if (EngineFeature.ACTIONS_SELECTED_BY_DEVICE.isEnabledIn(engineVersion)
+              && newestFirst.size() > selectedCount) {
             selectedKeys.add(key);
           }
         }
@@ -147,7 +152,7 @@ final class AppliedActions {
 
   /** Returns whether a scan left actions unexamined, which is reported from engine version 4. */
   boolean isIncomplete() {
-    return !isComplete && engineVersion >= 4;
+    return !isComplete && EngineFeature.INCOMPLETE_SCAN_REVIEWS.isEnabledIn(engineVersion);
   }
 
   /** Lists the selected actions, oldest first. */
@@ -161,10 +166,15 @@ final class AppliedActions {
     boolean isFirst =
         byteCount < maxBytes
             && selectedDeviceVersions.add(
-                new DeviceVersion(engineVersion >= 3 ? deviceId : "", id));
+                new DeviceVersion(
+                    EngineFeature.ACTIONS_SELECTED_BY_DEVICE.isEnabledIn(engineVersion)
+                        ? deviceId
+                        : "",
+                    id));
     if (byteCount < (isFirst ? maxBytes : maxBytes / 2)) {
       AppliedAction action = factory.get();
-      if (engineVersion >= 3 && byteCount + action.getSerializedSize() > MAX_UNABRIDGED_BYTES) {
+      if (EngineFeature.ABRIDGED_ACTIONS.isEnabledIn(engineVersion)
+          && byteCount + action.getSerializedSize() > MAX_UNABRIDGED_BYTES) {
         AppliedAction.Builder abridged = action.toBuilder();
         abridged
             .getActionBuilder()

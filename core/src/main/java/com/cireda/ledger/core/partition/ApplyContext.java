@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Suspensions;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -30,7 +31,8 @@ record ApplyContext(
   /** Returns the exception that can suspend the member, or throws {@code failure} itself. */
   RuntimeException attributeFailure(String memberId, Throwable failure, boolean isInChartWrite) {
     // An earlier release may have applied its entry, and answered from it.
-    if (failure instanceof MemberException || environment.engineVersion() < 4) {
+    if (failure instanceof MemberException
+        || !environment.isEnabled(EngineFeature.MEMBER_SUSPENSION)) {
       Throwables.throwIfUnchecked(failure);
     }
     return new MemberException(memberId, systemTime, isInChartWrite, failure);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.RefusalCounts;
 import com.cireda.ledger.core.catalog.RoutedFacts;
@@ -252,7 +253,7 @@ final class ChartStore {
     String holder = group.getHolder();
     byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
     var appended = ChartWriter.Appended.WHOLE;
-    if (context.environment().engineVersion() == 1) {
+    if (!context.environment().isEnabled(EngineFeature.SEGMENTED_CHARTS)) {
       context.writer().append(Table.LEGACY_CHARTS, Keys.encode(holder), suffix);
     } else if (isMoved) {
       appended =
@@ -292,7 +293,7 @@ final class ChartStore {
    */
   void writeRefusalCounts(ApplyContext context) {
     Multiset<String> sourceIds = chartWriter.drainRefusedSourceIds();
-    if (context.environment().engineVersion() >= 4) {
+    if (context.environment().isEnabled(EngineFeature.REFUSAL_COUNTS)) {
       sourceIds.forEachEntry((sourceId, rowCount) ->
           RefusalCounts.put(
               RefusalCounts.addRows(

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -35,7 +36,7 @@ public final class ComparedFacts {
       citedIds.add(fact.getRecordId());
     }
     Predicate<Fact> isRead =
-        environment.engineVersion() >= 3
+        environment.isEnabled(EngineFeature.EVIDENCE_COMPARED_BY_RULE)
             ? fact -> rules.isReadBy(version.getRuleId(), fact)
             : rules::isRelevant;
     return ChartChanges.selectRecords(

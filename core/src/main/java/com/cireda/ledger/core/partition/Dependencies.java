@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.BlockRevisions;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.HolderFacts;
@@ -65,7 +66,7 @@ final class Dependencies {
    */
   boolean mayBeChangedBy(HolderFacts group, long lowestRevision, int engineVersion) {
     // Any fact can be a variant of a supporting one, or repeat another with further codings.
-    boolean readsVariants = engineVersion >= 3;
+    boolean readsVariants = EngineFeature.UNREAD_EVIDENCE.isEnabledIn(engineVersion);
     boolean isReadOrRevising = group.getRelevant() || group.getHighestRevision() > lowestRevision;
     if (!isReadOrRevising && !readsVariants) {
       return false;

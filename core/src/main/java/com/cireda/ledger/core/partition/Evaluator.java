@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
@@ -77,7 +78,7 @@ final class Evaluator {
       if (!state.equals(head.state())) {
         store.putState(memberId, state, context);
       }
-    } else if (context.environment().engineVersion() >= 5) {
+    } else if (context.environment().isEnabled(EngineFeature.LOST_MEMBER_RECOMPUTATION)) {
       // The chart of a member that a restore lost can have the markers of its findings.
       pending.remove(memberId, context.writer());
     }
@@ -224,7 +225,7 @@ final class Evaluator {
     List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
     // The store does not show this entry's writes yet.
     boolean inheritsUnreadEvidence =
-        context.environment().engineVersion() >= 3
+        context.environment().isEnabled(EngineFeature.UNREAD_EVIDENCE)
             && imports.actions().stream()
                 .anyMatch(action ->
                     UnreadEvidence.containsUnread(
@@ -251,7 +252,8 @@ final class Evaluator {
    */
   void collectReviews(MemberStore.Head head, Timeline timeline, ApplyContext context) {
     String memberId = head.member().getMemberId();
-    if (context.environment().engineVersion() >= 5 && context.isSuspended(memberId)) {
+    if (context.environment().isEnabled(EngineFeature.SUSPENDED_MEMBER_REVIEWS)
+        && context.isSuspended(memberId)) {
       context.reviews().addIncompleteScan(memberId);
       return;
     }
@@ -314,13 +316,18 @@ final class Evaluator {
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
     if (state.getRecommendationsCount() > 0
         && context.writer() instanceof FeedIndexer feed
-        && !(feed.engineVersion() >= 5 ? state.getIsListedByWait() : state.getIsInFeed())) {
+        && !(EngineFeature.CONTINUED_WAITS.isEnabledIn(feed.engineVersion())
+            ? state.getIsListedByWait()
+            : state.getIsInFeed())) {
       announceStanding(memberId, result, feed);
-      state.setIsInFeed(true).setIsListedByWait(feed.engineVersion() >= 5);
+      state
+          .setIsInFeed(true)
+          .setIsListedByWait(EngineFeature.CONTINUED_WAITS.isEnabledIn(feed.engineVersion()));
     }
     scanner.recordEvaluation(memberId, evaluation);
     pending.recordEvaluation(memberId, evaluation);
-    if (context.environment().engineVersion() > 1 && context.reviews().hasUndermined(memberId)) {
+    if (context.environment().isEnabled(EngineFeature.UNDERMINED_TIME)
+        && context.reviews().hasUndermined(memberId)) {
       state.setUnderminedAt(context.systemTime());
     }
     return state
@@ -343,7 +350,7 @@ final class Evaluator {
       }
       int earlierNumber =
           issued.map(RecommendationVersion::getFirstWaitingVersion).orElse(item.getVersion());
-      if (earlierNumber != 0 && feed.engineVersion() >= 5) {
+      if (earlierNumber != 0 && EngineFeature.CONTINUED_WAITS.isEnabledIn(feed.engineVersion())) {
         RecommendationVersion earlier =
             store.getVersion(memberId, item.toBuilder().setVersion(earlierNumber).build());
         FeedKey key =

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -93,7 +94,8 @@ public record FeedIndexer(KeyValueWriter writer, long systemTime, int engineVers
     byte[] key = FeedKey.ofVersion(systemTime, id, severity).encode();
     writer.put(Table.FEED, key, decision);
     writer.put(Table.WORKLIST, Bytes.concat(new byte[] {(byte) severity}, key), NO_VALUE);
-    if (severity == Severity.CRITICAL_VALUE && engineVersion < 5) {
+    if (severity == Severity.CRITICAL_VALUE
+        && !EngineFeature.CONTINUED_WAITS.isEnabledIn(engineVersion)) {
       writer.put(
           Table.WORKLIST, Bytes.concat(new byte[] {UNDELIVERED_CRITICAL_LIST}, key), NO_VALUE);
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.LocalCodes;
@@ -35,7 +36,7 @@ public final class FindingCodes {
   /** Leaves {@code finding} unchanged if its code has several meanings in the chart, or none. */
   public Fact.Builder addCodeSource(Fact.Builder finding) {
     Fact fact = finding.build();
-    if (environment.engineVersion() < 5
+    if (!environment.isEnabled(EngineFeature.FINDING_CODE_SOURCES)
         || !isDrugOrAllergy(fact)
         || !fact.getOrigin().getCodeSourceId().isEmpty()
         || !(environment.rules().listIngredients(fact).isEmpty()

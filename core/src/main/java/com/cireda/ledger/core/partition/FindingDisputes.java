@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Fact;
@@ -100,7 +101,7 @@ final class FindingDisputes {
   }
 
   private boolean isLegacy() {
-    return context.environment().engineVersion() < 5;
+    return !context.environment().isEnabled(EngineFeature.REFERRED_FINDINGS);
   }
 
   private boolean mayConcernOtherSide(Fact fact) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
@@ -58,7 +59,7 @@ final class FindingRecorder {
 
   /** Whether an action with {@code verdict} flags the chart until its review is resolved. */
   boolean awaitsReview(Action action, Verdict verdict) {
-    return context.environment().engineVersion() >= 5
+    return context.environment().isEnabled(EngineFeature.REFERRED_FINDINGS)
         && (Revalidation.isConflict(verdict)
             || (ReviewCollector.isUnknownPackage(verdict) && hasLostPackage(action)));
   }
@@ -72,7 +73,7 @@ final class FindingRecorder {
     var retraction = new FindingRetraction(action, deviceId, findAuthor(action));
     List<Fact> candidates = effective.listCandidates(action.getObservation());
     List<Fact> carriers =
-        context.environment().engineVersion() >= 5
+        context.environment().isEnabled(EngineFeature.REFERRED_FINDINGS)
             ? retraction.listCarriers(candidates)
             : retraction.findLegacyMatch(candidates).stream().toList();
     if (carriers.isEmpty()) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.Fact;
@@ -31,7 +32,8 @@ record Imports(
     List<Fact> findings,
     List<RecommendationVersion> waitingVersions) {
   /** Its timeline drops only identical rows, so every stored delivery moves. */
-  private static final int EXACT_COPY_ENGINE_VERSION = 2;
+  private static final int EXACT_COPY_ENGINE_VERSION =
+      EngineFeature.NORMALIZED_VARIANTS.getVersion() - 1;
 
   static List<Read> listReads(Catalog catalog, long systemTime, MemberUpdate update) {
     var reads = new ArrayList<Read>();

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.MemberUpdate;
@@ -30,7 +31,8 @@ public record InheritanceRead(
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
     // The survivor may hold, or later get, cited facts that an earlier split moved away.
-    boolean inheritsAll = source.getMerge() && engineVersion >= 3;
+    boolean inheritsAll =
+        source.getMerge() && EngineFeature.INHERITED_ACTIONS.isEnabledIn(engineVersion);
     Predicate<List<Fact>> isInherited =
         facts -> inheritsAll || facts.stream().anyMatch(fact -> Timeline.isFrom(fact, identifiers));
     var actions = new AppliedActions(engineVersion);
@@ -40,7 +42,7 @@ public record InheritanceRead(
           reader,
           source.getHolder(),
           systemTime,
-          engineVersion >= 4
+          EngineFeature.SCANNED_INHERITANCE.isEnabledIn(engineVersion)
               ? ActionFilter.ALL
               : ActionFilter.of(version -> isInherited.test(version.getSupportingList())));
     }
@@ -58,7 +60,7 @@ public record InheritanceRead(
                 .addAllActions(actions.toList())
                 .setIncomplete(actions.isIncomplete())
                 .addAllWaitingVersions(
-                    engineVersion < 5
+                    !EngineFeature.CONTINUED_WAITS.isEnabledIn(engineVersion)
                         ? List.of()
                         : InheritedWaits.listWaitingVersions(
                             reader, source.getHolder(), systemTime, isInherited))

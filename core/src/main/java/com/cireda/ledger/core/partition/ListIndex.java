@@ -2,6 +2,7 @@ package com.cireda.ledger.core.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.IndexBuild;
@@ -89,7 +90,7 @@ public enum ListIndex {
   }
 
   static void putKey(byte[] key, Environment environment, KeyValueWriter writer) {
-    if (environment.engineVersion() >= 4) {
+    if (environment.isEnabled(EngineFeature.LIST_INDEXES)) {
       writer.put(Table.LIST_INDEXES, key, new byte[0]);
     }
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
@@ -99,7 +100,7 @@ final class MemberEvaluation {
     this.freshness = freshness;
     member = head.member();
     for (Identifier identifier : member.getIdentifiersList()) {
-      if (environment.engineVersion() >= 3
+      if (environment.isEnabled(EngineFeature.TRUNCATED_CHARTS)
           && ChartLimits.isTruncated(
               timeline, identifier.getSourceId(), identifier.getPatientId())) {
         truncatedIdentifiers.add(identifier);
@@ -117,7 +118,7 @@ final class MemberEvaluation {
   }
 
   EvaluationResult run(List<Fact> loadedFacts) {
-    if (environment.engineVersion() >= 5 && causes.contains(Cause.RULES)) {
+    if (environment.isEnabled(EngineFeature.STEPWISE_FINDINGS) && causes.contains(Cause.RULES)) {
       previous.getRecommendationsList().stream()
           .filter(this::hasOutgrownDecision)
           .forEach(state -> supersededRuleIds.add(state.getRuleId()));
@@ -160,7 +161,7 @@ final class MemberEvaluation {
             evaluation.addIndeterminateRuleIds(rule.id());
           }
           if (previous.getIdentityVersion() == member.getIdentityVersion()
-              && (environment.engineVersion() == 1
+              && (!environment.isEnabled(EngineFeature.REVISED_STANDING_EVIDENCE)
                   ? isStillFounded(i, relevantFacts)
                   : reviseStanding(i, relevantFacts))) {
             retainedRuleIds.add(rule.id());
@@ -170,17 +171,20 @@ final class MemberEvaluation {
       }
     }
     withdrawAllExcept(retainedRuleIds);
-    long dueAt = environment.engineVersion() == 1 ? assessment.nextChangeAt() : validUntil;
+    long dueAt =
+        !environment.isEnabled(EngineFeature.REVISED_STANDING_EVIDENCE)
+            ? assessment.nextChangeAt()
+            : validUntil;
     if (dueAt != Long.MAX_VALUE) {
       evaluation.setDueAt(dueAt);
     }
-    if (environment.engineVersion() > 1) {
+    if (environment.isEnabled(EngineFeature.READ_SETS)) {
       evaluation.setReadSetBits(readSetBits).setCitedRecordBits(citedRecordBits);
       RecordFilters.setRelevantRecords(evaluation, relevantFacts);
     }
     if (!unloadedFacts.isEmpty()) {
       evaluation.setHasUnreadEvidence(true);
-    } else if (environment.engineVersion() >= 3 && mayHaveUnreadEvidence()) {
+    } else if (environment.isEnabled(EngineFeature.UNREAD_EVIDENCE) && mayHaveUnreadEvidence()) {
       evaluation.setHasUnreadEvidence(unreadEvidenceFinder.getAsBoolean());
     }
     return result.setState(next.setEvaluation(evaluation)).build();
@@ -268,7 +272,9 @@ final class MemberEvaluation {
   /** Returns the version whose wait a new one with {@code severity} continues, or the default. */
   private RecommendationVersion findWaitingVersion(String ruleId, Severity severity) {
     RecommendationState replaced = Recommendations.findStanding(previous, ruleId);
-    if (environment.engineVersion() >= 5 && severity == Severity.CRITICAL && replaced != null) {
+    if (environment.isEnabled(EngineFeature.CONTINUED_WAITS)
+        && severity == Severity.CRITICAL
+        && replaced != null) {
       if (Recommendations.isOpenCritical(replaced, freshness.systemTime())) {
         return versionReader.apply(replaced);
       }
@@ -290,7 +296,7 @@ final class MemberEvaluation {
     if (version == null) {
       return List.of();
     }
-    if (environment.engineVersion() < 3) {
+    if (!environment.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE)) {
       return version.getSupportingList();
     }
     return StandingEvidence.listRetainable(StandingEvidence.resolveVariants(version, timeline));
@@ -307,7 +313,7 @@ final class MemberEvaluation {
     if (standing == null) {
       return false;
     }
-    boolean isLegacy = environment.engineVersion() < 3;
+    boolean isLegacy = !environment.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE);
     RuleOutcome.Fires stored = StandingEvidence.toFinding(standing);
     RuleOutcome.Fires finding =
         isLegacy ? stored : StandingEvidence.resolveVariants(standing, timeline);
@@ -337,7 +343,7 @@ final class MemberEvaluation {
     if (inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires) {
       issueIfChanged(
           rule,
-          environment.engineVersion() < 4
+          !environment.isEnabled(EngineFeature.STABLE_FINDINGS)
               ? fires
               : StandingFindings.stabilizeFinding(
                   environment.rules(),
@@ -352,7 +358,7 @@ final class MemberEvaluation {
   }
 
   private RuleInput createStandingInput(RuleOutcome.Fires finding, List<Fact> relevantFacts) {
-    boolean isLegacy = environment.engineVersion() < 3;
+    boolean isLegacy = !environment.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE);
     // Supporting fills count as they do while a pharmacy is behind, so falling behind changes no
     // version.
     List<Fact> retained =
@@ -435,7 +441,7 @@ final class MemberEvaluation {
     for (long byteCount = 0; count < facts.size() && byteCount < MAX_EVIDENCE_BYTES; count++) {
       byteCount += facts.get(count).getSerializedSize();
     }
-    return environment.engineVersion() == 1 ? facts : facts.subList(0, count);
+    return !environment.isEnabled(EngineFeature.LIMITED_EVIDENCE) ? facts : facts.subList(0, count);
   }
 
   /** A finding that cites a fact from after the last evaluation differs from every version. */
@@ -449,7 +455,7 @@ final class MemberEvaluation {
   }
 
   private RuleOutcome.Fires addUnreadVariants(RuleOutcome.Fires finding) {
-    return environment.engineVersion() < 3
+    return !environment.isEnabled(EngineFeature.UNREAD_EVIDENCE)
         ? finding
         : StandingEvidence.addUnreadVariants(finding, timeline, environment.rules());
   }
@@ -516,7 +522,7 @@ final class MemberEvaluation {
   /** Facts that a recommendation gained while its rule was unknown are listed in another order. */
   private boolean isSameEvidence(List<Fact> stored, List<Fact> current) {
     return stored.equals(current)
-        || (environment.engineVersion() >= 3
+        || (environment.isEnabled(EngineFeature.UNORDERED_EVIDENCE)
             && stored.size() == current.size()
             && new HashSet<>(stored).equals(new HashSet<>(current)));
   }

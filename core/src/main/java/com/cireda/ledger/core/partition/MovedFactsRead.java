@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -34,8 +35,11 @@ public record MovedFactsRead(
         () -> {
           StoredChart narrowed = chart.loadChart().narrowToFacts(isMoved);
           StoredChart moved =
-              (engineVersion == 1 ? narrowed : narrowed.loadWithinLimits()).selectFacts(isMoved);
-          return (engineVersion >= 3
+              (!EngineFeature.SEGMENTED_CHARTS.isEnabledIn(engineVersion)
+                      ? narrowed
+                      : narrowed.loadWithinLimits())
+                  .selectFacts(isMoved);
+          return (EngineFeature.RESTORED_REFUSED_FACTS.isEnabledIn(engineVersion)
                   ? RefusedFacts.restoreFacts(reader, source.getHolder(), moved, systemTime)
                   : moved)
               .toRows();

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AuditRecord;
@@ -101,7 +102,7 @@ public final class Partition {
     }
     for (ResolvedAction resolved : slice.getResolvedActionsList()) {
       ActionReviews.readUnseenCauses(resolved, reader).forEach(context.reviews()::addItems);
-      if (context.environment().engineVersion() >= 5) {
+      if (context.environment().isEnabled(EngineFeature.REPEATED_CORRECTIONS)) {
         RepeatedCorrections.recordResolution(resolved.getMemberId(), context.systemTime(), writer);
       }
     }
@@ -168,7 +169,7 @@ public final class Partition {
     return new ApplyContext(
         systemTime,
         environment,
-        environment.engineVersion() >= 4
+        environment.isEnabled(EngineFeature.EVENT_FEED)
             ? new FeedIndexer(writer, systemTime, environment.engineVersion())
             : writer,
         new ReviewCollector(reader, environment),

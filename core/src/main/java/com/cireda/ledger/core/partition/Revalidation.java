@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Continuation;
 import com.cireda.ledger.core.model.Verdict;
@@ -146,7 +147,7 @@ final class Revalidation {
     return continuation != null
         && continuation.getFirstVersion() <= citation.version()
         && continuation.getDeviceId().equals(deviceId.decodeText())
-        && (engineVersion < 5
+        && (!EngineFeature.CONTINUATION_BY_CLINICIAN.isEnabledIn(engineVersion)
             || continuation.getClinicianId().equals(clinicianFinder.apply(citation.packageTime())));
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.freshness.Environment;
@@ -134,7 +135,7 @@ final class ReviewCollector {
   void addAfterRetractions(MemberStore.Head before, MemberState after, Timeline timeline) {
     long evaluatedAt = before.state().getEvaluation().getSystemTime();
     boolean mayLackEvidence =
-        environment.engineVersion() >= 3
+        environment.isEnabled(EngineFeature.TRUNCATED_CHARTS)
             && Triggers.needsAllRecords(before.state().getEvaluation(), environment)
             && before.member().getIdentifiersList().stream()
                 .anyMatch(
@@ -177,13 +178,15 @@ final class ReviewCollector {
             .filter(ruleId -> Recommendations.findStanding(after, ruleId) == null)
             .toList();
     Set<Fact> retained =
-        withdrawnRuleIds.isEmpty() || environment.engineVersion() < 5
+        withdrawnRuleIds.isEmpty() || !environment.isEnabled(EngineFeature.REPEATED_CORRECTIONS)
             ? Set.of()
             : collectRetainedVariants(timeline, isEquivalentByReplacedRecord, evaluatedAt);
     RepeatedCorrections corrections = getCorrections(before.member().getMemberId());
     // A series requires that the cited record's key alone selects the actions.
     long startTime =
-        mayLackEvidence || !retained.isEmpty() || environment.engineVersion() < 5
+        mayLackEvidence
+                || !retained.isEmpty()
+                || !environment.isEnabled(EngineFeature.REPEATED_CORRECTIONS)
             ? 0
             : corrections.addCorrections(isEquivalentByReplacedRecord, withdrawnRuleIds);
     BiPredicate<String, List<Fact>> isUndermined =
@@ -284,7 +287,7 @@ final class ReviewCollector {
     });
     itemsByMember.forEach((memberId, items) -> {
       var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
-      if (environment.engineVersion() >= 3) {
+      if (environment.isEnabled(EngineFeature.INDEXED_ACTION_REVIEWS)) {
         RepeatedCorrections corrections = getCorrections(memberId);
         ActionReviews.addItems(row, removeDuplicates(items), corrections, catalog, reader, writer);
         row.addAllSeriesIds(corrections.listRepeatedSeriesIds());
@@ -310,7 +313,8 @@ final class ReviewCollector {
 
   private boolean isEquivalent(RecordHistory replaced, long evaluatedAt) {
     return isEvidence(replaced)
-        && (environment.engineVersion() == 1 || !replaced.hasValueChangedSince(evaluatedAt));
+        && (!environment.isEnabled(EngineFeature.EQUIVALENT_CORRECTIONS)
+            || !replaced.hasValueChangedSince(evaluatedAt));
   }
 
   private boolean isEvidence(RecordHistory history) {

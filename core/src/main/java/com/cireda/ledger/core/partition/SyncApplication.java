@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -149,7 +150,7 @@ final class SyncApplication {
     if (sync.hasFinding()) {
       String device = deviceId.decodeText();
       FindingApplication application =
-          context.environment().engineVersion() >= 5
+          context.environment().isEnabled(EngineFeature.STEPWISE_FINDINGS)
               ? new StepwiseFindingApplication(store, evaluator, catalog, context, device, sync)
               : new LegacyFindingApplication(store, evaluator, catalog, context, device, sync);
       FindingApplication.Result result = application.applyActions();
@@ -342,7 +343,7 @@ final class SyncApplication {
 
   private void raiseConflicts(FlatMemberSync sync, List<Verdict> verdicts) {
     String memberId = Keys.decodeId(sync.memberKey());
-    if (context.environment().engineVersion() >= 4
+    if (context.environment().isEnabled(EngineFeature.FLAT_CONFLICTS)
         && sync.released() == null
         && sync.packedActions().getLength() <= ReviewRows.MAX_FLAT_ACTION_BYTES) {
       byte[] row =

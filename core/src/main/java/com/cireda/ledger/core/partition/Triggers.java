@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
@@ -85,11 +86,12 @@ public final class Triggers {
       StoredChart chart, long chartTime, Environment environment, Iterable<String> citedRecordIds) {
     StoredChart narrowed =
         chart.narrowToRecords(citedRecordIds, 0, chartTime, environment.rules()::isRelevant);
-    return switch (environment.engineVersion()) {
-      case 1 -> narrowed;
-      case 2 -> narrowed.loadWithinLimits();
-      default -> narrowed.loadWithinLimits(fact -> findReserveGroup(fact, environment.rules()));
-    };
+    if (environment.isEnabled(EngineFeature.TRUNCATED_CHARTS)) {
+      return narrowed.loadWithinLimits(fact -> findReserveGroup(fact, environment.rules()));
+    }
+    return environment.isEnabled(EngineFeature.SEGMENTED_CHARTS)
+        ? narrowed.loadWithinLimits()
+        : narrowed;
   }
 
   /** Groups facts by their first value set. Prefix retractions and all others have a group each. */
@@ -113,7 +115,7 @@ public final class Triggers {
         && isSurelyCurrent(evaluation, environment, freshness, chart, chartTime)) {
       return false;
     }
-    if (!chart.isStreamed() || environment.engineVersion() > 1) {
+    if (!chart.isStreamed() || environment.isEnabled(EngineFeature.READ_SETS)) {
       StoredChart narrowed = narrowChart(chart, chartTime, environment, List.of());
       return findChanges(evaluation, environment, freshness, narrowed, chartTime) != null;
     }
@@ -164,7 +166,7 @@ public final class Triggers {
       Evaluation evaluation, Environment environment, Freshness freshness, RelevantChart chart) {
     Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
     if (haveFactsChanged(evaluation, environment, chart.getFacts().reversed())
-        || (environment.engineVersion() >= 3
+        || (environment.isEnabled(EngineFeature.UNREAD_EVIDENCE)
             && hasUnreadChange(evaluation, environment, chart.getTimeline()))) {
       causes.add(Cause.FACTS);
     }
@@ -214,7 +216,7 @@ public final class Triggers {
    * Returns whether the next evaluation raises reviews also for records that its rules do not read.
    */
   static boolean needsAllRecords(Evaluation evaluation, Environment environment) {
-    return environment.engineVersion() == 1
+    return !environment.isEnabled(EngineFeature.READ_SETS)
         || evaluation.getHasUnreadEvidence()
         || evaluation.getRulesActivatedAt() != environment.rulesActivatedAt();
   }

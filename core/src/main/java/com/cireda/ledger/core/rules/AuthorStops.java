@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.timeline.Findings;
@@ -45,7 +46,7 @@ final class AuthorStops {
           return stops;
         });
     return fact ->
-        context.getEngineVersion() >= 5
+        context.isEnabled(EngineFeature.AUTHOR_STOPS)
             && isStatedByClinician(fact)
             // A standing recommendation keeps its support, which the stop then contradicts.
             && !context.isNonExpiring(fact)

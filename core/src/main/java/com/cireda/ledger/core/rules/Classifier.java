@@ -3,6 +3,7 @@ package com.cireda.ledger.core.rules;
 import static com.cireda.ledger.core.rules.Classification.NO_SETS;
 import static com.cireda.ledger.core.rules.Classification.uniteSets;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.DrugTable.Composition;
 import com.cireda.ledger.core.model.Fact;
@@ -56,7 +57,7 @@ record Classifier(
         usage,
         codeNames,
         Vocabulary.EMPTY,
-        RuleBundle.LATEST_ENGINE_VERSION,
+        EngineFeature.LATEST_VERSION,
         new ClassificationCache());
   }
 
@@ -87,7 +88,7 @@ record Classifier(
     }
     LocalCodes localCodes = vocabulary.findLocalCodes(fact);
     if (fact.getQualifiersCount() > 0
-        || (engineVersion >= 4
+        || (EngineFeature.DISPLAY_CLASSIFICATION.isEnabledIn(engineVersion)
             && fact.getOtherCodingsCount() > 0
             && !Keywords.hasLetter(fact.getDisplay()))
         || hasEffectiveOtherCoding(fact, localCodes != null)) {
@@ -114,7 +115,9 @@ record Classifier(
       isKnown |= isKnownWithoutListing(fact, new Code(other.getSystem(), other.getCode()));
     }
     Status status =
-        engineVersion < 3 || isKnown || isListedFor(fact, sets)
+        !EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion)
+                || isKnown
+                || isListedFor(fact, sets)
             ? Status.CLASSIFIED
             : Status.UNCLASSIFIED;
     return new Classification(
@@ -130,7 +133,9 @@ record Classifier(
 
   /** A list of allergens says nothing about a medication, nor a list of services about a result. */
   private boolean isListedFor(Fact fact, BitSet sets) {
-    return engineVersion < 3 ? !sets.isEmpty() : sets.intersects(usage.getSets(fact.getType()));
+    return !EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion)
+        ? !sets.isEmpty()
+        : sets.intersects(usage.getSets(fact.getType()));
   }
 
   /** Value sets list their LOINC and diagnosis codes, so another such code is another concept. */
@@ -203,10 +208,14 @@ record Classifier(
       // Only the mapping of a code to itself states that the value sets rightly omit it.
       boolean isOpenEnded =
           code.system().equals(IndexedFact.isResult(fact.getType()) ? Code.LOINC : Code.SNOMED)
-              && (!isMapped || (engineVersion >= 5 && !code.equals(Code.normalize(system, text))))
+              && (!isMapped
+                  || (EngineFeature.TRANSLATED_CODES.isEnabledIn(engineVersion)
+                      && !code.equals(Code.normalize(system, text))))
               && !isIgnored(code);
       hasOpenEndedCode |= isOpenEnded;
-      if ((composition != null && (engineVersion < 3 || !IndexedFact.isResult(fact.getType())))
+      if ((composition != null
+              && (!EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion)
+                  || !IndexedFact.isResult(fact.getType())))
           || isListedFor(fact, listedSets)
           || (isKnownWithoutListing(fact, code) && !isDoubtful(code))) {
         status = Status.CLASSIFIED;
@@ -219,12 +228,12 @@ record Classifier(
     }
 
     Classification toClassification() {
-      if (engineVersion >= 3
+      if (EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion)
           && hasUnknownCoding
           && fact.getQualifiersList().contains(MIXTURE_QUALIFIER)) {
         status = Status.UNCLASSIFIED;
       }
-      if (engineVersion >= 4 && lacksNeededDisplay()) {
+      if (EngineFeature.DISPLAY_CLASSIFICATION.isEnabledIn(engineVersion) && lacksNeededDisplay()) {
         status = Status.UNCLASSIFIED;
       }
       if (topicalSets.intersects(systemicFormSets)) {
@@ -257,13 +266,13 @@ record Classifier(
       var displays = new ArrayList<>(List.of(fact.getDisplay()));
       for (Coding other : fact.getOtherCodingsList()) {
         if (Code.isStandardSystem(
-            engineVersion < 5
+            !EngineFeature.TRANSLATED_CODES.isEnabledIn(engineVersion)
                 ? Code.normalizeSystem(other.getSystem())
                 : vocabulary.translateCode(fact, other.getSystem(), other.getCode()).system())) {
           displays.add(other.getDisplay());
         }
       }
-      return engineVersion < 4
+      return !EngineFeature.DISPLAY_CLASSIFICATION.isEnabledIn(engineVersion)
               || IndexedFact.isResult(fact.getType())
               || displays.stream().anyMatch(Keywords::hasLetter)
           ? displays
@@ -272,7 +281,7 @@ record Classifier(
 
     private BitSet findSuggestedSets() {
       // A result is one test, whereas a diagnosis can belong to several sets.
-      if (engineVersion < 3
+      if (!EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion)
           || status != Status.CLASSIFIED
           || !hasOpenEndedCode
           || ValueSet.isDrugOrAllergy(fact)
@@ -281,7 +290,9 @@ record Classifier(
       }
       List<String> displays = listDisplays();
       String text = displays.stream().map(Keywords::normalizeText).collect(Collectors.joining());
-      boolean readsClauses = engineVersion >= 4 && !IndexedFact.isResult(fact.getType());
+      boolean readsClauses =
+          EngineFeature.DISPLAY_CLASSIFICATION.isEnabledIn(engineVersion)
+              && !IndexedFact.isResult(fact.getType());
       BitSet selectedSets = usage.getSets(fact.getType());
       var suggested = new BitSet();
       for (ValueSet set : suggestibleSets) {
@@ -320,7 +331,7 @@ record Classifier(
     }
 
     private boolean isDoubtful(Code code) {
-      if (engineVersion < 3) {
+      if (!EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion)) {
         return IndexedFact.isResult(fact.getType())
             && suggestibleSets.stream().anyMatch(set -> set.hasDistinctiveUnit(unitName));
       }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
@@ -186,7 +187,7 @@ final class CompiledBundle implements RuleBundle {
   @Override
   public Assessment evaluate(RuleInput input) {
     FactIndex facts = indexFacts(input.facts());
-    if (classifier.engineVersion() < 4) {
+    if (!EngineFeature.DISPUTED_READINGS.isEnabledIn(classifier.engineVersion())) {
       return LegacyDisputedFacts.evaluateAlternatives(
           facts,
           selected -> evaluateRules(compiledRules, input.withFacts(selected), Set.of(), null));
@@ -276,7 +277,8 @@ final class CompiledBundle implements RuleBundle {
           break;
         }
       }
-      if (classifier.engineVersion() >= 4 && hasReadPartialDate(rule, readSetBits[index], facts)) {
+      if (EngineFeature.PARTIAL_DATE_SEARCH.isEnabledIn(classifier.engineVersion())
+          && hasReadPartialDate(rule, readSetBits[index], facts)) {
         Assessment searched =
             searchPartialDates(
                 rule,
@@ -341,7 +343,8 @@ final class CompiledBundle implements RuleBundle {
 
   private List<DateReading> listMixedReadings(
       CompiledRule rule, FactIndex facts, Demographics demographics) {
-    return classifier.engineVersion() != 3
+    return !EngineFeature.COMBINED_READINGS.isEnabledIn(classifier.engineVersion())
+            || EngineFeature.PARTIAL_DATE_SEARCH.isEnabledIn(classifier.engineVersion())
         ? List.of()
         : DateReading.listMixedReadings(
             facts.getImpreciseFacts().stream().filter(rule::mayRead).toList(),
@@ -351,7 +354,7 @@ final class CompiledBundle implements RuleBundle {
   /** Returns what holds under two readings of partial dates. */
   private RuleOutcome combineOutcomes(RuleOutcome first, RuleOutcome second) {
     if (first.getClass() != second.getClass()
-        || (classifier.engineVersion() >= 4
+        || (EngineFeature.DISPUTED_READINGS.isEnabledIn(classifier.engineVersion())
             && isIndeterminate(second)
             && !isIndeterminate(first))) {
       return new RuleOutcome.Unknown(
@@ -361,7 +364,7 @@ final class CompiledBundle implements RuleBundle {
               .distinct()
               .toList());
     }
-    if (classifier.engineVersion() >= 3
+    if (EngineFeature.COMBINED_READINGS.isEnabledIn(classifier.engineVersion())
         && first instanceof RuleOutcome.Fires firstFinding
         && second instanceof RuleOutcome.Fires secondFinding
         && (firstFinding.severity() != secondFinding.severity()

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
@@ -132,7 +133,7 @@ record CompiledRule(
    */
   private boolean isEstablished(
       Clause clause, Predicate<IndexedFact> isCited, EvaluationContext context) {
-    if (context.getEngineVersion() < 5) {
+    if (!context.isEnabled(EngineFeature.ESTABLISHED_SUPPORT)) {
       return streamFacts(clause.supporting, context).anyMatch(isCited);
     }
     List<IndexedFact> support = streamFacts(clause.supporting, context).toList();
@@ -170,7 +171,7 @@ record CompiledRule(
         supporting.stream().map(RecordKey::of).collect(Collectors.toCollection(HashSet::new));
     var contradicting = new LinkedHashSet<>(standing.contradicting());
     contradicting.retainAll(effective);
-    if (context.getEngineVersion() >= 3) {
+    if (context.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE)) {
       for (Clause clause : standingClauses) {
         for (Fact fact : streamFacts(clause.supporting, context).map(IndexedFact::fact).toList()) {
           if (!contradicting.contains(fact) && supportingKeys.add(RecordKey.of(fact))) {
@@ -194,7 +195,7 @@ record CompiledRule(
 
   /** Whether a change of terminology has taken a supporting fact out of this rule's value sets. */
   private boolean hasReclassifiedSupport(EvaluationContext context) {
-    return context.getEngineVersion() >= 5
+    return context.isEnabled(EngineFeature.ESTABLISHED_SUPPORT)
         && context.getInputFacts().getIndexedFacts().stream()
             .anyMatch(fact -> context.isNonExpiring(fact) && !mayRead(fact));
   }
@@ -231,7 +232,8 @@ record CompiledRule(
         Object result = clause.findingConditions.get(index).evaluate(context);
         if (result.equals(true)) {
           findingIndex = index;
-        } else if (result instanceof CelUnknownSet cause && context.getEngineVersion() >= 5) {
+        } else if (result instanceof CelUnknownSet cause
+            && context.isEnabled(EngineFeature.ESTABLISHED_SUPPORT)) {
           List<Candidate> causes = context.listCandidates(cause);
           candidates.addAll(causes);
           if (listRecords(causes).isEmpty()) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.rules;
 
 import static com.cireda.ledger.core.rules.TimeFilters.DAY_MICROS;
 
+import com.cireda.ledger.core.EngineFeature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,7 +76,7 @@ final class Coverage {
     List<Dispense> dispenses = listDispenses(list);
     Function<List<Dispense>, Object> comparison =
         items -> compareSupplies(items, percent, singleDayResult, context);
-    if (context.getEngineVersion() >= 5) {
+    if (context.isEnabled(EngineFeature.COVERAGE_BISECTION)) {
       return compareByBisection(dispenses, comparison);
     }
     // Earlier engines read each range twice, which counts towards the limit of the DateSearch.
@@ -140,7 +141,7 @@ final class Coverage {
       List<Fill> fills, long percent, Object singleDayResult, EvaluationContext context) {
     if (!listPartial(fills).isEmpty()) {
       return compareBounds(
-          context.getEngineVersion() >= 5 ? mergeWithinDays(fills) : fills,
+          context.isEnabled(EngineFeature.COVERAGE_BISECTION) ? mergeWithinDays(fills) : fills,
           percent,
           singleDayResult,
           context);
@@ -154,7 +155,7 @@ final class Coverage {
     DateSearch search = list.context().getDateSearch();
     var dispenses = new ArrayList<Dispense>(list.facts().size());
     List<IndexedFact> dated =
-        list.context().getEngineVersion() < 5
+        !list.context().isEnabled(EngineFeature.COVERAGE_BISECTION)
             ? List.of()
             : FactList.selectItems(list.facts(), IndexedFact::hasDateOnlyStart);
     var startsByDate = new HashMap<String, Long>();

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.timeline.RecordKey;
 import dev.cel.runtime.CelUnknownSet;
@@ -110,8 +111,8 @@ final class EvaluationContext {
         .toList();
   }
 
-  int getEngineVersion() {
-    return engineVersion;
+  boolean isEnabled(EngineFeature feature) {
+    return feature.isEnabledIn(engineVersion);
   }
 
   /**
@@ -143,7 +144,7 @@ final class EvaluationContext {
    * ignore candidates, or null if its value is certain.
    */
   @Nullable CelUnknownSet evaluateStrictly(Expression condition) {
-    if (engineVersion < 3 || !hasIgnoredCandidates) {
+    if (!EngineFeature.UNKNOWN_CODES.isEnabledIn(engineVersion) || !hasIgnoredCandidates) {
       return null;
     }
     strictBindingValues = new Object[bindingValues.length];

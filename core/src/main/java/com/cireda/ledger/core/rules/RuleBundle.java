@@ -7,9 +7,6 @@ import java.util.Map;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {
-  /** Raise it with any change to how an entry is decided (docs/development.md). */
-  int LATEST_ENGINE_VERSION = 5;
-
   List<Rule> getRules();
 
   /** Returns whether any rule can read the active {@code fact}. Called for every ingested row. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.core.terminology.Code;
@@ -99,7 +100,7 @@ final class Selectors {
     }
     EvaluationContext context = codes.context();
     FactList drugs = selectAffirmed(codes, IndexedFact::isMedication);
-    boolean readsGaps = context.getEngineVersion() >= 4;
+    boolean readsGaps = context.isEnabled(EngineFeature.UNCONFIRMED_ORDERS);
     if (readsGaps) {
       drugs = convertToCandidates(drugs, Reason.UNCONFIRMED_ORDER, CourseGaps::isUncertain);
     }
@@ -127,7 +128,7 @@ final class Selectors {
   }
 
   private static boolean hasStopped(IndexedFact fill, long shift, EvaluationContext context) {
-    return context.getEngineVersion() >= 5
+    return context.isEnabled(EngineFeature.STOPPED_FILLS)
         && fill.fact().hasValidTo()
         && fill.hasQualifier("stopped")
         && !context.isUnexpired(FactTime.ofEnd(fill).plus(shift));
@@ -147,7 +148,7 @@ final class Selectors {
   /** A course that was stopped at an unknown time may have lasted until the stop was saved. */
   private static FactList addUndatedStops(FactList current, FactList codes, long shift) {
     EvaluationContext context = codes.context();
-    if (shift == 0 || context.getEngineVersion() < 3) {
+    if (shift == 0 || !context.isEnabled(EngineFeature.UNCERTAIN_STOPS)) {
       return current;
     }
     Predicate<IndexedFact> mayBeCurrent =
@@ -208,7 +209,7 @@ final class Selectors {
     // The sets of format 1 list products, and do not tell whether one may be a patch.
     boolean hasUnknownForm =
         drug.hasUnknownCode() && !codes.context().getFormat().usesTerminology();
-    return codes.context().getEngineVersion() < 3
+    return !codes.context().isEnabled(EngineFeature.TOPICAL_FORMS)
         || (!hasUnknownForm
             && !classification.systemicFormSets().get(codes.valueSet().index())
             && !mayBeTransdermal(drug, codes.valueSet()));
@@ -279,7 +280,7 @@ final class Selectors {
   static FactList selectNegatedMedications(FactList codes) {
     FactList negated = selectStatements(codes, IndexedFact::isMedication, /* negated= */ true);
     EvaluationContext context = codes.context();
-    if (context.getEngineVersion() < 3) {
+    if (!context.isEnabled(EngineFeature.UNCERTAIN_STOPS)) {
       return negated;
     }
     // A dated stop negates the drug from its end on.
@@ -300,7 +301,8 @@ final class Selectors {
 
   private static FactList selectAffirmed(FactList codes, Predicate<Fact.Type> typeFilter) {
     FactList affirmed = selectStatements(codes, typeFilter, /* negated= */ false);
-    return codes.context().getEngineVersion() >= 3 && typeFilter.test(Fact.Type.CONDITION)
+    return codes.context().isEnabled(EngineFeature.DIFFERENTIAL_DIAGNOSES)
+            && typeFilter.test(Fact.Type.CONDITION)
         ? affirmed.filterMemoized(
             () -> "notDifferential", fact -> !fact.hasQualifier("differential"))
         : affirmed;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.terminology.Code;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -19,8 +20,8 @@ final class SharedCodes {
   private final boolean comparesDisplays;
   private boolean hasUnknownCode;
 
-  private SharedCodes(int engineVersion) {
-    comparesDisplays = engineVersion >= 5;
+  private SharedCodes(boolean comparesDisplays) {
+    this.comparesDisplays = comparesDisplays;
   }
 
   /** Keeps the facts that have a code or an ingredient in common with one of {@code reference}. */
@@ -28,7 +29,7 @@ final class SharedCodes {
     if (reference.isCertainlyEmpty()) {
       return reference;
     }
-    var shared = new SharedCodes(list.context().getEngineVersion());
+    var shared = new SharedCodes(list.context().isEnabled(EngineFeature.SHARED_CODE_DISPLAYS));
     reference.facts().forEach(shared::addFact);
     if (!list.context().hasUnknownCode() && reference.candidates().isEmpty()) {
       reference.facts().forEach(fact -> list.context().recordRead(SetBits.ofSubstances(fact)));

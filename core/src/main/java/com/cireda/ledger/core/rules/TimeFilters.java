@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import java.util.Collections;
 import java.util.Comparator;
@@ -105,7 +106,7 @@ final class TimeFilters {
         list,
         fact -> FactTime.ofStart(fact).shiftTo(getLastStart(fact, first)),
         FactTime.ofStart(first));
-    return list.context().getEngineVersion() < 3
+    return !list.context().isEnabled(EngineFeature.DATE_ONLY_ORDER)
         ? list.filterByStart(time, Long.MAX_VALUE)
         : list.filterByStart(time - DAY_MICROS, Long.MAX_VALUE)
             .filter(fact -> getLastStart(fact, first) >= time);
@@ -118,7 +119,7 @@ final class TimeFilters {
     }
     long time = reference.facts().getLast().start();
     FactList preceding = list.filterByStart(time - window, time);
-    if (list.context().getEngineVersion() < 3) {
+    if (!list.context().isEnabled(EngineFeature.DATE_ONLY_ORDER)) {
       return preceding.addDependencyOn(reference);
     }
     preceding = preceding.filter(fact -> !hasEqualDate(fact, reference.facts().getLast()));
@@ -175,7 +176,7 @@ final class TimeFilters {
 
   static FactList selectLastEndedWithin(FactList list, long days) {
     long window = convertDaysToMicros(days);
-    boolean readsQualifiers = list.context().getEngineVersion() >= 4;
+    boolean readsQualifiers = list.context().isEnabled(EngineFeature.ENCOUNTER_QUALIFIERS);
     FactList ended =
         list.filter(fact ->
             !(readsQualifiers && (fact.hasQualifier("died") || fact.hasQualifier("notDischarged")))

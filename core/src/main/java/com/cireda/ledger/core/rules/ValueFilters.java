@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.core.rules.Candidate.Mode;
 import com.cireda.ledger.core.rules.FactList.Basis;
@@ -22,7 +23,7 @@ final class ValueFilters {
     }
     ValueSet valueSet = tests.valueSet();
     Predicate<IndexedFact> hasValue =
-        tests.context().getEngineVersion() >= 3
+        tests.context().isEnabled(EngineFeature.PLAUSIBLE_RESULTS)
             ? fact -> Interval.hasPossibleValue(fact, valueSet)
             : Interval::hasNumber;
     List<IndexedFact> results =

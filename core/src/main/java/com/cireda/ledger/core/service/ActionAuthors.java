@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.catalog.LostIntervals;
@@ -35,7 +36,11 @@ public record ActionAuthors(Snapshot snapshot, Assignments assignments) {
     LostIntervals lostIntervals = snapshot.catalog().getLostIntervals();
     var authors = new DeviceAuthors(assignments, lostIntervals);
     if (lostIntervals.findInterval(citedTime, syncTime) != null
-        && snapshot.catalog().getEnvironments().get(syncTime).engineVersion() >= 5) {
+        && snapshot
+            .catalog()
+            .getEnvironments()
+            .get(syncTime)
+            .isEnabled(EngineFeature.RECORDED_AUTHORS)) {
       return authors.findAuthor(action.action(), citedTime, syncTime);
     }
     long earliestTime = citedTime < syncTime ? Math.max(citedTime, 0) : 0;
@@ -43,6 +48,8 @@ public record ActionAuthors(Snapshot snapshot, Assignments assignments) {
     boolean isCertain =
         lostIntervals.findLastRestoreTime(syncTime) <= earliestTime
             && authors.listClinicianIds(earliestTime, syncTime).size() <= 1;
-    return isCertain || snapshot.getEnvironment().engineVersion() < 4 ? uploaderId : "";
+    return isCertain || !snapshot.getEnvironment().isEnabled(EngineFeature.UNKNOWN_AUTHORS)
+        ? uploaderId
+        : "";
   }
 }

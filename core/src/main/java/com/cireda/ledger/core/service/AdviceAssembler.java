@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Evaluation;
@@ -160,7 +161,7 @@ public final class AdviceAssembler {
     return new PackageView(
         event.parsePackage(),
         event.deviceId().decodeText(),
-        environment.engineVersion() > 1 ? clinicianId : "",
+        environment.isEnabled(EngineFeature.RECORDED_CLINICIANS) ? clinicianId : "",
         advice);
   }
 
@@ -210,7 +211,9 @@ public final class AdviceAssembler {
         evaluation.hasDueAt() ? OptionalLong.of(evaluation.getDueAt()) : OptionalLong.empty();
     // An answer as of an earlier engine version did not name the survivor.
     return new Advice(
-        environment.engineVersion() < 5 ? member.toBuilder().clearMergedInto().build() : member,
+        !environment.isEnabled(EngineFeature.MERGED_MEMBER_ADVICE)
+            ? member.toBuilder().clearMergedInto().build()
+            : member,
         flags.freshness(),
         flags.member(),
         reassessAt,

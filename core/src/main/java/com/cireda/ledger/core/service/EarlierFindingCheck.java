@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.DeviceAuthors;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
@@ -54,7 +55,8 @@ final class EarlierFindingCheck {
   EarlierFindingCheck(Snapshot snapshot, String memberId) {
     this.snapshot = snapshot;
     this.memberId = memberId;
-    upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_5_WRITES);
     charts = new FindingCharts(snapshot, proposal);
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.ReviewResolution;
@@ -36,8 +37,9 @@ public final class EarlierFindings {
 
   public static boolean isPending(Snapshot snapshot) {
     Environments environments = snapshot.catalog().getEnvironments();
-    return snapshot.getEnvironment().engineVersion() >= 5
-        && environments.findEngineStartTime(4) < environments.findEngineStartTime(5)
+    return snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_5_WRITES)
+        && environments.findStartTime(EngineFeature.RELEASE_0_4_WRITES)
+            < environments.findStartTime(EngineFeature.RELEASE_0_5_WRITES)
         && snapshot
             .catalog()
             .getAppliedRequests()
@@ -51,7 +53,8 @@ public final class EarlierFindings {
     if (!isPending(snapshot)) {
       return;
     }
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_5_WRITES);
     if (cursor != null) {
       cursor = flagReviews(snapshot, upgradeTime, cursor);
     }

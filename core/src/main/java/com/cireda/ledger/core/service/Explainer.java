@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
@@ -204,7 +205,7 @@ final class Explainer {
     var cited =
         RecommendationVersion.newBuilder()
             .setSeverity(
-                snapshot.getEnvironment().engineVersion() >= 4
+                snapshot.getEnvironment().isEnabled(EngineFeature.UNKNOWN_SEVERITY)
                     ? Severity.UNKNOWN
                     : Severity.WARNING)
             .setSummary(

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.partition.FlatEvent;
@@ -17,7 +18,7 @@ public final class MemberLists {
   /** Lists {@code memberId} and, from engine version 4, the members that are merged into it. */
   public static List<String> listMemberIds(Snapshot snapshot, String memberId) {
     Member member = snapshot.findMember(memberId);
-    if (member == null || snapshot.getEnvironment().engineVersion() < 4) {
+    if (member == null || !snapshot.getEnvironment().isEnabled(EngineFeature.LIST_INDEXES)) {
       return List.of(memberId);
     }
     return Streams.stream(
@@ -36,7 +37,7 @@ public final class MemberLists {
       PageRequest request,
       TimeRange range,
       BiFunction<String, MemberEvent, List<T>> expand) {
-    boolean isLegacy = events.snapshot().getEnvironment().engineVersion() < 4;
+    boolean isLegacy = !events.snapshot().getEnvironment().isEnabled(EngineFeature.LIST_INDEXES);
     Function<List<Row>, List<List<T>>> expandRows =
         rows ->
             rows.stream()

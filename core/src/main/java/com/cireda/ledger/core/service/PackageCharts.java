@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -157,7 +158,7 @@ public final class PackageCharts {
             environment,
             snapshot.asOf(),
             rendered.getEncoder(),
-            writer == null || environment.engineVersion() < 4
+            writer == null || !environment.isEnabled(EngineFeature.CHART_CHECKPOINTS)
                 ? null
                 : checkpoint -> writer.accept(memberId, checkpoint));
     if (!CheckpointRead.hasCheckpoint(answer)) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Refusal;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -22,7 +23,10 @@ public final class Refusals {
   public static boolean needsRecord(Catalog catalog, String requestId, LedgerException refusal) {
     return refusal.getCode().getStatus() < 500
         && refusal.getCode() != Code.UNAUTHENTICATED
-        && catalog.getEnvironments().get(catalog.getPosition().systemTime()).engineVersion() >= 3
+        && catalog
+            .getEnvironments()
+            .get(catalog.getPosition().systemTime())
+            .isEnabled(EngineFeature.RECORDED_REFUSALS)
         && catalog.getAppliedRequests().findRefusal(requestId) == null;
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.ReviewItem;
@@ -58,7 +59,8 @@ final class RelatedReviews {
                 .mapToLong(ReviewItem::getActionTime)
                 .min()
                 .orElse(0));
-    indexStartTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    indexStartTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.INDEXED_ACTION_REVIEWS);
   }
 
   /** Returns for each item the id of one that it duplicates, or null. */

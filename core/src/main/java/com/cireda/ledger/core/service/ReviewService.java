@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -81,7 +82,8 @@ public final class ReviewService {
             StoredReview.readAll(snapshot, ReviewRows.parseRows(rows)).stream()
                 .map(reviews -> reviews.stream().filter(filter).toList())
                 .toList();
-    if (snapshot.getEnvironment().engineVersion() < 4 || (memberId.isEmpty() && !openOnly)) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.LIST_INDEXES)
+        || (memberId.isEmpty() && !openOnly)) {
       Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS);
       return (memberId.isEmpty() ? pager : pager.restrictTo(memberId)).readPage(page, expand);
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberEvent;
@@ -177,7 +178,7 @@ public final class SectionPager {
     var page = new ArrayList<T>();
     for (R row : rows) {
       if (scannedBytes >= MAX_SCANNED_BYTES
-          && (itemCount > 0 || snapshot.getEnvironment().engineVersion() < 4)) {
+          && (itemCount > 0 || !snapshot.getEnvironment().isEnabled(EngineFeature.LIST_INDEXES))) {
         endPage(encodeKey.apply(row), 0);
       } else {
         scannedBytes += row.getSerializedSize();

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
@@ -63,7 +64,10 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
   /** Names a fact that has no display, unless an earlier engine version gave this answer. */
   public Fact addCodeName(Fact fact) {
     Environment environment = getEnvironment();
-    String name = environment.engineVersion() >= 4 ? environment.rules().findCodeName(fact) : "";
+    String name =
+        environment.isEnabled(EngineFeature.CODE_NAMES)
+            ? environment.rules().findCodeName(fact)
+            : "";
     return name.isEmpty() ? fact : fact.toBuilder().setCodeName(name).build();
   }
 
@@ -109,7 +113,7 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
    * answer.
    */
   public List<ActionView> listActions(String memberId, MemberEvent event) {
-    if (!event.hasActions() || getEnvironment().engineVersion() == 1) {
+    if (!event.hasActions() || !getEnvironment().isEnabled(EngineFeature.RECORDED_CLINICIANS)) {
       return ActionView.listAll(memberId, event);
     }
     var authors = new ActionAuthors(this, event.getDeviceId());

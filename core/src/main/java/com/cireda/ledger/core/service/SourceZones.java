@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Source;
@@ -53,7 +54,7 @@ public final class SourceZones {
 
   /** Returns the zone that the source had when release 0.3.0 took over. */
   public ZoneId findZoneAtUpgrade() {
-    return findZone(environments.findEngineStartTime(3) - 1);
+    return findZone(environments.findStartTime(EngineFeature.RELEASE_0_3_WRITES) - 1);
   }
 
   public ZoneId findZone(long systemTime) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
@@ -143,14 +144,16 @@ final class SyncPlan {
     record.setDiscardedTime(offer.discardedTime());
     record.setRelayed(isRelayed());
     Map<String, String> offeredIds =
-        snapshot.getEnvironment().engineVersion() < 4 ? Map.of() : offer.packageIdsByMember();
+        !snapshot.getEnvironment().isEnabled(EngineFeature.PACKAGE_RENEWAL)
+            ? Map.of()
+            : offer.packageIdsByMember();
     if (request.statesCursor()) {
       record.setNoticesAfter(request.noticesAfter());
     }
     if (!actions.isEmpty()) {
       long first = actions.getFirst().sequence();
       long last = actions.getLast().sequence();
-      if (snapshot.getEnvironment().engineVersion() >= 5) {
+      if (snapshot.getEnvironment().isEnabled(EngineFeature.ACTIONS_DIGEST)) {
         record.setActionsDigest(SavedActions.computeDigest(FlatAction.asMessages(actions)));
       }
       record.setFirstSequence(first).setAcknowledgedThrough(last);
@@ -206,7 +209,7 @@ final class SyncPlan {
 
   private ListMultimap<String, Action> planReferrals(
       Snapshot snapshot, Proposal proposal, boolean mayBlock) {
-    if (snapshot.getEnvironment().engineVersion() < 5) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.REFERRED_FINDINGS)) {
       return ImmutableListMultimap.of();
     }
     ListMultimap<String, Action> referrals =

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.catalog.Schedule;
@@ -156,7 +157,11 @@ public final class SyncService {
   public long findIssueTime(String packageId) {
     long issuedAt = PackageIds.parseSystemTime(packageId);
     return cluster.getCatalog().getLostIntervals().findInterval(issuedAt, Long.MAX_VALUE) == null
-            && issuedAt >= cluster.getCatalog().getEnvironments().findEngineStartTime(5)
+            && issuedAt
+                >= cluster
+                    .getCatalog()
+                    .getEnvironments()
+                    .findStartTime(EngineFeature.RELEASE_0_5_WRITES)
         ? issuedAt
         : 0;
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
@@ -205,7 +206,7 @@ public final class TabletService {
   /** Only the encryption shows who recorded an action on a package that a restore lost. */
   private static Action addAuthor(Snapshot snapshot, AuthoredAction authored) {
     Action action = authored.action();
-    return snapshot.getEnvironment().engineVersion() >= 5
+    return snapshot.getEnvironment().isEnabled(EngineFeature.RECORDED_AUTHORS)
             && snapshot.isLost(PackageIds.parseSystemTime(action.getPackageId()))
         ? action.toBuilder().setAuthor(authored.clinicianId()).build()
         : action;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.summary;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.summary.Placement.Role;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Assigns facts to sections, groups and series, as one engine version and its rules do. */
 sealed interface ChartLayout permits CodedLayout, LegacyLayout {
   static ChartLayout of(Environment environment) {
-    return environment.engineVersion() < 5
+    return !environment.isEnabled(EngineFeature.CODED_CHART_LAYOUT)
         ? new LegacyLayout(environment.rules())
         : new CodedLayout(environment.rules());
   }

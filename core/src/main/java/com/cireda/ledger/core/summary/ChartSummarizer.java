@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.summary;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
@@ -172,7 +173,8 @@ public final class ChartSummarizer {
         fact.getDisputedRecordIdsList()
             .forEach(
                 id -> disputedKeys.add(new RecordKey(fact.getSourceId(), fact.getPatientId(), id)));
-        if (environment.engineVersion() >= 5 && fact.getSourceId().equals(Findings.SOURCE_ID)) {
+        if (environment.isEnabled(EngineFeature.REFERRED_FINDINGS)
+            && fact.getSourceId().equals(Findings.SOURCE_ID)) {
           markIncomplete(fact.getPossibleTypesList());
         }
       } else if (!ArchivePointer.isPointer(fact)) {

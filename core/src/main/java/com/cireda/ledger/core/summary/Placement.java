@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.summary;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.DateBound;
 import com.cireda.ledger.core.view.ChartSection;
@@ -37,10 +38,15 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
   static @Nullable Placement placeFact(
       Fact fact, ChartSection section, long asOf, int engineVersion) {
     long start = fact.getValidFrom();
-    int dayCount = engineVersion < 5 ? 0 : DateBound.countDays(fact.getValidFromDate());
+    int dayCount =
+        !EngineFeature.CODED_CHART_LAYOUT.isEnabledIn(engineVersion)
+            ? 0
+            : DateBound.countDays(fact.getValidFromDate());
     // As in the rules, a window counts from the start of a day, but from any instant of a month.
     long end = computeEnd(fact, section, dayCount > 1 ? getLastTime(start, dayCount) : start);
-    if (engineVersion >= 5 && section == ChartSection.MEDICATIONS && isStop(fact)) {
+    if (EngineFeature.AUTHOR_STOPS.isEnabledIn(engineVersion)
+        && section == ChartSection.MEDICATIONS
+        && isStop(fact)) {
       end = Math.min(end, fact.getValidTo());
     }
     Role role;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
 import com.google.common.base.CharMatcher;
@@ -135,7 +136,9 @@ public final class ArchivePolicy {
         new RecordKey(
             prefix.sourceId(), prefix.patientId(), prefix.recordId() + Character.MAX_VALUE);
     NavigableMap<RecordKey, Fact> covered = records.subMap(prefix, false, end, false);
-    if (engineVersion >= 5 && covered.isEmpty() && prefix.recordId().endsWith("#")) {
+    if (EngineFeature.ARCHIVED_PREFIX_RETRACTIONS.isEnabledIn(engineVersion)
+        && covered.isEmpty()
+        && prefix.recordId().endsWith("#")) {
       String readingId = prefix.recordId().substring(0, prefix.recordId().length() - 1);
       Series series = selected.get(new RecordKey(prefix.sourceId(), prefix.patientId(), readingId));
       if (series != null) {

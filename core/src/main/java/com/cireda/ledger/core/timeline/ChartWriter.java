@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.ChartIndex;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.ChartTail;
@@ -74,7 +75,7 @@ public final class ChartWriter {
     if (Keys.isSampled(holder.hashCode(), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
         || nearlyFullHolders.contains(holder)) {
       Appended appended =
-          engineVersion >= 4
+          EngineFeature.CHART_ROLLOVER.isEnabledIn(engineVersion)
                   && ChartRollover.isDue(
                       ChartHandle.parseTail(ChartHandle.readTail(reader, Keys.encode(holder)))
                           .getIndex(),
@@ -92,7 +93,9 @@ public final class ChartWriter {
       quarantineFacts(
           holder,
           systemTime,
-          engineVersion >= 3 ? removeRedeliveries(holder, refused, writer) : refused,
+          EngineFeature.RESTORED_REFUSED_FACTS.isEnabledIn(engineVersion)
+              ? removeRedeliveries(holder, refused, writer)
+              : refused,
           writer);
       return appended;
     }

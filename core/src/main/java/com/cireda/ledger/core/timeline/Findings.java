@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ActionOrBuilder;
 import com.cireda.ledger.core.model.Fact;
@@ -87,7 +88,8 @@ public final class Findings {
    */
   public static long computeLatestStart(
       Action action, long savedAt, LongSupplier lastSequence, int engineVersion) {
-    if (engineVersion < 5 || getStatedTime(action) <= savedAt) {
+    if (!EngineFeature.FINDING_CLOCK_CORRECTION.isEnabledIn(engineVersion)
+        || getStatedTime(action) <= savedAt) {
       return savedAt;
     }
     long issuedAt = PackageTimes.parseIssueTime(action.getPackageId());
@@ -124,10 +126,11 @@ public final class Findings {
         .setPackageId(action.getPackageId())
         .setOccurredAt(action.getOccurredAt())
         .setStatedTime(statedTime);
-    if (engineVersion >= 5 && statedTime > latestStart) {
+    if (EngineFeature.FINDING_CLOCK_CORRECTION.isEnabledIn(engineVersion)
+        && statedTime > latestStart) {
       fact.clearValidFromDate();
     }
-    if (engineVersion >= 5
+    if (EngineFeature.FINDING_CLOCK_CORRECTION.isEnabledIn(engineVersion)
         && fact.getValidFromDate().isEmpty()
         && Math.max(statedTime, action.getOccurredAt()) < issuedAt
         && Math.abs(statedTime - action.getOccurredAt()) <= CLOCK_TOLERANCE_MICROS) {

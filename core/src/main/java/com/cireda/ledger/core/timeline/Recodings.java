@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
 import com.google.common.base.Splitter;
@@ -30,7 +31,7 @@ final class Recodings {
 
   /** A fill's directions are those of its order, which a resend may omit. */
   static boolean hasOptionalDirections(Fact fact, int engineVersion) {
-    return engineVersion >= 5
+    return EngineFeature.DETAIL_VARIANTS.isEnabledIn(engineVersion)
         && fact.getType() == Fact.Type.MEDICATION_DISPENSE
         && !fact.getDirections().isEmpty();
   }

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.timeline;
 
 import static java.util.stream.Collectors.toCollection;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
@@ -133,7 +134,7 @@ public final class RecordHistory {
   }
 
   private void detectRecoding(Fact added) {
-    if (engineVersion < 3) {
+    if (!EngineFeature.NORMALIZED_VARIANTS.isEnabledIn(engineVersion)) {
       if (added.getOtherCodingsCount() > 0) {
         markRecoded(added.toBuilder().clearOtherCodings().build());
       }
@@ -179,7 +180,7 @@ public final class RecordHistory {
   }
 
   private boolean hasReplacedVariantSince(long systemTime) {
-    return engineVersion >= 3
+    return EngineFeature.NORMALIZED_VARIANTS.isEnabledIn(engineVersion)
         && contents != null
         && revisions.getLast().getSystemTime() > systemTime
         && replayFacts(
@@ -230,7 +231,7 @@ public final class RecordHistory {
   }
 
   private List<Fact> mergeVariants(List<Fact> variants) {
-    return engineVersion < 5
+    return !EngineFeature.DETAIL_VARIANTS.isEnabledIn(engineVersion)
         ? variants
         : DetailVariants.mergeVariants(
             completeDirections(variants),
@@ -278,7 +279,7 @@ public final class RecordHistory {
   /** A steward's withdrawal also covers a fuller reading of the same input. */
   private boolean isWithdrawnReading(Fact fact, Set<Reading> withdrawn) {
     return withdrawn.contains(new Reading(fact.getRevision(), FormerReadings.computeDigest(fact)))
-        || (engineVersion >= 5
+        || (EngineFeature.FORMER_READINGS.isEnabledIn(engineVersion)
             && fact.hasFormerReading()
             && withdrawn.contains(
                 new Reading(fact.getRevision(), fact.getFormerReading().getDigest())));
@@ -387,7 +388,9 @@ public final class RecordHistory {
   }
 
   private ByteString getContent(Fact fact) {
-    return (engineVersion < 3 ? fact.toBuilder().clearSystemTime() : normalizeContent(fact))
+    return (!EngineFeature.NORMALIZED_VARIANTS.isEnabledIn(engineVersion)
+            ? fact.toBuilder().clearSystemTime()
+            : normalizeContent(fact))
         .build()
         .toByteString();
   }

@@ -2,10 +2,10 @@ package com.cireda.ledger.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.SessionReport;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
-import com.cireda.ledger.core.rules.RuleBundle;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,7 @@ class WatermarksTest {
   private SourceProgress applyProgress(SourceProgress.Builder progress, long systemTime) {
     SourceProgress extended =
         Watermarks.applyStatements(
-            progress.build(), source, RuleBundle.LATEST_ENGINE_VERSION, systemTime);
+            progress.build(), source, EngineFeature.LATEST_VERSION, systemTime);
     Watermarks.raiseWatermark(source);
     return extended;
   }

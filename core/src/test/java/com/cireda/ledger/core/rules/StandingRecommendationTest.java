@@ -5,6 +5,7 @@ import static com.cireda.ledger.core.rules.FactNotation.DAY;
 import static com.cireda.ledger.core.rules.FactNotation.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.EvaluationResult;
@@ -118,7 +119,7 @@ class StandingRecommendationTest {
   }
 
   private void evaluateMember(RuleInput input, long systemTime) {
-    var environment = new Environment(new TreeMap<>(), BUNDLED, 1, Environment.ENGINE_VERSION);
+    var environment = new Environment(new TreeMap<>(), BUNDLED, 1, EngineFeature.LATEST_VERSION);
     for (Source.Kind kind : EnumSet.range(Source.Kind.LAB, Source.Kind.HOME)) {
       if (!input.behindKinds().contains(kind)) {
         environment =
@@ -137,7 +138,7 @@ class StandingRecommendationTest {
             systemTime,
             Member.newBuilder().setDemographics(input.demographics()).build(),
             state,
-            Timeline.ofBlocks(List.of(block.build()), _ -> true, Environment.ENGINE_VERSION),
+            Timeline.ofBlocks(List.of(block.build()), _ -> true, EngineFeature.LATEST_VERSION),
             recommendation -> standing.get(recommendation.getRuleId()));
     MemberState.Builder stamped = result.getState().toBuilder();
     stamped.getEvaluationBuilder().setSystemTime(systemTime);

@@ -3,7 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
@@ -177,7 +177,7 @@ class ActionSummaryTest {
                   source,
                   "survivor",
                   systemTime,
-                  Environment.ENGINE_VERSION));
+                  EngineFeature.LATEST_VERSION));
     }
 
     long countStoreReads(Runnable work) {
@@ -194,7 +194,7 @@ class ActionSummaryTest {
   private record Findings(Map<Integer, Long> countsByVersion, Set<String> actionIds) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  @ValueSource(ints = {3, EngineFeature.LATEST_VERSION})
   void retractionsFindTheSameActionsWithSummaries(int engineVersion) {
     Findings expected = runRetractions(new History(engineVersion), false);
     var history = new History(engineVersion);
@@ -213,7 +213,7 @@ class ActionSummaryTest {
         history.syncActions(random.nextInt(2), 1 + random.nextInt(12), 1 + random.nextInt(1000));
       }
     }
-    history.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    history.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     history.syncActions(0, 1, 1);
     for (int step = 0; step < 10; step++) {
       new IndexBuilder(history.gateway).advanceListIndexes();
@@ -234,7 +234,7 @@ class ActionSummaryTest {
   }
 
   private static long countReadsOfAnOldRetraction(int laterSyncCount) {
-    var history = new History(Environment.ENGINE_VERSION);
+    var history = new History(EngineFeature.LATEST_VERSION);
     history.ingestFact("old", Fact.Type.MEDICATION_ORDER, 1, Fact.Status.ACTIVE);
     history.syncActions(0, 1, 10);
     history.ingestFact("new", Fact.Type.MEDICATION_ORDER, 1, Fact.Status.ACTIVE);
@@ -252,7 +252,7 @@ class ActionSummaryTest {
 
   @Test
   void aMergeReadsTheSameRowsAfterLaterSummaries() {
-    var history = new History(Environment.ENGINE_VERSION);
+    var history = new History(EngineFeature.LATEST_VERSION);
     history.ingestFact("order", Fact.Type.MEDICATION_ORDER, 1, Fact.Status.ACTIVE);
     for (int turn = 0; turn < 10; turn++) {
       history.syncActions(turn % 2, 10, 1000);

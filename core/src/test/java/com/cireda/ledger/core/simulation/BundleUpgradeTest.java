@@ -3,7 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Source;
@@ -64,7 +64,7 @@ class BundleUpgradeTest {
 
   @Test
   void patchThatFormatOneDoesNotListIsFlagged() throws IOException {
-    var scenario = new ScenarioLedger(Environment.ENGINE_VERSION, readRules("0.1.0"));
+    var scenario = new ScenarioLedger(EngineFeature.LATEST_VERSION, readRules("0.1.0"));
     scenario.ingestFacts("m", "o fill rx:245134 1 qualifier=topical; b fill rx:197591 1");
     scenario.enrollMember("m");
 
@@ -181,7 +181,7 @@ class BundleUpgradeTest {
   }
 
   static void upgradeCluster(ScenarioLedger scenario) {
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.ledger.getRules().upgradeUneditedRules();
   }
 

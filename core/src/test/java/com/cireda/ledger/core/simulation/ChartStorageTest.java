@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
@@ -101,7 +101,7 @@ class ChartStorageTest {
                 Fact.parser(),
                 store.scan(Table.QUARANTINED_FACTS, Keys.FIRST, Keys.LAST, 10, false)));
     assertThat(
-            Timeline.of(loadChart(), systemTime, Environment.ENGINE_VERSION)
+            Timeline.of(loadChart(), systemTime, EngineFeature.LATEST_VERSION)
                 .listEffective(fact -> fact.getSystemTime() > 1))
         .map(fact -> Timeline.isObservation(fact) ? fact.getRecordId() : fact.getQuarantineId())
         .containsExactly("last", "cireda-chart-limit", "new");
@@ -143,7 +143,7 @@ class ChartStorageTest {
         .map(List::size)
         .containsExactly(1, 2);
     assertThat(
-            Timeline.of(loadChart().loadWithinLimits(), upgradeTime, Environment.ENGINE_VERSION)
+            Timeline.of(loadChart().loadWithinLimits(), upgradeTime, EngineFeature.LATEST_VERSION)
                 .listEffective(fact -> !fact.getRecordId().startsWith("r")))
         .map(fact -> Timeline.isObservation(fact) ? fact.getRecordId() : fact.getQuarantineId())
         .containsExactly("cireda-chart-limit", "late");
@@ -155,7 +155,7 @@ class ChartStorageTest {
     List<List<Fact>> expected =
         listRevisions(new StoredChart(List.of(sent.build().toByteArray())), asOf);
     List<List<Fact>> actual =
-        new ChartRecords(chart, Environment.ENGINE_VERSION)
+        new ChartRecords(chart, EngineFeature.LATEST_VERSION)
             .iterateRecords(asOf)
             .transform(RecordHistory::getRevisions)
             .toList();
@@ -178,7 +178,13 @@ class ChartStorageTest {
     List<Fact> refused =
         new ChartWriter(store)
             .appendArrivals(
-                HOLDER, systemTime, suffix, Environment.ENGINE_VERSION, List.of(), _ -> true, store)
+                HOLDER,
+                systemTime,
+                suffix,
+                EngineFeature.LATEST_VERSION,
+                List.of(),
+                _ -> true,
+                store)
             .refused();
     store.commit();
     return refused;
@@ -189,7 +195,7 @@ class ChartStorageTest {
   }
 
   private static List<List<Fact>> listRevisions(StoredChart chart, long asOf) {
-    return Timeline.of(chart, asOf, Environment.ENGINE_VERSION).getRecords().values().stream()
+    return Timeline.of(chart, asOf, EngineFeature.LATEST_VERSION).getRecords().values().stream()
         .map(RecordHistory::getRevisions)
         .toList();
   }

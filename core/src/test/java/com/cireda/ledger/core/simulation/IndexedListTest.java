@@ -4,7 +4,7 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static com.cireda.ledger.core.simulation.ScenarioLedger.FIRST_PAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -46,7 +46,7 @@ class IndexedListTest {
   private int readRowCount;
 
   @ParameterizedTest
-  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  @ValueSource(ints = {3, EngineFeature.LATEST_VERSION})
   void theFirstPageHasTheOpenReviewAfterManyResolvedOnes(int engineVersion) {
     startCluster(engineVersion);
     for (int index = 0; index < SKIPPED_ROW_COUNT; index++) {
@@ -78,7 +78,7 @@ class IndexedListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  @ValueSource(ints = {3, EngineFeature.LATEST_VERSION})
   void theFirstPageHasTheActionAfterManySyncs(int engineVersion) {
     startCluster(engineVersion);
     for (int index = 0; index < SKIPPED_ROW_COUNT; index++) {
@@ -92,7 +92,7 @@ class IndexedListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  @ValueSource(ints = {3, EngineFeature.LATEST_VERSION})
   void pagesListEveryActionOfConsecutiveAndSeparateUploads(int engineVersion) {
     startCluster(engineVersion);
     var random = new Random(engineVersion);
@@ -125,7 +125,7 @@ class IndexedListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  @ValueSource(ints = {3, EngineFeature.LATEST_VERSION})
   void theFirstPageHasTheAuditRecordAfterManyOthers(int engineVersion) {
     startCluster(engineVersion);
     for (int index = 0; index <= SKIPPED_ROW_COUNT; index++) {
@@ -152,7 +152,7 @@ class IndexedListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, Environment.ENGINE_VERSION})
+  @ValueSource(ints = {3, EngineFeature.LATEST_VERSION})
   void aSurvivorListsTheHistoryOfItsMergedMembers(int engineVersion) {
     startCluster(engineVersion);
     scenario.enrollMember("b");
@@ -199,7 +199,7 @@ class IndexedListTest {
                   }
                   return result;
                 }));
-    if (engineVersion == Environment.ENGINE_VERSION) {
+    if (engineVersion == EngineFeature.LATEST_VERSION) {
       buildIndexes();
     }
     scenario.enrollMember("a");

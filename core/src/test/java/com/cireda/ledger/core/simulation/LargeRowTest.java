@@ -4,7 +4,7 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ExtraField;
 import com.cireda.ledger.core.model.Fact;
@@ -333,7 +333,7 @@ class LargeRowTest {
             source.build(),
             "m1",
             Long.MAX_VALUE,
-            Environment.ENGINE_VERSION);
+            EngineFeature.LATEST_VERSION);
     long maxScannedBytes = 0;
     for (SimulatedNode node : cluster.getNodes()) {
       node.getReplica(read.partition()).advanceTo(cluster.getLastPosition().index());

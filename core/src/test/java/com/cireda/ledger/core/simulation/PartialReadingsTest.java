@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Inheritance;
@@ -358,7 +358,7 @@ class PartialReadingsTest {
   }
 
   private void upgradeEngine() {
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.advanceClock(1);
   }
 

@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance.Role;
@@ -53,7 +53,7 @@ class ReadingsAfterUpgradeTest {
             .mapToObj(index -> createRow(sourceId, readings[index], index))
             .toList();
     storeAsOneRecord(sourceId, rows);
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.advanceClock(1);
 
     for (int importCount = 0; importCount < 2; importCount++) {

@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -179,7 +179,7 @@ class ResendAfterUpgradeTest {
         .forEach(
             action -> ingestRows(List.of(layout.apply(createRow(action)).clearFiling().build())));
     scenario.advanceClock(1);
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.advanceClock(1);
     return startTime;
   }

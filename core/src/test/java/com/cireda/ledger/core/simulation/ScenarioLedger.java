@@ -1,6 +1,6 @@
 package com.cireda.ledger.core.simulation;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
@@ -53,7 +53,7 @@ final class ScenarioLedger {
   private final Map<String, Long> lastSequences = new HashMap<>();
 
   ScenarioLedger() {
-    this(Environment.ENGINE_VERSION, RuleBundles.readBundledSource());
+    this(EngineFeature.LATEST_VERSION, RuleBundles.readBundledSource());
   }
 
   ScenarioLedger(int engineVersion, String rules) {

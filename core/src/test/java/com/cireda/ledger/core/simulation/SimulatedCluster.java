@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.partition.RecentRows;
 import com.cireda.ledger.core.service.Cluster;
@@ -38,7 +38,7 @@ final class SimulatedCluster {
   private int readCount;
 
   SimulatedCluster(Random random, Scheduler scheduler, Coverage coverage, long startTime) {
-    this(random, scheduler, coverage, startTime, Environment.ENGINE_VERSION);
+    this(random, scheduler, coverage, startTime, EngineFeature.LATEST_VERSION);
   }
 
   SimulatedCluster(

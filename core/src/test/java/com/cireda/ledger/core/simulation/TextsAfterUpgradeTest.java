@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
@@ -49,11 +49,11 @@ class TextsAfterUpgradeTest {
       filing.getClockBuilder().setSecond(TimeUnit.MICROSECONDS.toSeconds(row.getValidFrom()));
     }
     if (isSentAfterUpgrade) {
-      scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+      scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
       scenario.advanceClock(1);
     }
     scenario.ingestBatch("clinic", List.of(row.build()), OptionalLong.empty());
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.advanceClock(1);
 
     for (int count = 0; count < 2; count++) {

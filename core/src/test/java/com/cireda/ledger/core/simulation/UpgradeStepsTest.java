@@ -3,7 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.EarlierFindings;
 import com.cireda.ledger.core.service.Snapshot;
@@ -28,7 +28,7 @@ class UpgradeStepsTest {
     UpgradeSteps.runBlockingSteps(gateway);
 
     Snapshot snapshot = readLatest(gateway);
-    assertThat(snapshot.getEnvironment().engineVersion()).isEqualTo(Environment.ENGINE_VERSION);
+    assertThat(snapshot.getEnvironment().engineVersion()).isEqualTo(EngineFeature.LATEST_VERSION);
     assertThat(
             snapshot
                 .catalog()

@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
@@ -54,7 +54,7 @@ class UpgradedOrderTest {
     ingestRow(
         createRow("o order rx:860975 30", storedId, storedLabel, RecordInstance.Role.ORIGINAL));
     assertThat(scenario.formatStanding("m", "metformin-renal")).isNotEqualTo("none");
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.advanceClock(1);
 
     Fact.Builder cancellation =

@@ -2,7 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.RecordInstance;
@@ -124,7 +124,7 @@ class WithdrawalAfterUpgradeTest {
 
   private void upgradeCluster(int effectiveCount) {
     assertCounts(effectiveCount, 0);
-    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
     scenario.advanceClock(1);
   }
 

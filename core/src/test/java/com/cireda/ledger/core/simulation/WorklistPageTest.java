@@ -3,7 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.outbound.Worklist;
@@ -56,7 +56,7 @@ class WorklistPageTest {
   @Test
   @KnownIssue(value = "CA5", failure = "the same page a day later")
   void aPageEndsAtTheSamePointOnceItsTimeIsOld() {
-    var scenario = new ScenarioLedger(Environment.ENGINE_VERSION, BUNDLE);
+    var scenario = new ScenarioLedger(EngineFeature.LATEST_VERSION, BUNDLE);
     scenario.enrollMember("m");
     for (int revision = 1; revision <= 210; revision++) {
       scenario.ingestFacts("m", "s lab loinc:2951-2 1 value=%d revision=%1$d".formatted(revision));

@@ -5,6 +5,7 @@ import static com.cireda.ledger.core.rules.FactNotation.DAY;
 import static com.cireda.ledger.core.rules.FactNotation.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.CodeMap;
@@ -255,7 +256,7 @@ class ChartCompletenessTest {
   }
 
   private static ChartSummary summarizeFacts(List<Fact> facts) {
-    int version = Environment.ENGINE_VERSION;
+    int version = EngineFeature.LATEST_VERSION;
     var block = ChartBlock.newBuilder().setSystemTime(NOW).addAllFacts(facts).build();
     return ChartSummarizer.summarizeRecords(
             Timeline.ofBlocks(List.of(block), _ -> true, version).getRecords().values(),

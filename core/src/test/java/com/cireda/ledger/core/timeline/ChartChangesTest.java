@@ -2,7 +2,7 @@ package com.cireda.ledger.core.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.Fact;
 import com.google.common.collect.FluentIterable;
@@ -30,10 +30,10 @@ class ChartChangesTest {
           chart, earlierTime, laterTime, ChartChangesTest::isRelevant, _ -> true)) {
         ruledOutCount++;
         assertThat(
-                Timeline.of(chart, laterTime, Environment.ENGINE_VERSION)
+                Timeline.of(chart, laterTime, EngineFeature.LATEST_VERSION)
                     .listEffective(ChartChangesTest::isRelevant))
             .isEqualTo(
-                Timeline.of(chart, earlierTime, Environment.ENGINE_VERSION)
+                Timeline.of(chart, earlierTime, EngineFeature.LATEST_VERSION)
                     .listEffective(ChartChangesTest::isRelevant));
       }
     }
@@ -51,10 +51,10 @@ class ChartChangesTest {
           fact -> fact.getRecordId().equals("r0") || fact.getSystemTime() > earlierTime;
       assertThat(
               ChartChanges.selectRecords(
-                      chart, Set.of("r0"), earlierTime, asOf, Environment.ENGINE_VERSION)
+                      chart, Set.of("r0"), earlierTime, asOf, EngineFeature.LATEST_VERSION)
                   .listEffective(isSelected))
           .isEqualTo(
-              Timeline.of(chart, asOf, Environment.ENGINE_VERSION).listEffective(isSelected));
+              Timeline.of(chart, asOf, EngineFeature.LATEST_VERSION).listEffective(isSelected));
     }
   }
 
@@ -68,11 +68,11 @@ class ChartChangesTest {
       var streamed =
           new ChartRecords(
               new StoredChart(chart.segments(), List.of()),
-              Environment.ENGINE_VERSION,
+              EngineFeature.LATEST_VERSION,
               1 + random.nextInt(4000));
-      Timeline whole = Timeline.of(chart, asOf, Environment.ENGINE_VERSION);
+      Timeline whole = Timeline.of(chart, asOf, EngineFeature.LATEST_VERSION);
       List<Fact> compared =
-          Timeline.of(chart, comparedTime, Environment.ENGINE_VERSION).listEffective(_ -> true);
+          Timeline.of(chart, comparedTime, EngineFeature.LATEST_VERSION).listEffective(_ -> true);
 
       assertThat(streamed.iterateRecords(asOf).transform(ChartChangesTest::describeRecord).toList())
           .isEqualTo(
@@ -95,12 +95,12 @@ class ChartChangesTest {
       StoredChart chart = generateChart(random);
       int asOf = random.nextInt(BLOCK_COUNT + 1);
       Iterable<ChartRecords.Part<List<Fact>>> parts =
-          new ChartRecords(chart, Environment.ENGINE_VERSION)
+          new ChartRecords(chart, EngineFeature.LATEST_VERSION)
               .iterateFirstParts(asOf, 0, 1 + random.nextInt(8), ChartChangesTest::describeRecord);
 
       assertThat(Iterables.getOnlyElement(parts).items())
           .containsExactlyElementsOf(
-              Timeline.of(chart, asOf, Environment.ENGINE_VERSION).getRecords().values().stream()
+              Timeline.of(chart, asOf, EngineFeature.LATEST_VERSION).getRecords().values().stream()
                   .flatMap(record -> describeRecord(record).stream())
                   .toList());
     }

@@ -2,7 +2,7 @@ package com.cireda.ledger.core.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +26,7 @@ class FormerReadingsTest {
                     .setDigest(FormerReadings.computeDigest(former))
                     .setStoredBefore(UPGRADE_TIME))
             .build();
-    var history = new RecordHistory(0, Environment.ENGINE_VERSION);
+    var history = new RecordHistory(0, EngineFeature.LATEST_VERSION);
     history.add(stored);
     history.add(current);
 

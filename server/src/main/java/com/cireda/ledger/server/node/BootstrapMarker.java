@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;
@@ -26,6 +26,6 @@ record BootstrapMarker(NodeConfig config) {
 
   private String formatContent() {
     return "history %s, engine %d\n"
-        .formatted(config.resolveHistoryId(), RuleBundle.LATEST_ENGINE_VERSION);
+        .formatted(config.resolveHistoryId(), EngineFeature.LATEST_VERSION);
   }
 }

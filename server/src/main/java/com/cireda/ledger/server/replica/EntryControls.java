@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.EntryControl;
@@ -33,7 +33,7 @@ public final class EntryControls {
   }
 
   private static EntryControl.Builder createBuilder() {
-    return EntryControl.newBuilder().setEngineVersion(Environment.ENGINE_VERSION);
+    return EntryControl.newBuilder().setEngineVersion(EngineFeature.LATEST_VERSION);
   }
 
   static EntryControl decode(CommittedEntry entry) throws InvalidProtocolBufferException {
@@ -46,11 +46,11 @@ public final class EntryControls {
 
   /** Refuses the work of a later engine, which this one might decide differently. */
   static void requireSupported(int engineVersion) {
-    if (engineVersion > Environment.ENGINE_VERSION) {
+    if (engineVersion > EngineFeature.LATEST_VERSION) {
       throw new ReplicaException(
           ReplicaException.Reason.INCOMPATIBLE,
           "the cluster has engine version %d and this release has %d; upgrade this node"
-              .formatted(engineVersion, Environment.ENGINE_VERSION));
+              .formatted(engineVersion, EngineFeature.LATEST_VERSION));
     }
   }
 }

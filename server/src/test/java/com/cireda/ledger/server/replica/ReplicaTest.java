@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
@@ -107,7 +107,7 @@ class ReplicaTest {
 
   @Test
   void entryOfALaterEngineVersionHaltsTheNodeBeforeItIsApplied() {
-    var control = EntryControl.newBuilder().setEngineVersion(Environment.ENGINE_VERSION + 1);
+    var control = EntryControl.newBuilder().setEngineVersion(EngineFeature.LATEST_VERSION + 1);
     var entry =
         new CommittedEntry(
             1, 1, true, List.of(), null, ByteBuffer.wrap(control.build().toByteArray()));
@@ -124,7 +124,8 @@ class ReplicaTest {
   @Test
   void catalogOfALaterEngineVersionHaltsTheNodeWhenItIsOpened() {
     var writes = new WriteSet();
-    writes.put(Table.ENGINE_VERSIONS, Keys.encode(1), Keys.encode(Environment.ENGINE_VERSION + 1L));
+    writes.put(
+        Table.ENGINE_VERSIONS, Keys.encode(1), Keys.encode(EngineFeature.LATEST_VERSION + 1L));
     writes.put(Table.RULE_BUNDLES, Keys.encode(1), "laterSyntax: true".getBytes(UTF_8));
     Store store = catalog.getStore();
     store.commit(new Position(1, 1), writes);

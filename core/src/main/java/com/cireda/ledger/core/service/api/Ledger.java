@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.api;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.CaseloadService;
 import com.cireda.ledger.core.service.Cluster;
@@ -151,7 +152,7 @@ public final class Ledger {
    */
   public boolean hasHeldWatermark(Source source, long asOf) {
     return source.getStatedWatermark() != source.getWatermark()
-        && cluster.getCatalog().getEnvironments().get(asOf).engineVersion() >= 3;
+        && cluster.getCatalog().getEnvironments().get(asOf).isEnabled(EngineFeature.RESTORE_HOLDS);
   }
 
   public MatchService getMatches(@Nullable String requestId) {

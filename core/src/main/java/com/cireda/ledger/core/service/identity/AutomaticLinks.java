@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.MemberIdentity;
 import com.cireda.ledger.core.catalog.MemberIndex;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -273,7 +274,8 @@ public final class AutomaticLinks {
 
   /** Releases before 0.4.0 stored the digests of values such as XXX-XX-1234 too. */
   private boolean mayBeMasked(StrongIdHolders holders, SourcePatient patient) {
-    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long upgradedAt =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.PATIENT_MATCHING);
     return snapshot
         .catalog()
         .getDirectory()

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.DeathStatements;
 import com.cireda.ledger.core.model.Demographics;
@@ -155,7 +156,8 @@ final class DeathReplay {
    * steward's statements.
    */
   private boolean isUnversioned(long time) {
-    return time < snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    return time
+        < snapshot.catalog().getEnvironments().findStartTime(EngineFeature.VERSIONED_PATIENTS);
   }
 
   private void clearStatedDeath(long time, String memberId) {

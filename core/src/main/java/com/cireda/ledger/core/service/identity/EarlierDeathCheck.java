@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.DeathReports;
@@ -22,7 +23,8 @@ record EarlierDeathCheck(Snapshot snapshot, Member member) {
     if (person.hasDeceasedAt()
         && !LifeDates.isPossibleDeath(person.getBirthDate(), person.getDeceasedAt())) {
       // The scan for the losses of releases before 0.4.0 flags theirs.
-      long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+      long upgradedAt =
+          snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
       return new MemberHistory(snapshot, member.getMemberId())
                   .findStartTime(
                       version -> DeathReports.hasEqualDeaths(version.getDemographics(), person))

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.catalog.SourcePatients;
@@ -41,7 +42,9 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
     Snapshot earlier =
         snapshot.rewindTo(
             Math.min(
-                snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(5) - 1));
+                snapshot.asOf(),
+                snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_5_WRITES)
+                    - 1));
     boolean isDeceased = survivor.getDemographics().hasDeceasedAt();
     var replays = new HashMap<String, Optional<PlannedIdentities>>();
     for (Member member : members) {
@@ -169,7 +172,8 @@ record EarlierDeaths(Snapshot snapshot, String memberId) {
     SourcePatients patients = getDirectory().getSourcePatients();
     Predicate<SourcePatient> statesDeath =
         patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), written.getDemographics());
-    if (writtenAt >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+    if (writtenAt
+        >= snapshot.catalog().getEnvironments().findStartTime(EngineFeature.VERSIONED_PATIENTS)) {
       List<SourcePatient> linked = patients.listStored(written.getIdentifiersList(), writtenAt);
       List<SourcePatient> changed =
           linked.stream().filter(patient -> patient.getChangedAt() == writtenAt).toList();

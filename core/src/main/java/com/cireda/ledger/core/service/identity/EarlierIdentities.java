@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -184,7 +185,8 @@ public final class EarlierIdentities {
   }
 
   private void checkSplit(IdentityChange change) {
-    if (change.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+    if (change.getSystemTime()
+        < snapshot.catalog().getEnvironments().findStartTime(EngineFeature.SPLIT_DEMOGRAPHICS)) {
       var items = new StewardItems(snapshot, change);
       items.checkUndividedSplit();
       itemsBySource.putAll(items.getItems());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -145,7 +146,11 @@ record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> pati
       MemberVersion previous) {
     Demographics replaced = previous.member().getDemographics();
     return (!field.isStated(replaced)
-            || version.systemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3))
+            || version.systemTime()
+                < snapshot
+                    .catalog()
+                    .getEnvironments()
+                    .findStartTime(EngineFeature.VERSIONED_PATIENTS))
         && field.hasEqualValues(patient.getCurrent(), version.member().getDemographics())
         && patient.getAcceptedList().stream()
             .anyMatch(accepted -> field.hasEqualValues(accepted, replaced));

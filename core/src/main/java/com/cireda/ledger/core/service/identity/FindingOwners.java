@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.Snapshot;
@@ -19,7 +20,7 @@ final class FindingOwners {
    * the change.
    */
   static List<Identifier> listAll(Snapshot before, IdentityChange change) {
-    return before.getEnvironment().engineVersion() < 4
+    return !before.getEnvironment().isEnabled(EngineFeature.SPLIT_RESTORATION)
         ? List.of()
         : Streams.stream(
                 before

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -90,7 +91,8 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
 
   /** Releases before 0.3.0 did not record an event that changed nothing. */
   private boolean mayRepeatUnrecordedEvent(IdentityEvent event) {
-    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    long upgradedAt =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.INDEXED_MERGES);
     if (event.occurredAt() >= upgradedAt || upgradedAt > snapshot.asOf()) {
       return false;
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -90,7 +91,7 @@ public record IdentityPlan(
   static void addUpdate(
       Snapshot snapshot, MemberUpdate planned, List<Identifier> linked, Proposal proposal) {
     Member named =
-        snapshot.getEnvironment().engineVersion() < 5
+        !snapshot.getEnvironment().isEnabled(EngineFeature.PLAIN_NAMES)
             ? planned.getMember()
             : PlainNames.updateMember(planned.getMember());
     MemberUpdate update = planned.toBuilder().setMember(named).build();
@@ -149,7 +150,7 @@ public record IdentityPlan(
             .addAllIdentifiers(withFindings)
             .setMerge(!split);
     var targetUpdate = MemberUpdate.newBuilder().setMember(into);
-    if (split && snapshot.getEnvironment().engineVersion() >= 4) {
+    if (split && snapshot.getEnvironment().isEnabled(EngineFeature.SPLIT_RESTORATION)) {
       source.addAllFindingOwners(FindingOwners.listAll(snapshot, change));
       targetUpdate.setSplitSides(
           sourceUpdate
@@ -159,7 +160,7 @@ public record IdentityPlan(
     }
     addUpdate(snapshot, sourceUpdate.build(), List.of(), proposal);
     addUpdate(snapshot, targetUpdate.addImports(source).build(), moved, proposal);
-    if (snapshot.getEnvironment().engineVersion() >= 4) {
+    if (snapshot.getEnvironment().isEnabled(EngineFeature.SPLIT_RESTORATION)) {
       proposal
           .editSlice(snapshot.catalog().getPartition(from.getMemberId()))
           .setChangeId(change.getChangeId());
@@ -240,7 +241,7 @@ public record IdentityPlan(
                       .setQuarantineId("merge-" + Keys.computeDigest(requested.getChangeId()))
                       .build()));
     }
-    if (snapshot.getEnvironment().engineVersion() < 5) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.DEATH_STATEMENTS)) {
       planned.putMember(
           planned.getMember(intoId).toBuilder()
               .setDemographics(EarlierSplitDeaths.mergeDeath(snapshot, requested))
@@ -294,7 +295,7 @@ public record IdentityPlan(
     }
     Member existing = snapshot.findMember(requested.getIntoMemberId());
     int engineVersion = snapshot.getEnvironment().engineVersion();
-    if (engineVersion >= 4) {
+    if (EngineFeature.SPLIT_RESTORATION.isEnabledIn(engineVersion)) {
       requireRestorableTarget(snapshot, requested);
     }
     if (existing != null && requested.hasDemographics()) {
@@ -305,7 +306,10 @@ public record IdentityPlan(
       throw new LedgerException(Code.INVALID_REQUEST, "member." + dateError.get());
     }
     List<Placement> placements =
-        Separations.listAll(snapshot, requested, Math.max(3, engineVersion));
+        Separations.listAll(
+            snapshot,
+            requested,
+            Math.max(EngineFeature.SPLIT_DEMOGRAPHICS.getVersion(), engineVersion));
     var demographics = new SplitDemographics(snapshot, requested, kept, placements);
     var planned = new PlannedIdentities(snapshot);
     demographics.listPatients().forEach(planned::putPatient);
@@ -341,7 +345,7 @@ public record IdentityPlan(
     deaths.divideDeaths(demographics.getOrigin(), items.getItems());
     Member target = planned.getMember(requested.getIntoMemberId());
     // A preview as of an earlier engine version keeps its answer.
-    if (engineVersion < 5) {
+    if (!EngineFeature.DEATH_STATEMENTS.isEnabledIn(engineVersion)) {
       target =
           target.toBuilder()
               .setDemographics(
@@ -350,7 +354,7 @@ public record IdentityPlan(
               .build();
       planned.putMember(target);
     }
-    if (existing != null && engineVersion >= 3) {
+    if (existing != null && EngineFeature.SPLIT_DEMOGRAPHICS.isEnabledIn(engineVersion)) {
       requireSameDeath(existing, target.getDemographics(), requested.getDemographics());
     }
     Member remaining = planned.getMember(from.getMemberId());

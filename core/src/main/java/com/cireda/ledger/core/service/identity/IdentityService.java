@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -100,7 +101,7 @@ public final class IdentityService {
         "previewChange",
         existing == null ? Stream.empty() : Stream.of(existing.getMemberId()));
     Member.Builder target = plan.into().toBuilder();
-    if (snapshot.getEnvironment().engineVersion() < 3) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.SPLIT_DEMOGRAPHICS)) {
       // Earlier engine versions moved no demographics, and a preview as of then keeps its answer.
       Demographics shared = snapshot.getMember(requested.getFromMemberId()).getDemographics();
       target.setDemographics(

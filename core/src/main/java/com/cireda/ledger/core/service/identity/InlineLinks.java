@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IndexBuild;
 import com.cireda.ledger.core.model.Link;
@@ -36,7 +37,7 @@ final class InlineLinks {
    * their patient ids. The matcher decides the others.
    */
   Set<String> linkMatchingPatients(boolean isSnapshotCurrent) {
-    if (snapshot.getEnvironment().engineVersion() < 4) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.PATIENT_MATCHING)) {
       return Set.of();
     }
     Multiset<String> strongIds = HashMultiset.create();

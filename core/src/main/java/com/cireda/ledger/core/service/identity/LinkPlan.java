@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
@@ -79,7 +80,7 @@ public final class LinkPlan {
   public static Member previewMember(Snapshot snapshot, Member member, Identifier identifier) {
     var planned = new PlannedIdentities(snapshot);
     Member.Builder linked = member.toBuilder().addIdentifiers(identifier);
-    if (snapshot.getEnvironment().engineVersion() < 5) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.DEATH_STATEMENTS)) {
       DeathReports.applyEarliest(
           linked.getDemographicsBuilder(), Stream.of(planned.getPatient(identifier)));
       return linked.build();

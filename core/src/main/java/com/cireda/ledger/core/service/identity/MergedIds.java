@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
@@ -65,7 +66,9 @@ public final class MergedIds {
       Snapshot snapshot, Member member, Identifier start, long eventSecond) {
     Directory directory = snapshot.catalog().getDirectory();
     long upgradeTime =
-        Math.min(snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(3));
+        Math.min(
+            snapshot.asOf(),
+            snapshot.catalog().getEnvironments().findStartTime(EngineFeature.INDEXED_MERGES));
     var indexesByRemainingId = new HashMap<String, Integer>();
     // Earlier engine versions did not index merges, so any two ids of their time may be a pair.
     var unindexedIds = new LinkedHashSet<String>();

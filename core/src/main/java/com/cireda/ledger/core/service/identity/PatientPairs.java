@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.PatientPair;
@@ -161,7 +162,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
         return new Update(updated.build(), false);
       }
       updated.setMergedAt(time).clearLinkChangeId();
-      if (snapshot.getEnvironment().engineVersion() >= 5) {
+      if (snapshot.getEnvironment().isEnabled(EngineFeature.RETIRED_PATIENT_IDS)) {
         updated.setRetiredPatientId(event.otherPatientId());
       }
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -318,10 +319,11 @@ final class PatientPlan {
     if (options.confirm()) {
       known.clearMatchedMemberId();
     }
-    if (!isOutdated && snapshot.getEnvironment().engineVersion() >= 4) {
+    if (!isOutdated && snapshot.getEnvironment().isEnabled(EngineFeature.PATIENT_MATCHING)) {
       known.setMiddleName(sent.mergeMiddleName(previous));
     }
-    if (sent.isMultipleBirth() && snapshot.getEnvironment().engineVersion() >= 4) {
+    if (sent.isMultipleBirth()
+        && snapshot.getEnvironment().isEnabled(EngineFeature.PATIENT_MATCHING)) {
       known.setMultipleBirth(true);
     }
     boolean isReversal =

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -69,7 +70,8 @@ final class Separations {
     String targetId = change.getIntoMemberId();
     String survivorId = directory.resolveMerges(targetId, before.asOf());
     // Later versions refuse such a target.
-    if (engineVersion == 3
+    if (EngineFeature.SPLIT_DEMOGRAPHICS.isEnabledIn(engineVersion)
+        && !EngineFeature.SPLIT_RESTORATION.isEnabledIn(engineVersion)
         && !survivorId.equals(targetId)
         && !survivorId.equals(from.getMemberId())) {
       separations.addMembers(
@@ -114,7 +116,7 @@ final class Separations {
 
   /** A member stays with its parent unless only the other side has any of its identifiers. */
   private String findSurvivor(Member member, String parentSurvivorId, String rootId) {
-    if (engineVersion < 3) {
+    if (!EngineFeature.SPLIT_DEMOGRAPHICS.isEnabledIn(engineVersion)) {
       return parentSurvivorId;
     }
     Set<String> holders =
@@ -134,7 +136,7 @@ final class Separations {
   private Collection<Identifier> findDecidingIdentifiers(Member member) {
     var history = new MemberHistory(before, member.getMemberId());
     Set<Identifier> own = history.findOwnIdentifiers();
-    return engineVersion < 4
+    return !EngineFeature.SPLIT_RESTORATION.isEnabledIn(engineVersion)
             || !own.isEmpty()
             || Iterables.any(
                 before.catalog().getDirectory().iterateMergeTree(member, before.asOf()),

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -75,7 +76,7 @@ final class SplitDemographics {
     var alternatives = new ArrayList<>(UnversionedDeaths.listAlternatives(planned, kept));
     var lineage = new Lineage(snapshot, from);
     if (Iterators.getLast(lineage.iterateVersions()).systemTime()
-        >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+        >= snapshot.catalog().getEnvironments().findStartTime(EngineFeature.VERSIONED_PATIENTS)) {
       return alternatives;
     }
     Demographics.Builder edited = new FieldHistory(snapshot, lineage, kept).replayWrites(false);

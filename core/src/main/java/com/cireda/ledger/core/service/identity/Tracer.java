@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Fact;
@@ -180,7 +181,7 @@ final class Tracer {
         || sync.getFirstSequence() != 0
         || sync.getHeldPackageIdsList().stream()
             .anyMatch(id -> PackageIds.parseSystemTime(id) >= issuedAt)
-        || getEngineVersion(sync.getSystemTime()) < 3;
+        || !EngineFeature.CONFIRMED_RECALLS.isEnabledIn(getEngineVersion(sync.getSystemTime()));
   }
 
   /**
@@ -261,7 +262,7 @@ final class Tracer {
      * nothing.
      */
     private long findUnaffectedTime() {
-      if (snapshot.getEnvironment().engineVersion() < 4) {
+      if (!snapshot.getEnvironment().isEnabled(EngineFeature.SPLIT_RESTORATION)) {
         return 0;
       }
 
@@ -316,7 +317,7 @@ final class Tracer {
       return event.getIssuedPackage().getHasChart()
           && change.getKind() == IdentityChange.Kind.SPLIT
           && event.getSystemTime() <= before.asOf()
-          && snapshot.getEnvironment().engineVersion() >= 5
+          && snapshot.getEnvironment().isEnabled(EngineFeature.MERGED_MEMBER_ADVICE)
           && !Collections.disjoint(
               identifierSet,
               before.rewindTo(event.getSystemTime()).getMember(memberId).getIdentifiersList());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IndexBuild;
@@ -102,7 +103,7 @@ public final class UnlinkedPatients {
 
   private static Demographics getStated(Snapshot snapshot, String sourceId, String patientId) {
     var identifier = Identifier.newBuilder().setSourceId(sourceId).setPatientId(patientId).build();
-    return snapshot.getEnvironment().engineVersion() < 4
+    return !snapshot.getEnvironment().isEnabled(EngineFeature.PATIENT_MATCHING)
         ? Demographics.getDefaultInstance()
         : snapshot
             .catalog()

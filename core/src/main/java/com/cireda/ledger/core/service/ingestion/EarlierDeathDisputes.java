@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.ingestion;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
@@ -39,10 +40,11 @@ public final class EarlierDeathDisputes {
   public static void markItems(Cluster cluster) {
     var transactions = new Transactions(cluster, null);
     Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
-    if (snapshot.getEnvironment().engineVersion() < 5) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_5_WRITES)) {
       return;
     }
-    long upgradedAt = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    long upgradedAt =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_5_WRITES);
     Collection<Source> sources =
         snapshot.catalog().getEnvironments().get(upgradedAt - 1).sources().values();
     if (sources.isEmpty()

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.List;
@@ -17,7 +18,8 @@ public final class EarlierDirections {
     if (rows.stream().noneMatch(EarlierDirections::isAffected)) {
       return rows;
     }
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
     if (!snapshot
         .rewindTo(Math.min(upgradeTime - 1, snapshot.asOf()))
         .getEnvironment()

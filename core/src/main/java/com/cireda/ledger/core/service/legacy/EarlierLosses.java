@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -67,7 +68,7 @@ public final class EarlierLosses implements ChartRepair {
   /** Does nothing before the upgrade's first entry, and after the last member. */
   public void flagNextMembers() {
     Snapshot snapshot = transactions.getLocalSnapshot();
-    if (isComplete || snapshot.getEnvironment().engineVersion() < 4) {
+    if (isComplete || !snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_4_WRITES)) {
       return;
     }
     isComplete = !isScanPending(snapshot) || flagPage(snapshot);
@@ -94,7 +95,7 @@ public final class EarlierLosses implements ChartRepair {
   }
 
   private List<Member> listUnchecked(Snapshot snapshot, Iterable<String> memberIds) {
-    if (snapshot.getEnvironment().engineVersion() < 4) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_4_WRITES)) {
       return List.of();
     }
     if (!isScanPending(snapshot)) {
@@ -122,7 +123,8 @@ public final class EarlierLosses implements ChartRepair {
 
   /** Whether a release before 0.4.0 registered a source, without which it stored no fact. */
   static boolean hasEarlierSource(Snapshot snapshot) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
     return !snapshot
         .catalog()
         .getEnvironments()
@@ -138,7 +140,8 @@ public final class EarlierLosses implements ChartRepair {
   public static boolean lacksAttribution(
       Snapshot snapshot, QuarantineItem stored, QuarantineItem repeated) {
     return stored.getResolution().isEmpty()
-        && stored.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)
+        && stored.getSystemTime()
+            < snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_3_WRITES)
         && !(Set.copyOf(stored.getPatientIdsList()).containsAll(repeated.getPatientIdsList())
             && (stored.getTypesCount() == 0
                 || stored.getTypesList().containsAll(repeated.getTypesList())));
@@ -146,7 +149,8 @@ public final class EarlierLosses implements ChartRepair {
 
   /** Returns whether no member remains. */
   private boolean flagPage(Snapshot snapshot) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
     List<Member> members =
         snapshot
             .catalog()

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
@@ -33,8 +34,6 @@ import java.util.stream.Collectors;
  * revision or content. {@link RecordVersions} compares the revisions.
  */
 public final class EarlierReleases {
-  private static final int ENGINE_VERSION = 3;
-
   /** The system time at which release 0.1.0 ended, or 0 if it did not have the source. */
   private final Supplier<Long> firstUpgradeTime;
 
@@ -47,16 +46,20 @@ public final class EarlierReleases {
 
   public EarlierReleases(Snapshot snapshot, String sourceId, SourceZones zones) {
     this.zones = zones;
-    firstUpgradeTime = Suppliers.memoize(() -> findUpgradeTime(snapshot, sourceId, 2));
-    lastUpgradeTime = Suppliers.memoize(() -> findUpgradeTime(snapshot, sourceId, ENGINE_VERSION));
+    firstUpgradeTime =
+        Suppliers.memoize(
+            () -> findUpgradeTime(snapshot, sourceId, EngineFeature.RELEASE_0_2_WRITES));
+    lastUpgradeTime =
+        Suppliers.memoize(
+            () -> findUpgradeTime(snapshot, sourceId, EngineFeature.RELEASE_0_3_WRITES));
     textUpgradeTime = Suppliers.memoize(() -> EarlierTexts.findUpgradeTime(snapshot, sourceId));
     mayHaveEarlierImporter = Suppliers.memoize(() -> EarlierTexts.mayHaveEarlierImporter(snapshot));
   }
 
-  /** Returns when {@code engineVersion} began, or 0 if the source was registered after that. */
-  static long findUpgradeTime(Snapshot snapshot, String sourceId, int engineVersion) {
+  /** Returns when {@code feature} began, or 0 if the source was registered after that. */
+  static long findUpgradeTime(Snapshot snapshot, String sourceId, EngineFeature feature) {
     Environments environments = snapshot.catalog().getEnvironments();
-    long time = Math.min(environments.findEngineStartTime(engineVersion), snapshot.asOf() + 1);
+    long time = Math.min(environments.findStartTime(feature), snapshot.asOf() + 1);
     return environments.get(time - 1).sources().containsKey(sourceId) ? time : 0;
   }
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.legacy;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.Cluster;
@@ -51,7 +52,9 @@ public final class EarlierSplits {
     Snapshot snapshot;
     do {
       snapshot = transactions.getLocalSnapshot();
-      checkState(snapshot.getEnvironment().engineVersion() >= 4, "engineVersion is below 4");
+      checkState(
+          snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_4_WRITES),
+          "engineVersion is below 4");
     } while (snapshot
             .catalog()
             .getAppliedRequests()
@@ -63,7 +66,8 @@ public final class EarlierSplits {
 
   /** Returns whether no change remains. */
   private boolean repairPage(Snapshot snapshot) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
     List<IdentityChange> changes =
         snapshot
             .catalog()

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
@@ -28,13 +29,14 @@ public final class EarlierTexts {
 
   /** Returns the system time at which such importers ended, or 0 if they never had the source. */
   public static long findUpgradeTime(Snapshot snapshot, String sourceId) {
-    return EarlierReleases.findUpgradeTime(snapshot, sourceId, 5);
+    return EarlierReleases.findUpgradeTime(snapshot, sourceId, EngineFeature.RELEASE_0_5_WRITES);
   }
 
   /** Such an importer may outlast the nodes' upgrade, so no system time tells its rows apart. */
   public static boolean mayHaveEarlierImporter(Snapshot snapshot) {
     Environments environments = snapshot.catalog().getEnvironments();
-    long upgradeTime = Math.min(environments.findEngineStartTime(5), snapshot.asOf() + 1);
+    long upgradeTime =
+        Math.min(environments.findStartTime(EngineFeature.RELEASE_0_5_WRITES), snapshot.asOf() + 1);
     return !environments.get(upgradeTime - 1).sources().isEmpty();
   }
 

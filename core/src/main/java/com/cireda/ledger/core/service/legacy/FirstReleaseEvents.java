@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.Comparator;
@@ -18,7 +19,10 @@ public final class FirstReleaseEvents {
 
   public FirstReleaseEvents(Snapshot snapshot, String changePrefix) {
     long lastTime =
-        Math.min(snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(2) - 1);
+        Math.min(
+            snapshot.asOf(),
+            snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_2_WRITES)
+                - 1);
     events =
         UnrecordedPairs.parseEvents(
             snapshot

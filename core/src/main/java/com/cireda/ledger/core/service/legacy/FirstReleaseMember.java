@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.patient.Reconciliation;
@@ -43,7 +44,8 @@ public record FirstReleaseMember(Snapshot snapshot, String memberId)
 
   private long findLastTime() {
     return Math.min(
-        snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(2) - 1);
+        snapshot.asOf(),
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_2_WRITES) - 1);
   }
 
   private Directory getDirectory() {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -100,7 +101,7 @@ public final class IndexBuilder {
         .filter(index -> !isComplete(index))
         .findFirst()
         .filter(_ ->
-            snapshot.getEnvironment().engineVersion() >= 5
+            snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_5_WRITES)
                 && snapshot
                     .catalog()
                     .getMatchIndexes()
@@ -126,7 +127,7 @@ public final class IndexBuilder {
     var proposal =
         new Proposal().requireUnchanged(register, snapshot.index()).markChanged(register);
     // An earlier snapshot may lack entries of the earlier release.
-    if (snapshot.getEnvironment().engineVersion() >= 4) {
+    if (snapshot.getEnvironment().isEnabled(EngineFeature.LIST_INDEXES)) {
       switch (index) {
         case UNLINKED_CHARTS -> addUnlinkedHolders(snapshot, build, proposal);
         case MEMBERS -> addMembers(snapshot, build, proposal);
@@ -246,7 +247,8 @@ public final class IndexBuilder {
 
   /** Returns the last snapshot before engine version 5. */
   private static Snapshot rewindToUpgrade(Snapshot snapshot) {
-    return snapshot.rewindTo(snapshot.catalog().getEnvironments().findEngineStartTime(5) - 1);
+    return snapshot.rewindTo(
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_5_WRITES) - 1);
   }
 
   private static void addEarlierMatches(

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -51,8 +52,10 @@ final class LossDetector {
   LossDetector(Snapshot snapshot) {
     this.snapshot = snapshot;
     movedRecords = new MovedRecords(snapshot);
-    thirdReleaseTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
-    upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    thirdReleaseTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_3_WRITES);
+    upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
   }
 
   List<SuspectedLoss> listLosses(String memberId) {

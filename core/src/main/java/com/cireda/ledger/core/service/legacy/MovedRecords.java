@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -41,7 +42,8 @@ final class MovedRecords {
 
   MovedRecords(Snapshot snapshot) {
     this.snapshot = snapshot;
-    upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
   }
 
   /**

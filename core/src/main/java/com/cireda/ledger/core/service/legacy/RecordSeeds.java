@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
@@ -41,7 +42,6 @@ import java.util.stream.Stream;
  * Starts a row log from the effective revisions of the records that were stored without their rows.
  */
 public final class RecordSeeds {
-  private static final int ENGINE_VERSION = 4;
   private static final Pattern ID_SUFFIX = Pattern.compile("~[\\w-]{12}$");
   private static final String LOCAL_SYSTEM_PREFIX = "urn:cireda:local:";
   private static final long MAX_CLOCK_LEAD_SECONDS = TimeUnit.HOURS.toSeconds(26);
@@ -68,7 +68,7 @@ public final class RecordSeeds {
     Environments environments = snapshot.catalog().getEnvironments();
     isUpgraded =
         environments
-            .get(Math.min(environments.findEngineStartTime(ENGINE_VERSION) - 1, snapshot.asOf()))
+            .get(Math.min(environments.findStartTime(EngineFeature.ROW_LOGS) - 1, snapshot.asOf()))
             .sources()
             .containsKey(sourceId);
   }
@@ -219,7 +219,7 @@ public final class RecordSeeds {
   }
 
   private List<String> loadOrderIds(String patientId) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(ENGINE_VERSION);
+    long upgradeTime = snapshot.catalog().getEnvironments().findStartTime(EngineFeature.ROW_LOGS);
     List<String> recordIds =
         snapshot.readChart(
             snapshot.getHolder(sourceId, patientId),
@@ -347,7 +347,11 @@ public final class RecordSeeds {
     }
     if (logId.kind() == RecordEvent.Kind.ORDER
         && stored.getRevision() >= EncodedEvents.TIER
-        && stored.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+        && stored.getSystemTime()
+            < snapshot
+                .catalog()
+                .getEnvironments()
+                .findStartTime(EngineFeature.RELEASE_0_3_WRITES)) {
       // Those releases gave a change its own time as the order's start.
       filing.setInherits(Inheritance.START);
     }
@@ -384,7 +388,11 @@ public final class RecordSeeds {
               EncodedEvents.decodeSecond(latest.getSentRevision()),
               TimeUnit.MICROSECONDS.toSeconds(latest.getOrder().getCurrentAt()));
     } else if (sample.getFiling().getEarlierReading().hasRevision()
-        && stored.getSystemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(2)) {
+        && stored.getSystemTime()
+            < snapshot
+                .catalog()
+                .getEnvironments()
+                .findStartTime(EngineFeature.RELEASE_0_2_WRITES)) {
       // Release 0.1.0 ignored the offset in a message's header.
       second -=
           EncodedEvents.decodeSecond(sample.getFiling().getEarlierReading().getRevision())

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.service.Snapshot;
@@ -37,7 +38,8 @@ public final class UnattributedWithdrawals {
       Snapshot snapshot, Timeline timeline, BiPredicate<String, String> areSeparated) {
     this.snapshot = snapshot;
     this.areSeparated = areSeparated;
-    upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
     timeline.getRecords().values().stream()
         .flatMap(history -> history.getRevisions().stream())
         .filter(fact -> fact.getSystemTime() < upgradeTime)

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -30,7 +31,8 @@ public final class UnrecordedCorrections {
   public UnrecordedCorrections(
       Snapshot snapshot, DemographicField field, boolean attributesOverwritten) {
     this.attributesOverwritten = attributesOverwritten;
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_3_WRITES);
     beforeUpgrade = snapshot.rewindTo(Math.min(snapshot.asOf(), Math.max(upgradeTime, 1) - 1));
     this.field = field;
   }

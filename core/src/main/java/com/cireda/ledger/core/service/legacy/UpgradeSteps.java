@@ -1,6 +1,6 @@
 package com.cireda.ledger.core.service.legacy;
 
-import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.IndexBuild.Index;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.EarlierFindings;
@@ -26,13 +26,13 @@ public final class UpgradeSteps {
   /** Ticks and barriers do not raise it, and every later plan depends on it. */
   private static void raiseEngineVersion(Transactions transactions) {
     Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
-    if (snapshot.getEnvironment().engineVersion() < Environment.ENGINE_VERSION) {
+    if (snapshot.getEnvironment().engineVersion() < EngineFeature.LATEST_VERSION) {
       transactions.awaitSnapshot(
           transactions.commitPlan(
               Principal.ROOT,
               _ -> {
                 var proposal = new Proposal();
-                proposal.editCatalog().setEngineVersion(Environment.ENGINE_VERSION);
+                proposal.editCatalog().setEngineVersion(EngineFeature.LATEST_VERSION);
                 return proposal;
               }));
     }
@@ -40,7 +40,8 @@ public final class UpgradeSteps {
 
   /** Whether a check of an earlier release's identities or findings can still flag a member. */
   public static boolean hasPendingChecks(Snapshot snapshot) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_5_WRITES);
     if (snapshot.catalog().getEnvironments().get(upgradeTime - 1).sources().isEmpty()) {
       return false;
     }

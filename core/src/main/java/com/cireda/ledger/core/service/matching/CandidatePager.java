@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.matching;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MatchGrade;
 import com.cireda.ledger.core.model.StrongIdHolders;
@@ -101,7 +102,8 @@ final class CandidatePager {
     this.filter = filter;
     this.page = page;
     finder = new CandidateFinder(snapshot);
-    limitFactor = snapshot.getEnvironment().engineVersion() >= 5 ? 1 : EARLIER_LIMIT_FACTOR;
+    limitFactor =
+        snapshot.getEnvironment().isEnabled(EngineFeature.SMALLER_PAGES) ? 1 : EARLIER_LIMIT_FACTOR;
   }
 
   Page<MatchCandidate> readPage() {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.matching;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -64,7 +65,8 @@ final class MatchPreviewer {
     // A preview as of an earlier engine version compared only the survivor.
     Optional<Member> merged =
         Optional.ofNullable(
-            Keys.isMember(givingHolder) && snapshot.getEnvironment().engineVersion() >= 5
+            Keys.isMember(givingHolder)
+                    && snapshot.getEnvironment().isEnabled(EngineFeature.MERGED_MEMBER_ADVICE)
                 ? snapshot.getMember(givingHolder)
                 : null);
     return snapshot.readCharts(

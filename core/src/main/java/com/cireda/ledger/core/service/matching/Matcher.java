@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.matching;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IndexBuild;
@@ -171,7 +172,7 @@ public final class Matcher {
       }
       links = decisions.stream().map(Decision::link).toList();
       Proposal proposal = plan.createProposal(snapshot, links);
-      if (isComplete && snapshot.getEnvironment().engineVersion() >= 5) {
+      if (isComplete && snapshot.getEnvironment().isEnabled(EngineFeature.CHECKED_LINKS)) {
         var probable = new ProbablePatients(snapshot, links);
         var memberIds = new LinkedHashSet<>(checkedMemberIds);
         mapInParallel(tasks, probable::listAffectedMembers).forEach(memberIds::addAll);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.matching;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.MemberIndex.Posting;
 import com.cireda.ledger.core.model.IndexBuild;
@@ -51,7 +52,7 @@ final class MemberSearch {
     this.page = page;
     directory = snapshot.catalog().getDirectory();
     keyPrefixes =
-        snapshot.getEnvironment().engineVersion() < 5
+        !snapshot.getEnvironment().isEnabled(EngineFeature.PLAIN_NAMES)
             ? query.listKeyPrefixes()
             : query.listKeyPrefixes(snapshot.catalog().getMatchIndexes().getMembers()::listWords);
   }

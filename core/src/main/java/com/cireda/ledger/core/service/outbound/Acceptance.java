@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
@@ -77,7 +78,7 @@ public record Acceptance(
   }
 
   private static boolean cancelsTasks(Snapshot atEvent) {
-    return atEvent.getEnvironment().engineVersion() >= 5;
+    return atEvent.getEnvironment().isEnabled(EngineFeature.CANCELLED_TASKS);
   }
 
   private static RecommendationVersion readVersion(Snapshot snapshot, ActionView action) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DecisionCounts;
 import com.cireda.ledger.core.model.RowWrite;
@@ -105,8 +106,8 @@ public final class DecisionReport {
   public OptionalLong findCountingStart(long asOf) {
     Snapshot snapshot = transactions.getLocalSnapshot().rewindTo(asOf);
     var environments = snapshot.catalog().getEnvironments();
-    long feedStartTime = environments.findEngineStartTime(4);
-    return snapshot.getEnvironment().engineVersion() >= 5
+    long feedStartTime = environments.findStartTime(EngineFeature.EVENT_FEED);
+    return snapshot.getEnvironment().isEnabled(EngineFeature.DECISION_REPORT_DETAILS)
             && environments.get(feedStartTime - 1).rulesActivatedAt() != 0
         ? OptionalLong.of(feedStartTime)
         : OptionalLong.empty();
@@ -229,7 +230,10 @@ public final class DecisionReport {
                 : Action.Kind.KIND_UNSPECIFIED;
         String reason = action.getOverrideReason();
         if (reason.startsWith(CARD_REASON_PREFIX)
-            && snapshot.rewindTo(view.systemTime()).getEnvironment().engineVersion() >= 5) {
+            && snapshot
+                .rewindTo(view.systemTime())
+                .getEnvironment()
+                .isEnabled(EngineFeature.DECISION_REPORT_DETAILS)) {
           String code = reason.substring(CARD_REASON_PREFIX.length());
           reason = code.equals("dataIncorrect") ? "wrongData" : code;
         }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Identifier;
@@ -78,7 +79,7 @@ public final class EventFeed {
         "listEvents",
         page.items().stream().flatMap(item -> item.event().listMemberIds().stream()).toList());
     List<LostIntervals.Interval> restores =
-        snapshot.getEnvironment().engineVersion() < 5
+        !snapshot.getEnvironment().isEnabled(EngineFeature.RESTORE_CONFIRMATION)
             ? List.of()
             : snapshot.catalog().getLostIntervals().listIntervals(page.cursor().getSystemTime());
     return new EventPage(
@@ -136,7 +137,7 @@ public final class EventFeed {
           // An earlier release's page ignored the added bytes, so it ends only far beyond the
           // limit.
           long countedBytes =
-              snapshot.getEnvironment().engineVersion() >= 5
+              snapshot.getEnvironment().isEnabled(EngineFeature.SMALLER_PAGES)
                   ? byteCount + addedBytes
                   : Math.max(byteCount, addedBytes / EARLIER_LIMIT_FACTOR);
           if (limit.isReachedBy(items.size(), countedBytes)) {
@@ -181,7 +182,7 @@ public final class EventFeed {
     if (member != null
         && action == null
         && (!member.getMergedInto().isEmpty() || event.content() instanceof FeedEvent.Withdrawn)
-        && then.getEnvironment().engineVersion() >= 5) {
+        && then.getEnvironment().isEnabled(EngineFeature.MERGED_MEMBER_ADVICE)) {
       // The merge or split that withdraws a recommendation can also take the member's identifiers.
       member = then.rewindTo(then.asOf() - 1).findMember(event.memberId());
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
@@ -67,7 +68,8 @@ public record MemberExport(
     var versions = new ArrayList<RecommendationVersion>();
     var actions = new ArrayList<ActionView>();
     var visits = new ArrayList<Visit>();
-    boolean listsPastVisits = snapshot.getEnvironment().engineVersion() >= 5;
+    boolean listsPastVisits =
+        snapshot.getEnvironment().isEnabled(EngineFeature.EXPORTED_PAST_VISITS);
     if (!listsPastVisits && page.cursor().isEmpty()) {
       visits.addAll(snapshot.catalog().getSchedule().listMemberVisits(member, snapshot.asOf()));
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.LostIntervals.Interval;
 import com.cireda.ledger.core.model.RowWrite;
 import com.cireda.ledger.core.model.Subscription;
@@ -170,7 +171,8 @@ public final class Subscriptions {
   /** A restore before engine version 5 let the deliveries continue. */
   private static Stream<Interval> streamUnconfirmedRestores(
       Snapshot snapshot, Subscription stored) {
-    long firstPausingTime = snapshot.catalog().getEnvironments().findEngineStartTime(5);
+    long firstPausingTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RESTORE_CONFIRMATION);
     return snapshot.catalog().getLostIntervals().listIntervals(snapshot.asOf()).stream()
         .filter(lost ->
             lost.restoreTime() > stored.getConfirmedAt() && lost.restoreTime() >= firstPausingTime);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -209,7 +210,7 @@ public final class Worklist {
 
   /** Before engine version 5, a delivery was permanent, and an item had no flags. */
   private static boolean describesPresent(Snapshot snapshot) {
-    return snapshot.getEnvironment().engineVersion() >= 5;
+    return snapshot.getEnvironment().isEnabled(EngineFeature.CONTINUED_WAITS);
   }
 
   private static Page<Selected> readIndexedPage(

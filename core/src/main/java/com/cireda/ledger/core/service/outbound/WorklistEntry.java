@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.outbound;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Decision;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
@@ -37,7 +38,8 @@ record WorklistEntry(
   /** Returns the entries of those {@code keys} whose state passes {@code filter}. */
   static List<WorklistEntry> readEntries(
       Snapshot snapshot, List<FeedKey> keys, Predicate<RecommendationState> filter) {
-    long feedStartTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long feedStartTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.EVENT_FEED);
     return readCandidates(snapshot, readStates(snapshot, keys), filter).stream()
         .filter(entry -> entry.isListed(feedStartTime))
         .toList();

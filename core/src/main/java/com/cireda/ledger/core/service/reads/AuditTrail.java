@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.reads;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.catalog.MemberVersions;
@@ -48,7 +49,8 @@ public final class AuditTrail {
     Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "readAudit", memberId, "");
     Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
     // From engine version 3, records of several members are in the partition of the empty id.
-    String sharedId = snapshot.getEnvironment().engineVersion() >= 3 ? "" : memberId;
+    String sharedId =
+        snapshot.getEnvironment().isEnabled(EngineFeature.SHARED_AUDIT_RECORDS) ? "" : memberId;
     Pager table = memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId);
     var details = new MemberAuditDetails(snapshot, memberId);
     Function<List<Row>, List<List<AuditRecord>>> expand =
@@ -56,7 +58,7 @@ public final class AuditTrail {
             Messages.parseAll(AuditRecord.parser(), rows).stream()
                 .map(audit -> selectRecord(snapshot, audit, filter, details))
                 .toList();
-    if (snapshot.getEnvironment().engineVersion() < 4
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.LIST_INDEXES)
         || (memberId.isEmpty() && filter.actor().isEmpty())) {
       return table.readPage(page, filter.range(), expand);
     }

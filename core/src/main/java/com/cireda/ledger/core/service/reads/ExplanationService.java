@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.reads;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberEvent;
@@ -139,7 +140,7 @@ public final class ExplanationService {
             memberId,
             issue,
             time ->
-                snapshot.getEnvironment().engineVersion() < 5
+                !snapshot.getEnvironment().isEnabled(EngineFeature.VERIFIED_PACKAGE_HISTORY)
                     || (credentials.getSigningKeys(time).getGeneration() == generation
                         && hasSameContent.test(issued.get(), reader.apply(time).view())));
     return renewedAt == 0 ? Optional.empty() : Optional.of(reader.apply(renewedAt).view());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.reads;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
@@ -34,7 +35,8 @@ final class MemberAuditDetails {
   /** {@code audit} names several members. */
   String deriveDetail(AuditRecord audit) {
     String sharedPart = AuditDetails.findSharedPart(audit);
-    if (sharedPart == null || snapshot.getEnvironment().engineVersion() < 5) {
+    if (sharedPart == null
+        || !snapshot.getEnvironment().isEnabled(EngineFeature.MEMBER_AUDIT_DETAILS)) {
       return audit.getDetail();
     }
     long systemTime = audit.getSystemTime();

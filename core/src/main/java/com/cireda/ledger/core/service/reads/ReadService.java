@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.reads;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -96,7 +97,7 @@ public final class ReadService {
             .toList());
     Page<QuarantineItem> result =
         Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
-    return snapshot.getEnvironment().engineVersion() >= 4
+    return snapshot.getEnvironment().isEnabled(EngineFeature.LATENT_ITEMS)
         ? result
         : new Page<>(
             result.asOf(),
@@ -110,7 +111,7 @@ public final class ReadService {
         transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
     snapshot.getSource(sourceId);
     // A full chart also refuses the ledger's own markers.
-    boolean listsMarkers = snapshot.getEnvironment().engineVersion() < 4;
+    boolean listsMarkers = !snapshot.getEnvironment().isEnabled(EngineFeature.REFUSAL_COUNTS);
     Page<Fact> facts =
         Pager.ofAllPartitions(snapshot, Table.QUARANTINED_FACTS, Keys.encode(sourceId))
             .readPage(

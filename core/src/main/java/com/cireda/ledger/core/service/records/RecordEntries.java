@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.records;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordUpdate;
@@ -218,7 +219,7 @@ public final class RecordEntries {
   }
 
   public void proposeChanges() {
-    boolean hasShortForm = snapshot.getEnvironment().engineVersion() >= 4;
+    boolean hasShortForm = snapshot.getEnvironment().isEnabled(EngineFeature.ROW_LOGS);
     changed.forEach((recordId, entry) ->
         proposal
             .editSlice(snapshot.catalog().getPartition(recordId))

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.freshness.Environment;
@@ -89,8 +90,7 @@ public final class RuleService {
   }
 
   private static boolean hasInheritedRules(Snapshot snapshot) {
-    long upgradeTime =
-        snapshot.catalog().getEnvironments().findEngineStartTime(Environment.ENGINE_VERSION);
+    long upgradeTime = snapshot.catalog().getEnvironments().findLatestVersionStartTime();
     String text = getActiveText(snapshot);
     return !text.isEmpty()
         && (upgradeTime > snapshot.asOf()
@@ -161,7 +161,10 @@ public final class RuleService {
   public Page<RuleChange> previewBundle(Principal admin, String text, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(admin, page.asOf(), "previewRules", "", "");
     // Release 0.4.0 previewed any earlier time with its own version, 4.
-    int engineVersion = Math.max(4, snapshot.getEnvironment().engineVersion());
+    int engineVersion =
+        Math.max(
+            EngineFeature.RELEASE_0_4_WRITES.getVersion(),
+            snapshot.getEnvironment().engineVersion());
     Page<RuleChange> changes =
         new RulePreview(snapshot, compileBundle(snapshot, text).withEngineVersion(engineVersion))
             .readPage(page);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.rules;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnclassifiedCodes;
@@ -114,7 +115,8 @@ public final class UnclassifiedCodeLog {
 
   /** Earlier engine versions took more codes as classified, and did not log them. */
   private static boolean predatesClassifier(Snapshot snapshot, String sourceId) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.UNKNOWN_CODES);
     return upgradeTime <= snapshot.asOf()
         && snapshot.rewindTo(upgradeTime - 1).getEnvironment().sources().containsKey(sourceId);
   }

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.records.versions;
 
 import static com.cireda.ledger.records.versions.InstanceMatcher.select;
 
+import com.cireda.ledger.core.EngineFeature;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
@@ -110,7 +111,8 @@ public final class InstanceDirectory {
             .map(baseId::concat)
             .toList();
     entries.loadEntries(recordIds);
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(4);
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_4_WRITES);
     for (Collection<Fact> revisions :
         Multimaps.index(entries.readRevisions(recordIds), RecordKey::of).asMap().values()) {
       OverwrittenResults.listReplacedDraws(List.copyOf(revisions), upgradeTime)
