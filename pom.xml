@@ -12,7 +12,8 @@
   <modules>
     <module>testing</module>
     <module>records</module>
-    <module>core</module>
+    <module>engine</module>
+    <module>service</module>
     <module>io</module>
     <module>log</module>
     <module>store</module>
@@ -172,6 +173,24 @@
             </properties>
           </configuration>
         </plugin>
+        <!-- The tests of engine and service share the classes in engine/src/fixtures. -->
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>build-helper-maven-plugin</artifactId>
+          <version>3.6.2</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>add-test-source</goal>
+              </goals>
+              <configuration>
+                <sources>
+                  <source>${project.basedir}/../engine/src/fixtures/java</source>
+                </sources>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>
           <artifactId>protobuf-maven-plugin</artifactId>
@@ -218,6 +237,9 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+            </includes>
             <googleJavaFormat>
               <version>2.0.0</version>
             </googleJavaFormat>

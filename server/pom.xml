@@ -25,7 +25,7 @@
     </dependency>
     <dependency>
       <groupId>com.cireda.ledger</groupId>
-      <artifactId>cireda-core</artifactId>
+      <artifactId>cireda-service</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

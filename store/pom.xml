@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>com.cireda.ledger</groupId>
-      <artifactId>cireda-core</artifactId>
+      <artifactId>cireda-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

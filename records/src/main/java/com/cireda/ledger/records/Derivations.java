@@ -1,7 +1,7 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Derivation;
-import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.model.Derivation;
+import com.cireda.ledger.model.Fact;
 
 /** Creates the facts that the ledger derives from a source's row. */
 public final class Derivations {

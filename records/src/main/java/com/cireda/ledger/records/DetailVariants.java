@@ -1,6 +1,6 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.model.Fact;
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.model.RecordEvent;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Coding;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.Inheritance;
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.model.Coding;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.Inheritance;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RecordInstance;
 import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import com.cireda.ledger.records.WithdrawalPolicy.Decision;
 import com.cireda.ledger.records.WithdrawalPolicy.Evidence;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RecordInstance;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecordEvent;
 import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import com.cireda.ledger.records.WithdrawalPolicy.Decision;
 import com.cireda.ledger.records.WithdrawalPolicy.Evidence;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Sending;
+import com.cireda.ledger.model.Sending;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.model.Fact;
 
 /** Completes a row that states only a change, from the version before it. */
 public final class PartialFacts {

@@ -1,7 +1,7 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.SentRow;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.SentRow;
 import java.util.List;
 
 /** The effective facts of a set of rows, and the disputes among them. */

@@ -1,9 +1,9 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.Sending;
-import com.cireda.ledger.core.model.SentRow;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.Sending;
+import com.cireda.ledger.model.SentRow;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.Comparator;

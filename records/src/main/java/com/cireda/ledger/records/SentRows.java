@@ -1,12 +1,12 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.Filing;
-import com.cireda.ledger.core.model.Inheritance;
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.RevisionClock;
-import com.cireda.ledger.core.model.Sending;
-import com.cireda.ledger.core.model.SentRow;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.Filing;
+import com.cireda.ledger.model.Inheritance;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RevisionClock;
+import com.cireda.ledger.model.Sending;
+import com.cireda.ledger.model.SentRow;
 import com.google.common.hash.Hashing;
 import java.time.ZoneId;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.model.RecordEvent;
 import java.util.Comparator;
 
 /** When a row was last stated. Some senders give all messages of a visit one recorded time. */

@@ -1,7 +1,7 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RowLog;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RowLog;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;

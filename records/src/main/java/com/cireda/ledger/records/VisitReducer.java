@@ -1,8 +1,8 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RecordInstance;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;

@@ -1,11 +1,11 @@
 package com.cireda.ledger.records;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.Filing;
-import com.cireda.ledger.core.model.Inheritance;
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.RecordInstance;
-import com.cireda.ledger.core.model.SentRow;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.Filing;
+import com.cireda.ledger.model.Inheritance;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RecordInstance;
+import com.cireda.ledger.model.SentRow;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package com.cireda.ledger.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.model.RecordEvent;
+import com.cireda.ledger.model.RecordEvent;
 import com.cireda.ledger.testing.KnownIssue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

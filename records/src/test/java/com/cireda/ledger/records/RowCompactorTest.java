@@ -2,8 +2,8 @@ package com.cireda.ledger.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.SentRow;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.SentRow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

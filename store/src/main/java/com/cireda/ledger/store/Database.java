@@ -1,9 +1,9 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.storage.HistoryVisitor;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.ScanLimit;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.storage.HistoryVisitor;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.ScanLimit;
+import com.cireda.ledger.engine.storage.Table;
 import com.google.common.primitives.Longs;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.storage.HistoryVisitor;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.storage.HistoryVisitor;
+import com.cireda.ledger.engine.storage.Table;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

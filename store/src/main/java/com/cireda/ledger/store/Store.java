@@ -1,11 +1,11 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.HistoryVisitor;
-import com.cireda.ledger.core.storage.KeyValueReader;
-import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.storage.ScanLimit;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.HistoryVisitor;
+import com.cireda.ledger.engine.storage.KeyValueReader;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.storage.ScanLimit;
+import com.cireda.ledger.engine.storage.Table;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

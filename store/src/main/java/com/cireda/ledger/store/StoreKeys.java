@@ -1,6 +1,6 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.storage.Table;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.Stream;

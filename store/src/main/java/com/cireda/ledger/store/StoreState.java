@@ -1,6 +1,6 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.Position;
+import com.cireda.ledger.engine.Position;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,7 +1,7 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.ScanLimit;
 import com.cireda.ledger.store.Write.Operation;
 import com.cireda.ledger.store.WriteRing.Range;
 import java.lang.foreign.Arena;

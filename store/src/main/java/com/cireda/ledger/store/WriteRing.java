@@ -4,7 +4,7 @@ import static com.cireda.ledger.store.WriteRecords.HEADER_BYTES;
 import static com.cireda.ledger.store.WriteRecords.PREVIOUS_IN_BUCKET;
 import static com.cireda.ledger.store.WriteRecords.PREVIOUS_IN_TABLE;
 
-import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.store.Write.Operation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.store;
 
-import com.cireda.ledger.core.storage.KeyValueWriter;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.storage.KeyValueWriter;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.store.Write.Operation;
 import java.util.ArrayList;
 import java.util.List;

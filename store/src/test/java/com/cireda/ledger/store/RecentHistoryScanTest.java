@@ -2,10 +2,10 @@ package com.cireda.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.HistoryVisitor.Step;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.HistoryVisitor.Step;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.storage.ScanLimit;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.storage.ScanLimit;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.store.StoreException.Reason;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,10 +1,10 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveKeys;
 import com.cireda.ledger.server.archive.RestorePlan;
+import com.cireda.ledger.service.transaction.Transactions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

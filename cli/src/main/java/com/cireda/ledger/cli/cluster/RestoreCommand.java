@@ -1,9 +1,8 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.archive.AccessJournals;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveRestore;
@@ -15,6 +14,7 @@ import com.cireda.ledger.server.backup.Restore;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.service.transaction.Transactions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package com.cireda.ledger.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.service.transaction.Principal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;

@@ -2,7 +2,7 @@ package com.cireda.ledger.cli.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.terminology.RxNormImporter;
+import com.cireda.ledger.engine.terminology.RxNormImporter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

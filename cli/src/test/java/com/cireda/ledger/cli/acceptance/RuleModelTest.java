@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Observation;
-import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.rules.RuleInput;
-import com.cireda.ledger.core.rules.RuleOutcome;
-import com.cireda.ledger.core.terminology.Terminology;
-import com.cireda.ledger.core.terminology.Vocabulary;
+import com.cireda.ledger.engine.rules.RuleBundle;
+import com.cireda.ledger.engine.rules.RuleBundles;
+import com.cireda.ledger.engine.rules.RuleInput;
+import com.cireda.ledger.engine.rules.RuleOutcome;
+import com.cireda.ledger.engine.terminology.Terminology;
+import com.cireda.ledger.engine.terminology.Vocabulary;
+import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.simulator.checker.rules.Chart;
 import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
@@ -143,7 +143,7 @@ class RuleModelTest {
       String description, List<Observation> rows, Instant instant) {
     long now = Micros.of(instant);
     var arrivalTimes = new LinkedHashMap<Fact, Long>();
-    var storedFacts = new ArrayList<com.cireda.ledger.core.model.Fact>();
+    var storedFacts = new ArrayList<com.cireda.ledger.model.Fact>();
     for (Observation sent : rows) {
       var row =
           com.cireda.ledger.simulator.checker.wire.Json.parse(
@@ -184,14 +184,14 @@ class RuleModelTest {
     };
   }
 
-  private static com.cireda.ledger.core.model.Fact toStoredFact(
+  private static com.cireda.ledger.model.Fact toStoredFact(
       Fact fact, String validFrom, String validTo, long now) {
     var stored =
-        com.cireda.ledger.core.model.Fact.newBuilder()
+        com.cireda.ledger.model.Fact.newBuilder()
             .setSourceId(fact.sourceId())
             .setRecordId(fact.recordId())
             .setType(
-                com.cireda.ledger.core.model.Fact.Type.valueOf(
+                com.cireda.ledger.model.Fact.Type.valueOf(
                     CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, fact.type())))
             .setSystem(fact.system())
             .setCode(fact.code())

@@ -66,7 +66,7 @@ class RuleVersionTest {
   private static String readBundle() throws IOException {
     try (InputStream input =
         RuleVersionTest.class.getResourceAsStream(
-            "/com/cireda/ledger/core/rules/bundled-rules.yaml")) {
+            "/com/cireda/ledger/engine/rules/bundled-rules.yaml")) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     }
   }

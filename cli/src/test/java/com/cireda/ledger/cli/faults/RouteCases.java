@@ -549,7 +549,7 @@ final class RouteCases {
   private static byte[] readDrugTable() {
     try {
       return Resources.toByteArray(
-          Resources.getResource("com/cireda/ledger/core/terminology/drug-table.pb.gz"));
+          Resources.getResource("com/cireda/ledger/engine/terminology/drug-table.pb.gz"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

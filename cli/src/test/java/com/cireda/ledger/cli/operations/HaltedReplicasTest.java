@@ -21,7 +21,7 @@ import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
-import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.engine.storage.Keys;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

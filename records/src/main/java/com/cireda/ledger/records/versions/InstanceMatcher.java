@@ -1,8 +1,8 @@
 package com.cireda.ledger.records.versions;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecordInstance;
-import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecordInstance;
+import com.cireda.ledger.model.RecordInstance.Role;
 import com.cireda.ledger.records.FactContents;
 import java.util.List;
 import java.util.Set;

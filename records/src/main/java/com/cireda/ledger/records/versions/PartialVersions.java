@@ -2,8 +2,8 @@ package com.cireda.ledger.records.versions;
 
 import static com.cireda.ledger.records.FactContents.isActive;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecordInstance;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.PartialFacts;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.records.versions;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecordHolders;
-import com.cireda.ledger.core.model.ReissueState;
-import com.cireda.ledger.core.model.ReissueStateOrBuilder;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecordHolders;
+import com.cireda.ledger.model.ReissueState;
+import com.cireda.ledger.model.ReissueStateOrBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.records.versions;
 
-import com.cireda.ledger.core.model.TieLog;
-import com.cireda.ledger.core.model.TieLog.Action;
-import com.cireda.ledger.core.model.TieLog.Transaction;
+import com.cireda.ledger.model.TieLog;
+import com.cireda.ledger.model.TieLog.Action;
+import com.cireda.ledger.model.TieLog.Transaction;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.records.versions;
 
-import com.cireda.ledger.core.model.RecordInstance;
-import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.model.RecordInstance;
+import com.cireda.ledger.model.RecordInstance.Role;
 import com.cireda.ledger.records.WithdrawalPolicy;
 import com.cireda.ledger.records.WithdrawalPolicy.Content;
 import com.cireda.ledger.records.WithdrawalPolicy.Decision;

@@ -1,16 +1,16 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.catalog.Credentials;
-import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.access.ProviderGrants;
-import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.engine.catalog.Credentials;
+import com.cireda.ledger.engine.storage.KeyValueReader;
+import com.cireda.ledger.model.CatalogChange;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.AccessChangeLink;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.service.access.ProviderGrants;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

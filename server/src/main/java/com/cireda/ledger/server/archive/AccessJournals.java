@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.catalog.Credentials;
+import com.cireda.ledger.engine.catalog.Credentials;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.archive.wire.AccessChange;

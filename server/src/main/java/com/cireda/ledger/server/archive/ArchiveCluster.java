@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.model.ArchiveProgress;
 import com.cireda.ledger.server.topology.Topology;
 import java.util.Optional;
 

@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
@@ -14,6 +13,7 @@ import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.model.ArchiveProgress;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.model.ArchiveProgress;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.cluster.CheckpointReader;

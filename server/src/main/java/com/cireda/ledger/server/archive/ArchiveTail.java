@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.model.DeviceSync;
-import com.cireda.ledger.core.model.Slice;
-import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTail;
+import com.cireda.ledger.model.DeviceSync;
+import com.cireda.ledger.model.Slice;
 import com.cireda.ledger.server.archive.wire.AccessChange;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
+import com.cireda.ledger.service.transaction.Registers;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.model.CatalogChange;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
@@ -9,6 +8,7 @@ import com.cireda.ledger.server.archive.wire.ArchiveSegment;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.service.transaction.Transactions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

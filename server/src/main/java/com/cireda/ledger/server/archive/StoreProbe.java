@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.archive;
 
-import com.cireda.ledger.core.model.ArchiveProgress;
-import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.model.ArchiveProgress;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
+import com.cireda.ledger.model.Credential;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
@@ -13,6 +12,7 @@ import com.cireda.ledger.server.replica.BackupReplay;
 import com.cireda.ledger.server.replica.CheckpointSource;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import com.google.common.util.concurrent.Striped;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.replica.DataDirectory;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;

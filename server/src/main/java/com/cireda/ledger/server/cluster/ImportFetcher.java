@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.core.partition.MovedFactsRead;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.timeline.ChartMemory;
-import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.engine.chart.MovedFactsRead;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.timeline.ChartMemory;
+import com.cireda.ledger.engine.timeline.ChartRead;
 import com.cireda.ledger.server.replica.ApplyContext;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.google.common.collect.FluentIterable;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,16 +1,9 @@
 package com.cireda.ledger.server.cluster;
 
-import static com.cireda.ledger.core.model.Slice.DEVICE_SYNC_FIELD_NUMBER;
+import static com.cireda.ledger.model.Slice.DEVICE_SYNC_FIELD_NUMBER;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.model.AuditRecord;
-import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.service.Cluster.Commit;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.LedgerException.Code;
-import com.cireda.ledger.core.service.Proposal;
-import com.cireda.ledger.core.service.Registers;
-import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
@@ -19,9 +12,16 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.log.Update;
+import com.cireda.ledger.model.AuditRecord;
+import com.cireda.ledger.model.CatalogChange;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.service.transaction.Cluster.Commit;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.LedgerException.Code;
+import com.cireda.ledger.service.transaction.Proposal;
+import com.cireda.ledger.service.transaction.Registers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.ByteBuffer;
@@ -114,7 +114,7 @@ public final class LogWriter {
     return commit;
   }
 
-  /** As {@link com.cireda.ledger.core.service.Cluster#commitBarrier}. */
+  /** As {@link com.cireda.ledger.service.transaction.Cluster#commitBarrier}. */
   public Position commitBarrier() {
     try {
       return awaitCommit(replicas.submitAfterApplied(log::submitBarrier)).position();

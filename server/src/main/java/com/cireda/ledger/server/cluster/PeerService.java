@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.transport.ReadCodec;

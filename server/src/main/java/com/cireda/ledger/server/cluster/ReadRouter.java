@@ -1,8 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.server.config.NodeAddress;
@@ -14,6 +13,7 @@ import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.ReadCodec;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -72,12 +72,12 @@ public final class ReadRouter {
     localReader = new LocalReader(replicas);
   }
 
-  /** As {@link com.cireda.ledger.core.service.Cluster#readRows}. */
+  /** As {@link com.cireda.ledger.service.transaction.Cluster#readRows}. */
   public List<List<Row>> readRows(long index, List<? extends Read> reads) {
     return routeReads(index, reads, false);
   }
 
-  /** As {@link com.cireda.ledger.core.service.Cluster#readLargeRows}. */
+  /** As {@link com.cireda.ledger.service.transaction.Cluster#readLargeRows}. */
   public List<List<Row>> readLargeRows(long index, List<? extends Read> reads) {
     return routeReads(index, reads, true);
   }

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.core.catalog.Suspensions.Suspension;
+import com.cireda.ledger.engine.catalog.Suspensions.Suspension;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.EvaluationFailure;
 import java.util.ArrayList;

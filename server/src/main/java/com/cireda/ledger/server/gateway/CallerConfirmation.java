@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.service.access.AccessService;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.Principal;
 import java.util.List;
 
 /**

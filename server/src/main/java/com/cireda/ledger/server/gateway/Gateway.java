@@ -1,8 +1,5 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.service.NewsDetector;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
@@ -24,6 +21,9 @@ import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.metrics.SyncMetrics;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.devices.NewsDetector;
+import com.cireda.ledger.service.outbound.Worklist;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.partition.IdleSyncCounter;
+import com.cireda.ledger.engine.actions.IdleSyncCounter;
+import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.json.EnumNames;

@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.model.AuditRecord;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.WriteAudit;
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.model.AuditRecord;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.WriteAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

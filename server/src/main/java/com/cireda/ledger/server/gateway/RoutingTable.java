@@ -1,7 +1,5 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessLimitRoutes;
@@ -42,6 +40,8 @@ import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.metrics.CertificateExpiry;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.outbound.Worklist;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;

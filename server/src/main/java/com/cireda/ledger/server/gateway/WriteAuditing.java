@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.WriteAudit;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.http.ApiDescription;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.service.transaction.Principal;
+import com.cireda.ledger.service.transaction.WriteAudit;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Objects;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.metrics;
 
-import com.cireda.ledger.core.storage.CacheCounter;
+import com.cireda.ledger.engine.storage.CacheCounter;
 import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Meter;

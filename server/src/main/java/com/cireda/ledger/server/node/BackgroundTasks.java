@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.store.StoreException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.EngineFeature;
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;

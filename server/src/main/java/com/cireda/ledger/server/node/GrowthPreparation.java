@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,7 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.model.ArchiveProgress;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.model.ArchiveProgress;
 import com.cireda.ledger.server.archive.Archive;
 import com.cireda.ledger.server.archive.ArchiveCluster;
 import com.cireda.ledger.server.archive.ArchiveReports;
@@ -19,6 +17,8 @@ import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.NodeReport.ArchiveState;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Proposal;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

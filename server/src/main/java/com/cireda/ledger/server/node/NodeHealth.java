@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;

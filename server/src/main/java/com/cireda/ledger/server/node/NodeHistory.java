@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.engine.rules.RuleBundles;
 import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.ClusterLayout;

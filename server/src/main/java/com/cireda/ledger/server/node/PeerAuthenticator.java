@@ -1,16 +1,16 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.log.NodeMonitor;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.UserToken;
+import com.cireda.ledger.service.access.AccessService;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.Principal;
 import java.io.IOException;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.node;
 
-import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import java.time.Duration;

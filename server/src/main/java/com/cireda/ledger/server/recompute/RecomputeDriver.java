@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.recompute;
 
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.model.Recomputation;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.model.Recomputation;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Proposal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

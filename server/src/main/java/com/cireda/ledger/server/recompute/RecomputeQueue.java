@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.recompute;
 
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.catalog.Schedule;
-import com.cireda.ledger.core.partition.DueMemberScanner;
-import com.cireda.ledger.core.partition.MemberIdSet;
-import com.cireda.ledger.core.partition.PendingMembers;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.catalog.Schedule;
+import com.cireda.ledger.engine.evaluation.DueMemberScanner;
+import com.cireda.ledger.engine.member.MemberIdSet;
+import com.cireda.ledger.engine.member.PendingMembers;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.engine.rules.RuleBundle;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,7 +22,9 @@ public record ApplyContext(
     SyncRowSink rowSink,
     ImportReader importReader) {
 
-  /** Reads other partitions, as {@link com.cireda.ledger.core.service.Cluster#readRows} does. */
+  /**
+   * Reads other partitions, as {@link com.cireda.ledger.service.transaction.Cluster#readRows} does.
+   */
   @FunctionalInterface
   public interface ImportReader {
     List<List<Row>> readRows(long index, List<? extends Read> reads);

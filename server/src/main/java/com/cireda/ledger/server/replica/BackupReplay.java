@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.engine.rules.RuleBundles;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

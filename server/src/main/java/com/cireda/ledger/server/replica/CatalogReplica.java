@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.catalog.CacheSizes;
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.catalog.Environments;
-import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.catalog.CacheSizes;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.catalog.Environments;
+import com.cireda.ledger.engine.rules.RuleBundle;
 import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.model.CatalogChange;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.cireda.ledger.store.Store;

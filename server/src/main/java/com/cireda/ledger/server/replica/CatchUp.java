@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.PartitionNames;

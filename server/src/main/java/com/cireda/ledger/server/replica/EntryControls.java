@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.EngineFeature;
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.EntryControl;

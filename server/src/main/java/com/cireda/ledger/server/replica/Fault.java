@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.partition.MemberException;
+import com.cireda.ledger.engine.writes.MemberException;
 import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.store.StoreException;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.store.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;

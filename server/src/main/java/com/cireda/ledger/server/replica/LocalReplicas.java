@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.log.LogForkedException;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;

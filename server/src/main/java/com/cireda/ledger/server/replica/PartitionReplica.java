@@ -1,17 +1,17 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.apply.ReplicaHost;
-import com.cireda.ledger.core.apply.SliceQueue;
-import com.cireda.ledger.core.apply.SliceTask;
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.partition.ChartCache;
-import com.cireda.ledger.core.partition.Partition;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.apply.ReplicaHost;
+import com.cireda.ledger.engine.apply.SliceQueue;
+import com.cireda.ledger.engine.apply.SliceTask;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.chart.ChartCache;
+import com.cireda.ledger.engine.partition.Partition;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
 import com.google.common.util.concurrent.Uninterruptibles;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
 import com.cireda.ledger.store.WriteSet;

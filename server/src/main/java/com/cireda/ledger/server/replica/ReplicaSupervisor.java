@@ -3,7 +3,7 @@ package com.cireda.ledger.server.replica;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import com.cireda.ledger.core.partition.MemberException;
+import com.cireda.ledger.engine.writes.MemberException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;

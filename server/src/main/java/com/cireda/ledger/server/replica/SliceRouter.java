@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.apply.SliceOutline;
-import com.cireda.ledger.core.apply.SliceTask;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.apply.SliceOutline;
+import com.cireda.ledger.engine.apply.SliceTask;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;

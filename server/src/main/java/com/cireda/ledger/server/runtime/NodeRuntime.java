@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.runtime;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Membership;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Principal;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.runtime;
 
-import com.cireda.ledger.core.catalog.Suspensions.Suspension;
+import com.cireda.ledger.engine.catalog.Suspensions.Suspension;
 import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Zones;
 import java.util.List;

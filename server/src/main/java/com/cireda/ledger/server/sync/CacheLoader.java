@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.sync;
 
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.catalog.Schedule;
-import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.catalog.Schedule;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.replica.CatalogReplica;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;

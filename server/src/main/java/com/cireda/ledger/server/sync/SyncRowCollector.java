@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.sync;
 
-import com.cireda.ledger.core.partition.RecentRows;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.SyncCommit;
+import com.cireda.ledger.engine.partition.RecentRows;
 import com.cireda.ledger.server.cluster.ResponderDelays;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.SyncCommit;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;

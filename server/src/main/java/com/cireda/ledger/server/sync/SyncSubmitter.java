@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.sync;
 
-import com.cireda.ledger.core.service.Proposal;
-import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.metrics.SyncStage;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.service.transaction.Proposal;
+import com.cireda.ledger.service.transaction.SyncCommit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.topology;
 
-import com.cireda.ledger.core.catalog.Suspensions.Suspension;
+import com.cireda.ledger.engine.catalog.Suspensions.Suspension;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;

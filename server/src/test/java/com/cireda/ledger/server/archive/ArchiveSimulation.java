@@ -2,9 +2,9 @@ package com.cireda.ledger.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.catalog.ArchiveProgresses;
-import com.cireda.ledger.core.model.ArchiveProgress;
+import com.cireda.ledger.engine.catalog.ArchiveProgresses;
 import com.cireda.ledger.io.rpc.TlsFiles;
+import com.cireda.ledger.model.ArchiveProgress;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.cluster.CheckpointReader;
 import com.cireda.ledger.server.config.NodeAddress;

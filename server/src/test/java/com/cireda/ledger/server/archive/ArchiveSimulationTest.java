@@ -3,8 +3,8 @@ package com.cireda.ledger.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.transport.wire.NodeReport;

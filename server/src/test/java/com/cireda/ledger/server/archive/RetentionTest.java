@@ -3,8 +3,8 @@ package com.cireda.ledger.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.model.CatalogChange;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.archive.wire.ArchiveCheckpoint;
 import com.cireda.ledger.server.archive.wire.ArchiveEntry;
 import com.cireda.ledger.server.archive.wire.ArchiveHead;

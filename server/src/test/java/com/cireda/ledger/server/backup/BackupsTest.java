@@ -2,7 +2,7 @@ package com.cireda.ledger.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.engine.rules.RuleBundles;
 import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.Position;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.server.replica.DigestHistory;
 import com.cireda.ledger.server.scrub.Finding;
 import com.cireda.ledger.store.StoreState;

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.catalog.Suspensions.Suspension;
+import com.cireda.ledger.engine.catalog.Suspensions.Suspension;
 import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.TestNodes;
 import com.cireda.ledger.server.topology.Topology;

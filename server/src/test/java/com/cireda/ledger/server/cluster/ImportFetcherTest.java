@@ -2,12 +2,12 @@ package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.model.MemberUpdate;
-import com.cireda.ledger.core.partition.MovedFactsRead;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.engine.chart.MovedFactsRead;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.timeline.ChartRead;
+import com.cireda.ledger.model.MemberUpdate;
 import com.cireda.ledger.testing.Polling;
 import java.time.Duration;
 import java.util.List;

@@ -3,13 +3,13 @@ package com.cireda.ledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.Update;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.service.transaction.Proposal;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.ArrayList;

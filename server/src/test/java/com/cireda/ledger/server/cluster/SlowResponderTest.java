@@ -2,8 +2,7 @@ package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.NodeMonitor;
@@ -13,6 +12,7 @@ import com.cireda.ledger.server.sync.SyncRowCollector;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
+import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.testing.TestCertificate;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;

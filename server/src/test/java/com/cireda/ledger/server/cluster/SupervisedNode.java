@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.core.model.AuditRecord;
-import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.rules.RuleBundles;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Messages;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.model.AuditRecord;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.CheckpointSource;
 import com.cireda.ledger.server.replica.LocalReader;

@@ -4,10 +4,10 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.reflect.Proxy;

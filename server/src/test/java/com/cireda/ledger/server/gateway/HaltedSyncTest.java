@@ -13,7 +13,7 @@ import com.cireda.ledger.client.tablet.PackageView;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
-import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.gateway.TestNode.Response;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.cluster.ClusterView;

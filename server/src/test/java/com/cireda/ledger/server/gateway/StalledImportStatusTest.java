@@ -3,7 +3,7 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.engine.timeline.ChartMemory;
 import com.cireda.ledger.testing.Polling;
 import java.time.Duration;
 import java.util.stream.Collectors;

@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.rules.RuleBundles;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;

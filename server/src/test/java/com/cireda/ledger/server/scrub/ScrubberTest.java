@@ -2,9 +2,9 @@ package com.cireda.ledger.server.scrub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.server.transport.wire.ScrubRequest;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.admission;
 
-import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

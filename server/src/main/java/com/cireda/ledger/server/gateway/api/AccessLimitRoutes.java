@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.service.api.Ledger;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 

@@ -1,11 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.catalog.Assignments;
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.model.SigningKeys;
-import com.cireda.ledger.core.service.access.AccessService;
-import com.cireda.ledger.core.service.access.SourcePatch;
-import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.engine.catalog.Assignments;
+import com.cireda.ledger.model.Credential;
+import com.cireda.ledger.model.SigningKeys;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -17,6 +14,9 @@ import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.access.AccessService;
+import com.cireda.ledger.service.access.SourcePatch;
+import com.cireda.ledger.service.api.Ledger;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.EnumSet;

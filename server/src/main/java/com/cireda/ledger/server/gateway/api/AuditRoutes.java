@@ -1,8 +1,5 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.reads.AuditTrail;
-import com.cireda.ledger.core.view.MemberEdit;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -10,6 +7,9 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.query.AuditTrail;
+import com.cireda.ledger.service.view.MemberEdit;
 import java.io.IOException;
 import java.util.List;
 

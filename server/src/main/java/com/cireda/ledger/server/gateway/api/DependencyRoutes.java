@@ -1,9 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Dependency;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.view.AsOf;
-import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.model.Dependency;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -12,6 +9,9 @@ import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.view.AsOf;
+import com.cireda.ledger.service.view.Page;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

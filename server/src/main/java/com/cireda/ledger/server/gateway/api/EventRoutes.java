@@ -1,11 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Subscription;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.outbound.EventFeed;
-import com.cireda.ledger.core.service.outbound.FeedCursor;
-import com.cireda.ledger.core.service.outbound.Subscriptions;
-import com.cireda.ledger.core.view.FeedEvent;
+import com.cireda.ledger.model.Subscription;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.EventJson;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -16,6 +11,11 @@ import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.outbound.EventFeed;
+import com.cireda.ledger.service.outbound.FeedCursor;
+import com.cireda.ledger.service.outbound.Subscriptions;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.view.FeedEvent;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;

@@ -1,9 +1,5 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.reads.ExplanationService;
-import com.cireda.ledger.core.view.Changes;
-import com.cireda.ledger.core.view.VersionView;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.ActionJson;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
@@ -19,6 +15,10 @@ import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.IncrementalSync;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.query.ExplanationService;
+import com.cireda.ledger.service.view.Changes;
+import com.cireda.ledger.service.view.VersionView;
 import java.io.IOException;
 import java.util.List;
 

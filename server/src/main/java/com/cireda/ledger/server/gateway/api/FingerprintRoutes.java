@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;

@@ -1,8 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.identity.IdentityService;
+import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.IdentityJson;
@@ -12,6 +10,8 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonFields;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.identity.IdentityService;
 import java.util.List;
 import java.util.function.Function;
 

@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.SessionReport;
-import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.model.SessionReport;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -9,6 +8,7 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.api.Ledger;
 import java.util.List;
 
 /** The sessions of a source's MLLP listeners. */

@@ -1,12 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Link;
-import com.cireda.ledger.core.model.MatchGrade;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.matching.CandidateFilter;
-import com.cireda.ledger.core.service.matching.CandidateService;
-import com.cireda.ledger.core.service.matching.MatchService;
+import com.cireda.ledger.model.Identifier;
+import com.cireda.ledger.model.Link;
+import com.cireda.ledger.model.MatchGrade;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.MatchJson;
 import com.cireda.ledger.server.gateway.format.MemberJson;
@@ -16,6 +12,10 @@ import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.matching.CandidateFilter;
+import com.cireda.ledger.service.matching.CandidateService;
+import com.cireda.ledger.service.matching.MatchService;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;

@@ -1,14 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.patient.matching.MemberQuery;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.matching.CandidateService;
-import com.cireda.ledger.core.service.reads.ReadService;
-import com.cireda.ledger.core.view.ActionView;
-import com.cireda.ledger.core.view.FactView;
-import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.engine.patient.matching.MemberQuery;
+import com.cireda.ledger.model.Identifier;
+import com.cireda.ledger.model.Member;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
@@ -19,6 +13,12 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.matching.CandidateService;
+import com.cireda.ledger.service.query.ReadService;
+import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.FactView;
+import com.cireda.ledger.service.view.Page;
 import java.util.List;
 
 /** As-of reads of members, their facts, recommendations and actions. */

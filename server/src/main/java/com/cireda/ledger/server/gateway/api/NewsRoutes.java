@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.sync.NewsDispatcher;
+import com.cireda.ledger.service.sync.TabletService;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,10 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
-import static com.cireda.ledger.core.service.access.ProviderGrants.ID_PREFIX;
+import static com.cireda.ledger.service.access.ProviderGrants.ID_PREFIX;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -18,6 +16,8 @@ import com.cireda.ledger.server.gateway.oidc.ClinicianChecker;
 import com.cireda.ledger.server.gateway.oidc.IdentityProvider;
 import com.cireda.ledger.server.gateway.oidc.IdentityProvider.Identity;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.transaction.Principal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

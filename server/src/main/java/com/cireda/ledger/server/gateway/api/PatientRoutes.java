@@ -1,12 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.patient.IdentityEvent;
-import com.cireda.ledger.core.patient.PatientStatement;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.identity.PatientService;
+import com.cireda.ledger.engine.patient.IdentityEvent;
+import com.cireda.ledger.engine.patient.PatientStatement;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
@@ -21,6 +17,10 @@ import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.identity.PatientService;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.Principal;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

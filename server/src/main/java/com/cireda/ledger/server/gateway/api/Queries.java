@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.service.PageRequest;
-import com.cireda.ledger.core.service.TimeRange;
-import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.paging.PageRequest;
+import com.cireda.ledger.service.paging.TimeRange;
+import com.cireda.ledger.service.query.ReadService;
 import java.util.Optional;
 import java.util.OptionalLong;
 

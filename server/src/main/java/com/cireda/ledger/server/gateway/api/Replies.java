@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.view.AsOf;
-import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.view.AsOf;
+import com.cireda.ledger.service.view.Page;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -1,13 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Severity;
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.outbound.DecisionReport;
-import com.cireda.ledger.core.service.outbound.MemberExport;
-import com.cireda.ledger.core.service.outbound.Worklist;
-import com.cireda.ledger.core.view.AsOf;
-import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.engine.event.VersionId;
+import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
@@ -23,6 +17,12 @@ import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.outbound.DecisionReport;
+import com.cireda.ledger.service.outbound.MemberExport;
+import com.cireda.ledger.service.outbound.Worklist;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.view.AsOf;
+import com.cireda.ledger.service.view.RecommendationView;
 import com.google.common.collect.Streams;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;

@@ -2,10 +2,8 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.rules.Rule;
-import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.rules.RuleService;
+import com.cireda.ledger.engine.rules.Rule;
+import com.cireda.ledger.engine.rules.RuleBundles;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.RuleChangeJson;
@@ -14,6 +12,8 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.rules.RuleService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;

@@ -2,10 +2,7 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.access.SignInCode;
-import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
@@ -16,6 +13,9 @@ import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.access.SignInCode;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.transaction.Principal;
 import com.google.common.hash.Hashing;
 import java.util.EnumSet;
 import java.util.List;

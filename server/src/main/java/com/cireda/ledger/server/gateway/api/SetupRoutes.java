@@ -1,9 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.identity.MemberPatch;
-import com.cireda.ledger.core.service.identity.SetupService;
+import com.cireda.ledger.model.Visit;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.format.MemberJson;
@@ -13,6 +10,9 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.identity.MemberPatch;
+import com.cireda.ledger.service.identity.SetupService;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

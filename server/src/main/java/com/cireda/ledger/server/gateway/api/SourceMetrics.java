@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.MatchCounts;
-import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.freshness.Freshness;
+import com.cireda.ledger.model.MatchCounts;
+import com.cireda.ledger.model.Source;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,8 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.SigningKeys;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.model.SigningKeys;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
@@ -19,6 +17,8 @@ import com.cireda.ledger.server.gateway.sync.VersionCache;
 import com.cireda.ledger.server.metrics.SyncStage;
 import com.cireda.ledger.server.metrics.SyncTimer;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.view.SyncReply;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

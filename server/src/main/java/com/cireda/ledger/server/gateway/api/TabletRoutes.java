@@ -1,8 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.ReadNotice;
-import com.cireda.ledger.core.service.TabletService;
-import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.model.ReadNotice;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
@@ -16,6 +14,8 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.sync.AccessRequest;
 import com.cireda.ledger.server.gateway.sync.SyncCodec;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.sync.TabletService;
 import java.util.List;
 import java.util.stream.Stream;
 

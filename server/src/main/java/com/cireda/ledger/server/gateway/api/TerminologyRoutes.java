@@ -1,10 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.CodeMap;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.service.rules.TerminologyService;
-import com.cireda.ledger.core.view.CodeReport;
+import com.cireda.ledger.model.CodeMap;
+import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.format.FactJson;
@@ -13,6 +10,9 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.rules.TerminologyService;
+import com.cireda.ledger.service.view.CodeReport;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;

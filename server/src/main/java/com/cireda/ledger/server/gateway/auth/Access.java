@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.auth;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.service.transaction.Principal;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;

@@ -2,10 +2,10 @@ package com.cireda.ledger.server.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.access.SignInCode;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.access.SignInCode;
+import com.cireda.ledger.service.transaction.Principal;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.InstantSource;

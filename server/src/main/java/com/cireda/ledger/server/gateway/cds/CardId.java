@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.cds;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.engine.event.Recommendations;
+import com.cireda.ledger.model.Action;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.Texts;
 import java.util.Base64;

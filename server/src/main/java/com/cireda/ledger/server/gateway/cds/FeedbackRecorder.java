@@ -1,15 +1,15 @@
 package com.cireda.ledger.server.gateway.cds;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.PageRequest;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.view.ActionView;
-import com.cireda.ledger.core.view.Page;
-import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.model.Action;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.paging.PageRequest;
+import com.cireda.ledger.service.sync.SyncService;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.Principal;
+import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.Page;
+import com.cireda.ledger.service.view.SyncReply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

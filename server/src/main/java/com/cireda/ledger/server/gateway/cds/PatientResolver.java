@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.cds;
 
-import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.patient.DemographicMatch;
-import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
+import com.cireda.ledger.engine.patient.DemographicMatch;
+import com.cireda.ledger.engine.patient.DemographicMatch.Agreement;
+import com.cireda.ledger.model.Demographics;
+import com.cireda.ledger.model.Member;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;

@@ -2,10 +2,10 @@ package com.cireda.ledger.server.gateway.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Decision;
-import com.cireda.ledger.core.model.ExtraField;
-import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.engine.timeline.Findings;
+import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.Decision;
+import com.cireda.ledger.model.ExtraField;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;

@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.ChartCheckpoint;
-import com.cireda.ledger.core.service.RenderedCharts;
-import com.cireda.ledger.core.storage.ByteCache;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.summary.ChartState;
-import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.summary.ChartState;
+import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.model.ChartCheckpoint;
+import com.cireda.ledger.service.advice.RenderedCharts;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.ChartCheckpoint;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.PackageCharts;
-import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.model.ChartCheckpoint;
+import com.cireda.ledger.service.advice.PackageCharts;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Proposal;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;

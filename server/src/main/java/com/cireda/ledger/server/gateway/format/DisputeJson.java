@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.service.ingestion.DisputedReading;
-import com.cireda.ledger.core.service.ingestion.Resolution;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.service.ingestion.DisputedReading;
+import com.cireda.ledger.service.ingestion.Resolution;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;

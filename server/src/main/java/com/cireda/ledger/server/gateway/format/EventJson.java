@@ -1,16 +1,16 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.IdentityChange;
-import com.cireda.ledger.core.model.Withdrawal;
-import com.cireda.ledger.core.partition.Recommendations;
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.service.outbound.Acceptance;
-import com.cireda.ledger.core.service.outbound.EventFeed;
-import com.cireda.ledger.core.view.ActionView;
-import com.cireda.ledger.core.view.FeedEvent;
-import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.engine.event.Recommendations;
+import com.cireda.ledger.engine.event.VersionId;
+import com.cireda.ledger.model.IdentityChange;
+import com.cireda.ledger.model.Withdrawal;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.service.outbound.Acceptance;
+import com.cireda.ledger.service.outbound.EventFeed;
+import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.FeedEvent;
+import com.cireda.ledger.service.view.ReviewView;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;

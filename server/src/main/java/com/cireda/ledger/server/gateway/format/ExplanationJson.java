@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.ReviewResolution;
-import com.cireda.ledger.core.view.ExplainedReview;
-import com.cireda.ledger.core.view.Explanation;
-import com.cireda.ledger.core.view.FactChange;
+import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.ReviewResolution;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.service.view.ExplainedReview;
+import com.cireda.ledger.service.view.Explanation;
+import com.cireda.ledger.service.view.FactChange;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

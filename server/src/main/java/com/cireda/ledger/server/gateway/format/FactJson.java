@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Coding;
-import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.model.Derivation;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.FormerReading;
-import com.cireda.ledger.core.timeline.FormerReadings;
+import com.cireda.ledger.engine.timeline.FormerReadings;
+import com.cireda.ledger.model.Coding;
+import com.cireda.ledger.model.Demographics;
+import com.cireda.ledger.model.Derivation;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.FormerReading;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;

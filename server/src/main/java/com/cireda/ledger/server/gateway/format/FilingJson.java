@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.EarlierReading;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.Filing;
-import com.cireda.ledger.core.model.Inheritance;
-import com.cireda.ledger.core.model.RecordEvent;
-import com.cireda.ledger.core.model.RecordInstance;
-import com.cireda.ledger.core.model.Relation;
-import com.cireda.ledger.core.model.RevisionClock;
-import com.cireda.ledger.core.model.VersionOrder;
+import com.cireda.ledger.model.EarlierReading;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.Filing;
+import com.cireda.ledger.model.Inheritance;
+import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RecordInstance;
+import com.cireda.ledger.model.Relation;
+import com.cireda.ledger.model.RevisionClock;
+import com.cireda.ledger.model.VersionOrder;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;

@@ -2,9 +2,9 @@ package com.cireda.ledger.server.gateway.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.engine.timeline.Findings;
+import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.problem.ProblemException;

@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.IdentityChange;
-import com.cireda.ledger.core.model.Link;
-import com.cireda.ledger.core.view.ChangePreview;
-import com.cireda.ledger.core.view.Trace;
+import com.cireda.ledger.model.IdentityChange;
+import com.cireda.ledger.model.Link;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.view.ChangePreview;
+import com.cireda.ledger.service.view.Trace;
 import java.io.IOException;
 import java.util.OptionalLong;
 

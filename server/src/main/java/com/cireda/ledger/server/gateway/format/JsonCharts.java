@@ -1,15 +1,15 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.storage.ByteCache;
-import com.cireda.ledger.core.view.ChartSection;
-import com.cireda.ledger.core.view.ChartSummary;
-import com.cireda.ledger.core.view.ChartView;
-import com.cireda.ledger.core.view.Staleness;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.engine.summary.ChartSection;
+import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.FragmentPacker;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.service.view.ChartView;
+import com.cireda.ledger.service.view.Staleness;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.service.RenderedVersions;
-import com.cireda.ledger.core.storage.ByteCache;
-import com.cireda.ledger.core.storage.CacheCounter;
+import com.cireda.ledger.engine.event.VersionId;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.engine.storage.CacheCounter;
+import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.server.gateway.json.FragmentPacker;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
+import com.cireda.ledger.service.advice.RenderedVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Link;
-import com.cireda.ledger.core.model.MatchCounts;
-import com.cireda.ledger.core.patient.matching.Comparison;
-import com.cireda.ledger.core.patient.matching.MatchPolicy;
-import com.cireda.ledger.core.view.LinkOutcome;
-import com.cireda.ledger.core.view.MatchCandidate;
-import com.cireda.ledger.core.view.MatchPreview;
+import com.cireda.ledger.engine.patient.matching.Comparison;
+import com.cireda.ledger.engine.patient.matching.MatchPolicy;
+import com.cireda.ledger.model.Link;
+import com.cireda.ledger.model.MatchCounts;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.service.view.LinkOutcome;
+import com.cireda.ledger.service.view.MatchCandidate;
+import com.cireda.ledger.service.view.MatchPreview;
 import java.io.IOException;
 import java.util.Map;
 

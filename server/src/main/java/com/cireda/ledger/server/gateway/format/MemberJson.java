@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.model.Demographics;
+import com.cireda.ledger.model.Identifier;
+import com.cireda.ledger.model.Member;
+import com.cireda.ledger.model.Visit;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.identity.MemberPatch;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;

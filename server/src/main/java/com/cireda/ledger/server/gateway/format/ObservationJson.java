@@ -1,15 +1,15 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.ArchivedMessage;
-import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.QuarantineItem;
-import com.cireda.ledger.core.service.ingestion.IngestionService;
-import com.cireda.ledger.core.service.ingestion.PatientCheck;
+import com.cireda.ledger.model.ArchivedMessage;
+import com.cireda.ledger.model.Demographics;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.QuarantineItem;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.ingestion.IngestionService;
+import com.cireda.ledger.service.ingestion.PatientCheck;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.time.ZoneId;

@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.model.PatientDescription;
-import com.cireda.ledger.core.patient.IdentityEvent;
-import com.cireda.ledger.core.patient.PatientOutcome;
-import com.cireda.ledger.core.patient.PatientStatement;
-import com.cireda.ledger.core.patient.PatientStatement.Purpose;
-import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
+import com.cireda.ledger.engine.patient.IdentityEvent;
+import com.cireda.ledger.engine.patient.PatientOutcome;
+import com.cireda.ledger.engine.patient.PatientStatement;
+import com.cireda.ledger.engine.patient.PatientStatement.Purpose;
+import com.cireda.ledger.engine.patient.PatientStatement.VitalStatus;
+import com.cireda.ledger.model.Demographics;
+import com.cireda.ledger.model.PatientDescription;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;

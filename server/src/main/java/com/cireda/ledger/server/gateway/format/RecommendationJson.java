@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.Watermark;
-import com.cireda.ledger.core.model.Withdrawal;
-import com.cireda.ledger.core.partition.NamedEvidence;
-import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.engine.evaluation.NamedEvidence;
+import com.cireda.ledger.engine.event.Recommendations;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RecommendationVersion;
+import com.cireda.ledger.model.Watermark;
+import com.cireda.ledger.model.Withdrawal;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.view.RuleChange;
+import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.service.view.RuleChange;
 import java.io.IOException;
 
 /** Writes what a preview would do to one rule of a member. */

@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.ListenerSession;
-import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.service.access.SourcePatch;
+import com.cireda.ledger.engine.freshness.Freshness;
+import com.cireda.ledger.model.ListenerSession;
+import com.cireda.ledger.model.Source;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.service.access.SourcePatch;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Duration;

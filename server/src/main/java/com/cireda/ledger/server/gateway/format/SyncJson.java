@@ -1,9 +1,6 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.view.HeldPackage;
-import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.model.Action;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
@@ -11,6 +8,9 @@ import com.cireda.ledger.server.gateway.json.SurrogateEscapes;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.cireda.ledger.service.sync.SyncService;
+import com.cireda.ledger.service.view.HeldPackage;
+import com.cireda.ledger.service.view.SyncReply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,17 +1,17 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Coding;
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.ReviewItem;
-import com.cireda.ledger.core.model.Severity;
-import com.cireda.ledger.core.service.outbound.Acceptance;
-import com.cireda.ledger.core.service.outbound.EventFeed;
-import com.cireda.ledger.core.view.ActionView;
-import com.cireda.ledger.core.view.FeedEvent;
-import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.Coding;
+import com.cireda.ledger.model.RecommendationVersion;
+import com.cireda.ledger.model.ReviewItem;
+import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.service.outbound.Acceptance;
+import com.cireda.ledger.service.outbound.EventFeed;
+import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.FeedEvent;
+import com.cireda.ledger.service.view.ReviewView;
 import com.google.common.base.CharMatcher;
 import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;

@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.Verdict;
-import com.cireda.ledger.core.view.ActionView;
-import com.cireda.ledger.core.view.Explanation;
-import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.model.RecommendationVersion;
+import com.cireda.ledger.model.Verdict;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.Explanation;
+import com.cireda.ledger.service.view.SyncReply;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

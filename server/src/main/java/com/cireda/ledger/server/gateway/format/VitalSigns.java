@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway.format;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.terminology.Code;
+import com.cireda.ledger.engine.terminology.Code;
+import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.fasterxml.jackson.databind.ObjectMapper;

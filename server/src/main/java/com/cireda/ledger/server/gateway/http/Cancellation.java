@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.util.function.Supplier;
 
 /** Lets a handler stop reading once its client has disconnected. */

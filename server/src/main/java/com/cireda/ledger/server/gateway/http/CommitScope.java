@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.core.service.Cluster.Commit;
-import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.service.transaction.Cluster.Commit;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.util.function.Supplier;
 
 /**

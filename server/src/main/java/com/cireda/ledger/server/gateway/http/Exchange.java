@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.admission.Ticket;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.store.StoreException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Tokens;
+import com.cireda.ledger.service.transaction.Principal;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;

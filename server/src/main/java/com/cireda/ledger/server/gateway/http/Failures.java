@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.store.StoreException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;

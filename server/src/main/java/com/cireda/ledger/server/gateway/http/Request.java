@@ -2,12 +2,12 @@ package com.cireda.ledger.server.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.catalog.AppliedRequests;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.engine.catalog.AppliedRequests;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.transaction.Principal;
 import com.google.common.base.Joiner;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;

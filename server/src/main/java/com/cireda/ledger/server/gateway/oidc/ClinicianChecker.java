@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway.oidc;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.model.ProviderGrant;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.access.ProviderGrants;
+import com.cireda.ledger.model.Credential;
+import com.cireda.ledger.model.ProviderGrant;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.oidc.IdentityProvider.Recheck;
+import com.cireda.ledger.service.access.ProviderGrants;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Principal;
 import com.google.common.collect.ImmutableList;
 import com.nimbusds.jose.EncryptionMethod;
 import com.nimbusds.jose.JOSEException;

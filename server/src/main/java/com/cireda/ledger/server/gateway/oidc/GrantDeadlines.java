@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.gateway.oidc;
 
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.access.ProviderAccounts;
-import com.cireda.ledger.core.service.access.ProviderGrants;
+import com.cireda.ledger.service.access.ProviderAccounts;
+import com.cireda.ledger.service.access.ProviderGrants;
+import com.cireda.ledger.service.transaction.Cluster;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;

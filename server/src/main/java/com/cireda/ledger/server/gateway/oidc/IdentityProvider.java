@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.oidc;
 
-import com.cireda.ledger.core.service.access.ProviderAccounts.Person;
 import com.cireda.ledger.io.file.SecretFiles;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.service.access.ProviderAccounts.Person;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import com.nimbusds.jose.JOSEException;

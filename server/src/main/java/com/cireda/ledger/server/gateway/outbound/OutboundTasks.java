@@ -1,14 +1,14 @@
 package com.cireda.ledger.server.gateway.outbound;
 
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.outbound.DecisionReport;
-import com.cireda.ledger.core.service.outbound.Subscriptions;
-import com.cireda.ledger.core.service.outbound.Worklist;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.scheduling.ProcessLoad;
+import com.cireda.ledger.service.outbound.DecisionReport;
+import com.cireda.ledger.service.outbound.Subscriptions;
+import com.cireda.ledger.service.outbound.Worklist;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.store.StoreException;
 import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Gauge;

@@ -2,16 +2,16 @@ package com.cireda.ledger.server.gateway.outbound;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.model.Subscription;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.outbound.EventFeed;
-import com.cireda.ledger.core.service.outbound.FeedCursor;
-import com.cireda.ledger.core.service.outbound.Subscriptions;
-import com.cireda.ledger.core.view.FeedEvent;
+import com.cireda.ledger.model.Subscription;
 import com.cireda.ledger.server.gateway.format.EventJson;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.cireda.ledger.service.outbound.EventFeed;
+import com.cireda.ledger.service.outbound.FeedCursor;
+import com.cireda.ledger.service.outbound.Subscriptions;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Principal;
+import com.cireda.ledger.service.view.FeedEvent;
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.signing;
 
-import com.cireda.ledger.core.model.SigningKeys;
+import com.cireda.ledger.model.SigningKeys;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.TabletService.VisitedMember;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.model.Visit;
 import com.cireda.ledger.server.gateway.http.Request;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.sync.TabletService.VisitedMember;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.view.HeldPackage;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,8 +1,6 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.model.ReadNotice;
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.model.ReadNotice;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.ActionJson;
 import com.cireda.ledger.server.gateway.http.Request;
@@ -11,6 +9,8 @@ import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.transaction.LedgerException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;

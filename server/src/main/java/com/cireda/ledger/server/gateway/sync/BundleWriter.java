@@ -2,18 +2,18 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.service.RenderedCharts;
-import com.cireda.ledger.core.service.RenderedVersions;
-import com.cireda.ledger.core.storage.ByteSpan;
-import com.cireda.ledger.core.storage.WireWriter;
-import com.cireda.ledger.core.view.PackageView;
-import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.engine.event.VersionId;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.WireWriter;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.cireda.ledger.service.advice.RenderedCharts;
+import com.cireda.ledger.service.advice.RenderedVersions;
+import com.cireda.ledger.service.view.PackageView;
+import com.cireda.ledger.service.view.RecommendationView;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;

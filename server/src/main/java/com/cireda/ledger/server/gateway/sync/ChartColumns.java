@@ -2,12 +2,12 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.storage.ByteSpan;
-import com.cireda.ledger.core.storage.WireReader;
-import com.cireda.ledger.core.storage.WireWriter;
-import com.cireda.ledger.core.view.ChartSection;
-import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.WireReader;
+import com.cireda.ledger.engine.storage.WireWriter;
+import com.cireda.ledger.engine.summary.ChartSection;
+import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.protocol.Wire.Chart.Flag;
 import java.util.ArrayList;

@@ -3,17 +3,17 @@ package com.cireda.ledger.server.gateway.sync;
 import static com.cireda.ledger.server.gateway.sync.WireMessages.setIfNotEmpty;
 import static com.cireda.ledger.server.gateway.sync.WireMessages.setIfPositive;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.Verdict;
-import com.cireda.ledger.core.view.ActionView;
-import com.cireda.ledger.core.view.ExplainedReview;
-import com.cireda.ledger.core.view.Explanation;
-import com.cireda.ledger.core.view.FactChange;
-import com.cireda.ledger.core.view.Recall;
-import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.model.RecommendationVersion;
+import com.cireda.ledger.model.Verdict;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.ExplainedReview;
+import com.cireda.ledger.service.view.Explanation;
+import com.cireda.ledger.service.view.FactChange;
+import com.cireda.ledger.service.view.Recall;
+import com.cireda.ledger.service.view.SyncReply;
 import java.util.List;
 
 /** Renders a {@link Wire.SyncReply}. Its enums have the numbers of the core's. */

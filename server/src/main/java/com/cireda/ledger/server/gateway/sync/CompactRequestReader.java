@@ -3,13 +3,13 @@ package com.cireda.ledger.server.gateway.sync;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.partition.FlatAction;
-import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.engine.event.FlatAction;
+import com.cireda.ledger.model.Action;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.SyncJson;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.sync.SyncService;
+import com.cireda.ledger.service.view.HeldPackage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;

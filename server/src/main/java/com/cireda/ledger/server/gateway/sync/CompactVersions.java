@@ -2,15 +2,15 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static com.cireda.ledger.protocol.CompactFormat.DIGEST_BYTES;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.service.RenderedVersions;
-import com.cireda.ledger.core.storage.ByteCache;
-import com.cireda.ledger.core.storage.CacheCounter;
+import com.cireda.ledger.engine.event.VersionId;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.engine.storage.CacheCounter;
+import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.InternTable;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.cireda.ledger.service.advice.RenderedVersions;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.service.NewsDetector;
-import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.service.devices.NewsDetector;
+import com.cireda.ledger.service.transaction.LedgerException;
+import com.cireda.ledger.service.transaction.Principal;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;

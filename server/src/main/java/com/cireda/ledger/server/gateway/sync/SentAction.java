@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.partition.FlatAction;
-import com.cireda.ledger.core.partition.FlatDecision;
-import com.cireda.ledger.core.timeline.Findings;
+import com.cireda.ledger.engine.event.FlatAction;
+import com.cireda.ledger.engine.event.FlatDecision;
+import com.cireda.ledger.engine.timeline.Findings;
+import com.cireda.ledger.model.Action;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.ActionJson;
 import com.cireda.ledger.server.gateway.format.FindingJson;

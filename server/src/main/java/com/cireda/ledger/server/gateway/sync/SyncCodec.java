@@ -1,9 +1,5 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.service.RenderedVersions;
-import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.SyncJson;
@@ -11,6 +7,10 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.cireda.ledger.service.advice.RenderedVersions;
+import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.sync.SyncService;
+import com.cireda.ledger.service.view.SyncReply;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;

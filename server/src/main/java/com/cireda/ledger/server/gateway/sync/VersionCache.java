@@ -1,16 +1,16 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.RenderedVersions;
-import com.cireda.ledger.core.service.StandingVersions;
-import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.engine.event.VersionId;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.CheckpointQueue;
 import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
 import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.service.advice.RenderedVersions;
+import com.cireda.ledger.service.advice.StandingVersions;
+import com.cireda.ledger.service.transaction.Cluster;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;

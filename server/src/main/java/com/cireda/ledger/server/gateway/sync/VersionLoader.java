@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.scheduling.ProcessLoad;
+import com.cireda.ledger.service.advice.StandingVersions;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

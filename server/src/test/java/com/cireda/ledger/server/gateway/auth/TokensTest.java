@@ -3,8 +3,8 @@ package com.cireda.ledger.server.gateway.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.model.Credential;
+import com.cireda.ledger.service.transaction.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

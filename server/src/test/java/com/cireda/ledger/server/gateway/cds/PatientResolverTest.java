@@ -2,7 +2,7 @@ package com.cireda.ledger.server.gateway.cds;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.model.Member;
 import org.junit.jupiter.api.Test;
 
 class PatientResolverTest {

@@ -7,7 +7,7 @@ import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
-import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.service.transaction.Principal;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.List;

@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.outbound;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.LedgerException;
 import com.google.common.reflect.Reflection;
 import java.net.http.HttpClient;
 import java.time.InstantSource;

@@ -2,10 +2,10 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.storage.ByteCache;
-import com.cireda.ledger.core.summary.ChartState;
-import com.cireda.ledger.core.view.ChartSection;
-import com.cireda.ledger.core.view.ChartSummary;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.engine.summary.ChartSection;
+import com.cireda.ledger.engine.summary.ChartState;
+import com.cireda.ledger.engine.summary.ChartSummary;
 import com.cireda.ledger.server.gateway.format.CheckpointQueue;
 import org.junit.jupiter.api.Test;
 

@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.model.Credential;
-import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.model.Credential;
+import com.cireda.ledger.service.transaction.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

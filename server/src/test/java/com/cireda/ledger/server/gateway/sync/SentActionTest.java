@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.partition.FlatAction;
+import com.cireda.ledger.engine.event.FlatAction;
+import com.cireda.ledger.model.Action;
 import com.cireda.ledger.server.gateway.json.Texts;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.protocol.Wire;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,0 @@
-package com.cireda.ledger.core;
-
-/** A log entry's index and its system time in microseconds. Both strictly increase. */
-public record Position(long index, long systemTime) {}

@@ -1,5 +1,0 @@
-/** The state machine that every node replicates: sources, rules, identity, visits, credentials. */
-@NullMarked
-package com.cireda.ledger.core.catalog;
-
-import org.jspecify.annotations.NullMarked;

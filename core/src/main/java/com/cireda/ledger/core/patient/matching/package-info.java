@@ -1,5 +1,0 @@
-/** Decides from demographics and strong identifiers whether two records are one person's. */
-@NullMarked
-package com.cireda.ledger.core.patient.matching;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Decides whether a source's patient is the member, and which corrections apply. */
-@NullMarked
-package com.cireda.ledger.core.patient;
-
-import org.jspecify.annotations.NullMarked;

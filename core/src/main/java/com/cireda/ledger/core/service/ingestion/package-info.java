@@ -1,5 +1,0 @@
-/** Saving a source's rows, watermarks and quarantine items. */
-@NullMarked
-package com.cireda.ledger.core.service.ingestion;
-
-import org.jspecify.annotations.NullMarked;

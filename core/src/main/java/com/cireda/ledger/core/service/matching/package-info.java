@@ -1,5 +1,0 @@
-/** Links unlinked patients to members, and serves a steward's searches and decisions. */
-@NullMarked
-package com.cireda.ledger.core.service.matching;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What leaves the ledger: the event feed, subscriptions, the worklist and reports. */
-@NullMarked
-package com.cireda.ledger.core.service.outbound;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Gateway-side logic: plans log entries and assembles answers, over the {@code Cluster} port. */
-@NullMarked
-package com.cireda.ledger.core.service;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Moves and withdrawals of claims between patients. */
-@NullMarked
-package com.cireda.ledger.core.service.records.claims;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Takes a batch's rows through the steps that file them. */
-@NullMarked
-package com.cireda.ledger.core.service.records.filing;
-
-import org.jspecify.annotations.NullMarked;

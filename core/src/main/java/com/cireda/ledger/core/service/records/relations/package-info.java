@@ -1,5 +1,0 @@
-/** What a row does to records with other ids than its own. */
-@NullMarked
-package com.cireda.ledger.core.service.records.relations;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What a split does to the records of its two sides. */
-@NullMarked
-package com.cireda.ledger.core.service.records.splits;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Gives each version of a result, fill or resource its record id and revision. */
-@NullMarked
-package com.cireda.ledger.core.service.records.versions;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Selects from a member's facts the chart that a package shows. */
-@NullMarked
-package com.cireda.ledger.core.summary;
-
-import org.jspecify.annotations.NullMarked;

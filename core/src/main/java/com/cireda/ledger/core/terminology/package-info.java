@@ -1,5 +1,0 @@
-/** Code systems, the drug table and local code maps: what the codes that sources send mean. */
-@NullMarked
-package com.cireda.ledger.core.terminology;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package com.cireda.ledger.core.view;
-
-import com.cireda.ledger.core.model.Fact;
-
-/** A revision; {@code contradicted} when its source sent the same revision with other content. */
-public record FactView(Fact fact, boolean contradicted) {}

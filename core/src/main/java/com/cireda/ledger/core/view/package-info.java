@@ -1,5 +1,0 @@
-/** Answers that the services return. Times are microseconds since the Unix epoch. */
-@NullMarked
-package com.cireda.ledger.core.view;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,109 @@
+package com.cireda.ledger.engine.member;
+
+import com.cireda.ledger.engine.event.FlatEvent;
+import com.cireda.ledger.engine.storage.ByteCache;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.model.MemberEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded cache of all that apply needs for an ordinary sync. No result depends on its content.
+ * Only syncs and {@link #addLoadedHead} add members, so background work evicts none. Thread-safe.
+ */
+public final class Heads {
+  /** A member's latest event, whose first byte is 1 if the member may be pending. */
+  public record Head(ByteSpan bytes, FlatEvent latest) {
+    static Head of(FlatEvent latest, boolean mayBePending) {
+      ByteSpan bytes = latest.encodeHead();
+      bytes.data()[0] = (byte) (mayBePending ? 1 : 0);
+      return new Head(bytes, latest);
+    }
+
+    public boolean mayBePending() {
+      return bytes.data()[0] != 0;
+    }
+  }
+
+  /**
+   * By member: a pending mark and the latest event. By member and time: an earlier event whose
+   * package a device may still cite. By device, with a second terminator: what {@code
+   * DeviceSyncRecorder} needs of its last record.
+   */
+  private final ByteCache cache;
+
+  private final ChangeTimes changeTimes = new ChangeTimes();
+
+  public Heads(long cacheBytes) {
+    cache = new ByteCache(cacheBytes, 1);
+  }
+
+  public @Nullable Head findHead(byte[] memberKey) {
+    byte[] head = cache.get(memberKey, true);
+    return head == null ? null : new Head(ByteSpan.of(head), FlatEvent.of(head));
+  }
+
+  public void planPrefetch(byte[] memberKey, ByteCache.Prefetch prefetch) {
+    prefetch.addKey(cache, memberKey);
+  }
+
+  public @Nullable FlatEvent findEarlierEvent(byte[] eventKey) {
+    Head head = findHead(eventKey);
+    return head == null ? null : head.latest();
+  }
+
+  /** Replaces {@code previous}, which stays citable if {@code keepsPrevious}. */
+  public synchronized void putHead(
+      byte[] memberKey, long systemTime, ByteSpan event, Head previous, boolean keepsPrevious) {
+    changeTimes.recordChange(memberKey, systemTime);
+    if (keepsPrevious && previous.latest().hasPackage()) {
+      cache.put(Keys.append(memberKey, previous.latest().systemTime()), previous.bytes());
+    }
+    cache.put(memberKey, event);
+  }
+
+  /** Records an event that no sync produced. */
+  synchronized void replaceHead(byte[] memberKey, MemberEvent event) {
+    long systemTime = event.getSystemTime();
+    changeTimes.recordChange(memberKey, systemTime);
+    Head head = findHead(memberKey);
+    if (head != null) {
+      putHead(memberKey, systemTime, FlatEvent.of(event).encodeHead(), head, true);
+    }
+  }
+
+  /** Adds a head that was read after the commit of every slice up to {@code committedTime}. */
+  synchronized void addLoadedHead(byte[] memberKey, long committedTime, Head head) {
+    if (changeTimes.getLastRecorded(memberKey) <= committedTime) {
+      cache.put(memberKey, head.bytes());
+    }
+  }
+
+  void addEarlierEvent(byte[] memberKey, FlatEvent event) {
+    cache.put(Keys.append(memberKey, event.systemTime()), event.encodeHead());
+  }
+
+  public synchronized void recordFacts(byte[] holderKey, long systemTime, boolean becamePending) {
+    changeTimes.recordChange(holderKey, systemTime);
+    if (becamePending) {
+      cache.replaceFirstByte(holderKey, (byte) 1);
+    }
+  }
+
+  public void clearPendingMark(byte[] memberKey) {
+    cache.replaceFirstByte(memberKey, (byte) 0);
+  }
+
+  /** Returns false also when that is not known. */
+  public synchronized boolean isUnchangedSince(byte[] memberKey, long systemTime) {
+    return changeTimes.isUnchangedSince(memberKey, systemTime);
+  }
+
+  public byte @Nullable [] findDeviceHead(byte[] deviceKey) {
+    return cache.get(Keys.getSuccessor(deviceKey), true);
+  }
+
+  public void putDeviceHead(byte[] deviceKey, byte[] head) {
+    cache.put(Keys.getSuccessor(deviceKey), head);
+  }
+}

@@ -1,0 +1,163 @@
+package com.cireda.ledger.engine.member;
+
+import com.cireda.ledger.engine.event.ActionBatches;
+import com.cireda.ledger.engine.event.FlatEvent;
+import com.cireda.ledger.engine.event.FlatState;
+import com.cireda.ledger.engine.storage.KeyValueReader;
+import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.Messages;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.storage.ScanLimit;
+import com.cireda.ledger.engine.storage.Table;
+import com.cireda.ledger.engine.writes.FeedKey;
+import com.cireda.ledger.engine.writes.WriteContext;
+import com.cireda.ledger.model.AppliedAction;
+import com.cireda.ledger.model.DecidedAction;
+import com.cireda.ledger.model.DeviceSync;
+import com.cireda.ledger.model.InheritedActions;
+import com.cireda.ledger.model.Member;
+import com.cireda.ledger.model.MemberEvent;
+import com.cireda.ledger.model.MemberState;
+import com.cireda.ledger.model.RecommendationState;
+import com.cireda.ledger.model.RecommendationVersion;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's members, read through their heads. Any thread may read, and can see a cached
+ * event before it is committed.
+ */
+public final class MemberStore {
+  /** A member's current profile and state. */
+  public record Head(Member member, MemberState state) {}
+
+  private static final ScanLimit LOADED_EVENTS = new ScanLimit(4, 16 << 10);
+
+  private final KeyValueReader reader;
+
+  private final Heads heads;
+  private final PendingMembers pending;
+
+  public MemberStore(KeyValueReader reader, Heads heads, PendingMembers pending) {
+    this.reader = reader;
+    this.heads = heads;
+    this.pending = pending;
+  }
+
+  /** Returns null when {@code memberId} is not enrolled. */
+  public @Nullable Head getHead(String memberId) {
+    byte[] profile = reader.get(Table.PROFILES, Keys.encode(memberId));
+    if (profile == null) {
+      return null;
+    }
+    FlatState state = readHead(Keys.encode(memberId)).latest().state();
+    return new Head(
+        Messages.parse(Member.parser(), profile),
+        state == null ? MemberState.getDefaultInstance() : state.toMessage());
+  }
+
+  public Heads getHeads() {
+    return heads;
+  }
+
+  /** Returns the cached head, or else the stored one. */
+  public Heads.Head readHead(byte[] memberKey) {
+    Heads.Head cached = heads.findHead(memberKey);
+    return cached != null
+        ? cached
+        : Heads.Head.of(
+            FlatEvent.of(readLatest(Table.EVENTS, memberKey)),
+            pending.contains(Keys.decodeId(memberKey)));
+  }
+
+  /**
+   * Caches the member's head and its recent packages. Every slice up to {@code committedTime} must
+   * be committed.
+   */
+  public void loadHead(byte[] memberKey, long committedTime) {
+    if (heads.findHead(memberKey) != null) {
+      return;
+    }
+    List<Row> rows =
+        reader.scan(Table.EVENTS, memberKey, Keys.getPrefixEnd(memberKey), LOADED_EVENTS, true);
+    for (int index = 0; index < rows.size(); index++) {
+      FlatEvent event = FlatEvent.of(rows.get(index).value());
+      if (index == 0) {
+        heads.addLoadedHead(
+            memberKey,
+            committedTime,
+            Heads.Head.of(event, pending.contains(Keys.decodeId(memberKey))));
+      } else if (event.hasPackage()) {
+        heads.addEarlierEvent(memberKey, event);
+      }
+    }
+  }
+
+  public @Nullable FlatEvent readEvent(byte[] memberKey, long systemTime) {
+    byte[] stored = reader.get(Table.EVENTS, Keys.append(memberKey, systemTime));
+    FlatEvent event = stored == null ? null : FlatEvent.of(stored);
+    if (event != null && event.hasPackage()) {
+      heads.addEarlierEvent(memberKey, event);
+    }
+    return event;
+  }
+
+  /** Lists the actions of the member's event at {@code systemTime}, which must exist. */
+  public List<DecidedAction> readActions(String memberId, long systemTime) {
+    byte[] row = reader.get(Table.EVENTS, Keys.encode(memberId, systemTime));
+    return ActionBatches.unpackActions(
+        memberId, FlatEvent.parseActions(Objects.requireNonNull(row)));
+  }
+
+  /** Returns the device's last record, or the default instance. */
+  public DeviceSync readDeviceSync(byte[] deviceKey) {
+    return Messages.parse(DeviceSync.parser(), readLatest(Table.DEVICE_SYNCS, deviceKey));
+  }
+
+  public DeviceSync readDeviceSync(byte[] deviceKey, long systemTime) {
+    return Messages.parse(
+        DeviceSync.parser(),
+        Objects.requireNonNull(reader.get(Table.DEVICE_SYNCS, Keys.append(deviceKey, systemTime))));
+  }
+
+  private byte[] readLatest(Table table, byte[] prefix) {
+    List<Row> rows = reader.scan(table, prefix, Keys.getPrefixEnd(prefix), 1, true);
+    return rows.isEmpty() ? new byte[0] : rows.getFirst().value();
+  }
+
+  /** Records a state that no sync produced. */
+  public void putState(String memberId, MemberState state, WriteContext context) {
+    byte[] memberKey = Keys.encode(memberId);
+    MemberEvent event =
+        MemberEvent.newBuilder().setSystemTime(context.systemTime()).setState(state).build();
+    heads.replaceHead(memberKey, event);
+    context
+        .writer()
+        .put(Table.EVENTS, Keys.append(memberKey, context.systemTime()), event.toByteArray());
+  }
+
+  public RecommendationVersion getVersion(String memberId, RecommendationState state) {
+    byte[] key = Keys.encodeVersion(memberId, state.getRuleId(), state.getVersion());
+    return Messages.parse(
+        RecommendationVersion.parser(), Objects.requireNonNull(reader.get(Table.VERSIONS, key)));
+  }
+
+  public boolean isInFeed(FeedKey key) {
+    return reader.get(Table.FEED, key.encode()) != null;
+  }
+
+  public void putInheritedActions(
+      String memberId, List<AppliedAction> actions, WriteContext context) {
+    if (!actions.isEmpty()) {
+      var row =
+          InheritedActions.newBuilder().setSystemTime(context.systemTime()).addAllActions(actions);
+      byte[] key = Keys.encode(memberId, context.systemTime());
+      context.writer().put(Table.INHERITED_ACTIONS, key, row.build().toByteArray());
+    }
+  }
+
+  public KeyValueReader getReader() {
+    return reader;
+  }
+}

@@ -1,0 +1,5 @@
+/** Stores members' events, and caches their heads. */
+@NullMarked
+package com.cireda.ledger.engine.member;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,191 @@
+package com.cireda.ledger.engine.summary;
+
+import com.cireda.ledger.engine.rules.RuleBundle;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.summary.Placement.Role;
+import com.cireda.ledger.engine.timeline.RecordKey;
+import com.cireda.ledger.model.Fact;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fact that its section may show. A stored one has only what the selection needs, and its
+ * encoding.
+ */
+final class Candidate {
+  /** The group's number, the flags and the content's length, which are all that a reply reads. */
+  private static final int PREFIX_BYTES = 2 + Integer.BYTES;
+
+  /** The four hashes, the time, the position, the day count and {@link #plainBytes}. */
+  private static final int SUFFIX_BYTES = 5 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
+
+  private static final int ROLE_MASK = 3;
+  private static final int FILL_FLAG = 4;
+  private static final int DISPUTED_FLAG = 8;
+  private static final int MAX_TEXT_LENGTH = 500;
+  private static final List<Role> ROLES = List.of(Role.values());
+
+  /** Equal for the groups that differ only in their texts. */
+  final long codeHash;
+
+  final long groupHash;
+
+  /** Within a group, only the newest candidates of a series are kept. */
+  final long seriesHash;
+
+  final long time;
+
+  private final int dayCount;
+
+  /** This and then {@link #recordHash} order simultaneous facts, whatever their arrival. */
+  final long position;
+
+  final int recordHash;
+
+  private int flags;
+
+  /** The size that counts toward the section's limit, in any representation. */
+  private int plainBytes;
+
+  /** Null once it is encoded. */
+  private @Nullable Fact fact;
+
+  private ByteSpan content = ByteSpan.EMPTY;
+
+  Candidate(
+      Fact fact,
+      Placement placement,
+      ChartLayout.GroupKey groupKey,
+      long seriesHash,
+      long position,
+      int variantIndex,
+      boolean isContradicted) {
+    this.fact = fact;
+    codeHash = groupKey.code();
+    groupHash = groupKey.group();
+    this.seriesHash = seriesHash;
+    time = placement.time();
+    dayCount = placement.dayCount();
+    this.position = position;
+    recordHash = RecordFilter.hashRecord(fact) + variantIndex;
+    flags =
+        ROLES.indexOf(placement.role())
+            | (fact.getType() == Fact.Type.MEDICATION_DISPENSE ? FILL_FLAG : 0)
+            | (isContradicted ? DISPUTED_FLAG : 0);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  Candidate(ByteBuffer input) {
+    input.get();
+    flags = input.get();
+    content = readContent(input);
+    codeHash = input.getLong();
+    groupHash = input.getLong();
+    seriesHash = input.getLong();
+    time = input.getLong();
+    dayCount = input.getChar();
+    position = input.getLong();
+    recordHash = input.getInt();
+    plainBytes = input.getChar();
+  }
+
+  /** Reads what a reply needs of what {@link #write} wrote. */
+  static ChartSummary.Item readItem(ByteBuffer input) {
+    int group = input.get();
+    boolean isDisputed = (input.get() & DISPUTED_FLAG) != 0;
+    ByteSpan content = readContent(input);
+    input.position(input.position() + SUFFIX_BYTES);
+    return new ChartSummary.Item(content, group, isDisputed);
+  }
+
+  /** Copies what {@link #write} wrote, with {@code content} in place of its own. */
+  static void copyItem(ByteBuffer input, ByteSpan content, ByteBuffer output) {
+    output
+        .putShort(input.getShort())
+        .putInt(content.getLength())
+        .put(content.data(), content.start(), content.getLength());
+    ByteSpan replaced = readContent(input);
+    output.put(replaced.data(), replaced.end(), SUFFIX_BYTES);
+    input.position(input.position() + SUFFIX_BYTES);
+  }
+
+  void write(int group, ByteBuffer output) {
+    output
+        .put((byte) group)
+        .put((byte) flags)
+        .putInt(content.getLength())
+        .put(content.data(), content.start(), content.getLength())
+        .putLong(codeHash)
+        .putLong(groupHash)
+        .putLong(seriesHash)
+        .putLong(time)
+        .putChar((char) dayCount)
+        .putLong(position)
+        .putInt(recordHash)
+        .putChar((char) plainBytes);
+  }
+
+  int measureStoredBytes() {
+    return PREFIX_BYTES + content.getLength() + SUFFIX_BYTES;
+  }
+
+  long getLastTime() {
+    return Placement.getLastTime(time, dayCount);
+  }
+
+  Role getRole() {
+    return ROLES.get(flags & ROLE_MASK);
+  }
+
+  boolean isFill() {
+    return (flags & FILL_FLAG) != 0;
+  }
+
+  int getPlainBytes() {
+    return plainBytes;
+  }
+
+  /** Must precede {@link #getPlainBytes}, {@link #measureStoredBytes} and {@link #write}. */
+  void encodeFact(Set<RecordKey> disputedKeys, RuleBundle rules, ChartSummary.ItemEncoder encoder) {
+    if (fact != null) {
+      if (!disputedKeys.isEmpty() && disputedKeys.contains(RecordKey.of(fact))) {
+        flags |= DISPUTED_FLAG;
+      }
+      Fact abridged = abridgeFact(fact, rules);
+      // An order's comment is in each of its results, and must not displace any.
+      Fact counted =
+          abridged.getDetails().isEmpty() ? abridged : abridged.toBuilder().clearDetails().build();
+      plainBytes = Math.min(counted.getSerializedSize(), Character.MAX_VALUE);
+      content = ByteSpan.of(encoder.encodeItem(abridged));
+      fact = null;
+    }
+  }
+
+  private static ByteSpan readContent(ByteBuffer input) {
+    int length = input.getInt();
+    int start = input.arrayOffset() + input.position();
+    input.position(input.position() + length);
+    return new ByteSpan(input.array(), start, start + length);
+  }
+
+  private static Fact abridgeFact(Fact fact, RuleBundle rules) {
+    Fact.Builder abridged =
+        fact.toBuilder()
+            .setCodeName(rules.findCodeName(fact))
+            .setDisplay(abridgeText(fact.getDisplay()))
+            .setValueText(abridgeText(fact.getValueText()))
+            .setDetails(abridgeText(fact.getDetails()));
+    abridged
+        .getOtherCodingsBuilderList()
+        .forEach(coding -> coding.setDisplay(abridgeText(coding.getDisplay())));
+    return abridged.build();
+  }
+
+  private static String abridgeText(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_TEXT_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_LENGTH)) + "…";
+  }
+}

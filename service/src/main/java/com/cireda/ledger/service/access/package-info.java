@@ -1,0 +1,5 @@
+/** Sources, devices, users and their credentials. */
+@NullMarked
+package com.cireda.ledger.service.access;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The services of one gateway, joined. */
+@NullMarked
+package com.cireda.ledger.service.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The review queue. */
+@NullMarked
+package com.cireda.ledger.service.reviews;
+
+import org.jspecify.annotations.NullMarked;

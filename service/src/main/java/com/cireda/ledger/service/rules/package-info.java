@@ -1,0 +1,5 @@
+/** Previewing and activating rules and terminology. */
+@NullMarked
+package com.cireda.ledger.service.rules;
+
+import org.jspecify.annotations.NullMarked;

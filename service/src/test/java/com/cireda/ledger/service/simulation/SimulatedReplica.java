@@ -1,0 +1,216 @@
+package com.cireda.ledger.service.simulation;
+
+import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.apply.ReplicaHost;
+import com.cireda.ledger.engine.apply.SliceOutline;
+import com.cireda.ledger.engine.apply.SliceQueue;
+import com.cireda.ledger.engine.apply.SliceTask;
+import com.cireda.ledger.engine.chart.ChartCache;
+import com.cireda.ledger.engine.evaluation.DueMemberScanner;
+import com.cireda.ledger.engine.partition.Partition;
+import com.cireda.ledger.engine.storage.Read;
+import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.model.Recomputation;
+import com.cireda.ledger.model.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
+/** One partition on the production {@link SliceQueue}. Its worker runs only when it is called. */
+final class SimulatedReplica implements ReplicaHost {
+  private record Checkpoint(InMemoryStore store, long index) {}
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final int number;
+  private final boolean ignoresMemos;
+  private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private final Map<Long, List<byte[]>> publishedRows = new HashMap<>();
+  private final Map<Long, byte[]> pushedRecentRows = new HashMap<>();
+  private Checkpoint flushed = new Checkpoint(new InMemoryStore(), 0);
+  private InMemoryStore store;
+  private Partition partition;
+  private SliceQueue queue;
+  private long routedIndex;
+
+  /** With {@code ignoresMemos}, it evaluates every recomputed member itself. */
+  SimulatedReplica(SimulatedCluster cluster, SimulatedNode node, int number, boolean ignoresMemos) {
+    this.cluster = cluster;
+    this.node = node;
+    this.number = number;
+    this.ignoresMemos = ignoresMemos;
+    crash();
+  }
+
+  /** Queues the slices up to {@code index}, as the apply loop does while the worker is slow. */
+  void routeTo(long index) {
+    while (routedIndex < index) {
+      SimulatedLog.Entry entry = cluster.getLog().getEntry(++routedIndex);
+      node.advanceCatalog(routedIndex);
+      Slice slice = entry.slices().get(number);
+      if (slice != null) {
+        byte[] data = (ignoresMemos ? removeMemos(slice) : slice).toByteArray();
+        queue.addSlice(
+            new SliceTask(entry.position(), new SliceOutline(ByteBuffer.wrap(data)), 0, 0, null));
+      }
+    }
+  }
+
+  void advanceTo(long index) {
+    routeTo(index);
+    while (getAppliedIndex() < index) {
+      work.remove().run();
+    }
+  }
+
+  long getAppliedIndex() {
+    return queue.getOldest() == null ? routedIndex : queue.getOldest().position().index() - 1;
+  }
+
+  InMemoryStore getStore() {
+    return store;
+  }
+
+  void flush() {
+    flushed = new Checkpoint(store.copyCommitted(), getAppliedIndex());
+  }
+
+  /** Loses every cache, queued slice and commit since the last flush. */
+  void crash() {
+    work.clear();
+    store = flushed.store().copyCommitted();
+    routedIndex = flushed.index();
+    node.advanceCatalog(routedIndex);
+    // Comparing the nodes also proves that an updated chart equals a loaded one.
+    partition =
+        new Partition(
+            number, 16 << 10, new ChartCache(1 << 20, ignoresMemos ? 0 : Long.MAX_VALUE), store);
+    queue = new SliceQueue(partition, node.getCatalog(), this);
+  }
+
+  void installCopyOf(SimulatedReplica peer) {
+    peer.flush();
+    flushed = peer.flushed;
+    crash();
+  }
+
+  List<Row> readRows(long index, Read read) {
+    advanceTo(index);
+    return read.execute(store);
+  }
+
+  /** Returns the members that background recomputation would propose. */
+  SortedSet<String> findOutdatedMembers() {
+    var memberIds = new TreeSet<>(partition.getPendingMembers().listMemberIds());
+    long appliedTime = getSystemTime(getAppliedIndex());
+    DueMemberScanner scanner = partition.getDueMemberScanner();
+    if (scanner.mayHaveDueMembers(node.getCatalog(), appliedTime)) {
+      memberIds.addAll(scanner.findDueMembers(node.getCatalog(), appliedTime));
+    }
+    return memberIds;
+  }
+
+  /** Evaluates at {@code index}, at or before this replica's, as when apply runs concurrently. */
+  Recomputation prepareRecomputation(String memberId, long index) {
+    return partition
+        .getEvaluationPreparer()
+        .prepareRecomputation(node.getCatalog(), getSystemTime(index), memberId);
+  }
+
+  @Override
+  public Transaction beginTransaction() {
+    return new StoreTransaction();
+  }
+
+  @Override
+  public void runOnWorker(Priority priority, Runnable step) {
+    work.add(step);
+  }
+
+  @Override
+  public void publishSyncRows(SliceTask task, List<byte[]> rows) {
+    SliceTask oldest = queue.getOldest();
+    cluster
+        .getCoverage()
+        .recordSituation(
+            oldest == null
+                ? "sync on the loop"
+                : oldest.equals(task) ? "sync on a worker" : "sync that passes a slice");
+    publishedRows.put(task.position().index(), rows);
+    pushedRecentRows.put(task.position().index(), queue.encodeRecentRows(task, rows));
+  }
+
+  byte[] getPushedRecentRows(long index) {
+    return pushedRecentRows.getOrDefault(index, new byte[0]);
+  }
+
+  /** Returns what it published for the sync at {@code index}, running the worker only if needed. */
+  List<byte[]> awaitSyncRows(long index) {
+    routeTo(index);
+    if (!publishedRows.containsKey(index)) {
+      advanceTo(index);
+    }
+    return publishedRows.get(index);
+  }
+
+  void loadHead(String memberId) {
+    partition.loadHead(memberId, getSystemTime(getAppliedIndex()));
+  }
+
+  @Override
+  public CompletionStage<List<List<Row>>> readImports(long index, List<Read> reads) {
+    return CompletableFuture.supplyAsync(() -> cluster.readReplicas(index, reads), work::add);
+  }
+
+  @Override
+  public void reportProgress() {}
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    work.addFirst(() -> {
+      throw new AssertionError("partition " + number + " failed", cause);
+    });
+  }
+
+  private long getSystemTime(long index) {
+    return cluster.getLog().getEntry(index).position().systemTime();
+  }
+
+  private static Slice removeMemos(Slice slice) {
+    var stripped = slice.toBuilder().clearRecomputations();
+    for (Recomputation recomputation : slice.getRecomputationsList()) {
+      stripped.addRecomputationsBuilder().setMemberId(recomputation.getMemberId());
+    }
+
+    return stripped.build();
+  }
+
+  private final class StoreTransaction extends InMemoryWrites implements Transaction {
+    private final long initialReadCount = store.getReadCount();
+
+    @Override
+    public boolean canCommitWithoutWaiting(Position position) {
+      return routedIndex % 7 != 0;
+    }
+
+    @Override
+    public void commit(Position position) {
+      Slice slice = cluster.getLog().getEntry(position.index()).slices().get(number);
+      if (!ignoresMemos
+          && slice.getRecomputationsList().stream().anyMatch(Recomputation::hasResult)) {
+        cluster
+            .getCoverage()
+            .recordSituation(
+                store.getReadCount() == initialReadCount ? "memo applied" : "memo rejected");
+      }
+
+      moveTo(store);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package com.cireda.ledger.service.simulation;
+
+import static com.cireda.ledger.service.transaction.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.engine.EngineFeature;
+import com.cireda.ledger.service.legacy.EarlierFindings;
+import com.cireda.ledger.service.legacy.IndexBuilder;
+import com.cireda.ledger.service.legacy.UpgradeSteps;
+import com.cireda.ledger.service.matching.Matcher;
+import com.cireda.ledger.service.transaction.Cluster;
+import com.cireda.ledger.service.transaction.Snapshot;
+import com.cireda.ledger.service.transaction.Transactions;
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UpgradeStepsTest {
+  private static final String PERSON = "Margaret Okafor; 1941-11-23; female; 4HX2KM7WP19";
+
+  @Test
+  void theEngineVersionRisesBeforeServingAlthoughNoRulesAreReplaced() throws IOException {
+    Cluster gateway =
+        new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")).cluster.connectGateway(_ -> {});
+
+    UpgradeSteps.runBlockingSteps(gateway);
+
+    Snapshot snapshot = readLatest(gateway);
+    assertThat(snapshot.getEnvironment().engineVersion()).isEqualTo(EngineFeature.LATEST_VERSION);
+    assertThat(
+            snapshot
+                .catalog()
+                .getAppliedRequests()
+                .findSystemTime("earlier-death-disputes", snapshot.asOf()))
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksArePendingUntilTheLinksAndTheFindingsAreChecked(boolean checksFindingsFirst)
+      throws IOException {
+    var match = new MatchLedger(new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")));
+    match.putMember("m", PERSON);
+    match.sendPatient("p", PERSON);
+    match.runMatcher();
+    Cluster gateway = match.scenario.cluster.connectGateway(_ -> {});
+    UpgradeSteps.runBlockingSteps(gateway);
+    Runnable checkFindings = new EarlierFindings(gateway)::flagNextReviews;
+    Runnable checkLinks =
+        () -> {
+          match.runMatcher();
+          var builder = new IndexBuilder(gateway);
+          while (builder.advanceMatchIndexes()) {
+            match.runMatcher();
+          }
+        };
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isTrue();
+
+    (checksFindingsFirst ? checkFindings : checkLinks).run();
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isTrue();
+
+    (checksFindingsFirst ? checkLinks : checkFindings).run();
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  @Test
+  void theChecksEndAlthoughTheMatcherAlwaysHasATask() throws IOException {
+    var match = new MatchLedger(new ScenarioLedger(4, BundleUpgradeTest.readRules("0.4.0")));
+    match.putMember("m", PERSON);
+    match.runMatcher();
+    Cluster gateway = match.scenario.cluster.connectGateway(_ -> {});
+    UpgradeSteps.runBlockingSteps(gateway);
+    new EarlierFindings(gateway).flagNextReviews();
+    var builder = new IndexBuilder(gateway);
+    var matcher = new Matcher(gateway);
+
+    for (int step = 0; step < 60 && UpgradeSteps.hasPendingChecks(readLatest(gateway)); step++) {
+      match.sendPatient("p" + step, "Odile Tarrow; " + (1900 + step) + "-01-02");
+      assertThat(readLatest(gateway).catalog().getMatchIndexes().getQueue().findOldestTime())
+          .isPresent();
+      if (!builder.advanceMatchIndexes()) {
+        var _ = matcher.completeTasks(3);
+      }
+    }
+
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  @Test
+  void aNewClusterHasNoPendingChecks() {
+    Cluster gateway = new ScenarioLedger().cluster.connectGateway(_ -> {});
+
+    assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  private static Snapshot readLatest(Cluster gateway) {
+    return new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+  }
+}
