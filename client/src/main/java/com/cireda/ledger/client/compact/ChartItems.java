@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reassembles the items of a {@link Wire.Chart} from its columns, one section at a time. */
-final class ChartItems {
+public final class ChartItems {
   private final Wire.Chart chart;
   private final long[] systemTimes;
   private int itemIndex;
@@ -14,7 +14,7 @@ final class ChartItems {
   private int valueIndex;
   private long validFromTime;
 
-  ChartItems(Wire.Chart chart) {
+  public ChartItems(Wire.Chart chart) {
     this.chart = chart;
     systemTimes = chart.getSystemTimeDeltasList().stream().mapToLong(Long::longValue).toArray();
     for (int index = 1; index < systemTimes.length; index++) {
@@ -23,7 +23,7 @@ final class ChartItems {
   }
 
   /** Call it for each of the chart's sections in order. */
-  List<Wire.Fact> readItems(Wire.Chart.Section section) {
+  public List<Wire.Fact> readItems(Wire.Chart.Section section) {
     var items = new ArrayList<Wire.Fact>();
     for (int group = 0; items.size() < section.getItemCount(); itemIndex++) {
       group += hasFlag(Flag.NEXT_GROUP) ? 1 : 0;

@@ -191,10 +191,10 @@ public final class Checker {
         .collect(
             Collectors.groupingBy(sent -> Objects.requireNonNullElse(sent.action().memberId(), "")))
         .forEach((memberId, actions) -> emitEvents(events, memberId, actions, List.of()));
-    for (ShownState shown :
-        new PackageCheck(deviceId, catalog, keys, findings).checkPackages(attempts)) {
-      emitEvents(events, shown.memberId(), List.of(), List.of(shown));
-    }
+    new PackageCheck(deviceId, catalog, keys, findings)
+        .checkPackages(attempts).stream()
+            .collect(Collectors.groupingBy(ShownState::memberId))
+            .forEach((memberId, packages) -> emitEvents(events, memberId, List.of(), packages));
   }
 
   private void emitEvents(

@@ -1,22 +1,25 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.simulator.checker.rules.Truth;
 import com.cireda.ledger.simulator.checker.wire.Action;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Trace;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
-/** The applied actions on one member's recommendation versions, added in system time order. */
+/** The applied decisions on one member's recommendations, added in system time order. */
 final class Decisions {
-  private final Map<Trace.Version, Latest> latestByVersion = new HashMap<>();
+  private final Map<String, Latest> latestByRecommendation = new HashMap<>();
 
   /** The last decision, and the time of the last one by any other device than its own. */
   private record Latest(SentAction decision, long otherDeviceTime) {}
 
   void addAction(SentAction sent) {
-    latestByVersion.merge(
-        getVersion(sent),
+    latestByRecommendation.merge(
+        Objects.requireNonNull(sent.action().recommendationId()),
         new Latest(sent, Micros.MIN),
         (previous, _) ->
             new Latest(
@@ -26,9 +29,9 @@ final class Decisions {
                     : previous.decision.time()));
   }
 
-  /** Whether another device decided the cited version after {@code packageTime}. */
+  /** Whether another device decided the cited recommendation after {@code packageTime}. */
   boolean isDecidedByOtherDevice(SentAction sent, long packageTime) {
-    Latest latest = latestByVersion.get(getVersion(sent));
+    Latest latest = latestByRecommendation.get(sent.action().recommendationId());
     return latest != null
         && packageTime
             < (latest.decision.deviceId().equals(sent.deviceId())
@@ -36,25 +39,37 @@ final class Decisions {
                 : latest.decision.time());
   }
 
-  String getDisposition(Trace.Version version, long time) {
-    Latest latest = latestByVersion.get(version);
+  /**
+   * Lists the possible dispositions of the active {@code version}.
+   *
+   * @param keepsDecision whether a decision on an earlier version applies to it
+   */
+  List<String> listDispositions(
+      Trace.Version version, long time, Function<SentAction, Truth> keepsDecision) {
+    Latest latest = latestByRecommendation.get(version.recommendationId());
     if (latest == null) {
-      return "open";
+      return List.of("open");
     }
-    Action action = latest.decision.action();
+    SentAction decision = latest.decision;
+    return switch (decision.action().getVersion() == version.version()
+        ? Truth.TRUE
+        : keepsDecision.apply(decision)) {
+      case TRUE -> List.of(getDisposition(decision, time));
+      case UNKNOWN -> List.of(getDisposition(decision, time), "open");
+      case FALSE -> List.of("open");
+    };
+  }
+
+  private static String getDisposition(SentAction decision, long time) {
+    Action action = decision.action();
     long deferralEnd =
         action.deferUntil() == null
-            ? latest.decision.time() + 7 * Micros.DAY
+            ? decision.time() + 7 * Micros.DAY
             : Micros.parse(action.deferUntil());
     return switch (Objects.requireNonNull(action.kind())) {
       case "accept" -> "accepted";
       case "dismiss" -> "dismissed";
       default -> time < deferralEnd ? "deferred" : "open";
     };
-  }
-
-  private static Trace.Version getVersion(SentAction sent) {
-    return new Trace.Version(
-        Objects.requireNonNull(sent.action().recommendationId()), sent.action().getVersion());
   }
 }

@@ -12,21 +12,33 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks everything that the history shows of one group of members. */
 record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findings findings) {
   void checkGroup(String groupId, List<GroupEvents> events, List<Read> reads) {
     Members members = catalog.members();
-    var facts =
-        new FactTimeline(
-            catalog,
-            members.getGroup(groupId),
-            events.stream().flatMap(part -> part.rows().stream()).toList());
     List<SentAction> groupActions =
         events.stream().flatMap(part -> part.actions().stream()).toList();
     List<ShownState> groupPackages =
         events.stream().flatMap(part -> part.packages().stream()).toList();
+    if (members.getGroup(groupId).size() > 1
+        && groupActions.stream().anyMatch(sent -> sent.action().isFinding())) {
+      // The model does not follow findings through merges and splits.
+      findings.addCount("undecided", groupActions.size() + groupPackages.size() + reads.size());
+      return;
+    }
+    var memberFindings =
+        new MemberFindings(groupId, groupActions, groupPackages, catalog.schedule());
+    var facts =
+        new FactTimeline(
+            catalog,
+            members.getGroup(groupId),
+            Stream.concat(
+                    events.stream().flatMap(part -> part.rows().stream()),
+                    memberFindings.getRows().stream())
+                .toList());
     Map<String, MemberReplay> replays = new HashMap<>();
     for (String memberId : members.getGroup(groupId)) {
       List<SentAction> actions =
@@ -38,6 +50,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
             && read.getRoute().id().equals(memberId)) {
           members
               .findState(memberId, read.getTime())
+              .filter(_ -> read.getTime() < memberFindings.getUndecidedTime())
               .ifPresentOrElse(
                   member -> checkRead(read, member, facts, groupActions, shownStates),
                   findings::countUndecided);
@@ -49,7 +62,11 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
       } else if (!actions.isEmpty() || !shownStates.isEmpty() || timeline.size() > 1) {
         var replay =
             new MemberReplay(
-                memberId, new MemberModel(timeline, catalog, facts), members, findings);
+                memberId,
+                new MemberModel(timeline, catalog, facts),
+                memberFindings,
+                members,
+                findings);
         replay.replayMember(
             actions.stream().filter(sent -> sent.action().isWellFormed()).toList(), shownStates);
         replays.put(memberId, replay);

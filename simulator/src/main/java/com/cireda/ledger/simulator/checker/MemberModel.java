@@ -2,6 +2,7 @@ package com.cireda.ledger.simulator.checker;
 
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.FactTimeline;
+import com.cireda.ledger.simulator.checker.model.FindingStep;
 import com.cireda.ledger.simulator.checker.model.Freshness;
 import com.cireda.ledger.simulator.checker.model.MemberState;
 import com.cireda.ledger.simulator.checker.model.Situation;
@@ -88,6 +89,19 @@ final class MemberModel {
       } else if (isChanged) {
         trackers.values().forEach(tracker -> tracker.recordEvaluation(situation, false));
       }
+    }
+  }
+
+  /** Applies a finding or retraction of the current time. */
+  void applyFinding(FindingStep finding) {
+    if (finding.fact().isRelevant()) {
+      Situation before = situation;
+      situation =
+          new Situation(
+              before.time(),
+              before.charts().stream().map(finding::applyTo).toList(),
+              before.behindKindAlternatives());
+      trackers.values().forEach(tracker -> tracker.recordFinding(before, situation, finding));
     }
   }
 

@@ -1,12 +1,17 @@
 package com.cireda.ledger.simulator.checker;
 
+import static com.cireda.ledger.simulator.checker.SentAction.APPLIED;
+
+import com.cireda.ledger.simulator.checker.model.FindingStep;
 import com.cireda.ledger.simulator.checker.model.Members;
 import com.cireda.ledger.simulator.checker.model.Situation;
 import com.cireda.ledger.simulator.checker.model.VersionTracker;
+import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.rules.Truth;
 import com.cireda.ledger.simulator.checker.rules.UnclassifiedReadings;
 import com.cireda.ledger.simulator.checker.wire.Action;
+import com.cireda.ledger.simulator.checker.wire.Identifier;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Trace;
 import java.util.ArrayList;
@@ -21,15 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays one member's actions, packages and recommendation reads against its model. */
 final class MemberReplay {
-  private static final String APPLIED = "applied";
+
   private static final String ALREADY_DECIDED = "conflict/alreadyDecided";
 
   private final String memberId;
   private final MemberModel model;
+  private final MemberFindings memberFindings;
   private final Members members;
   private final Findings findings;
   private final UnclassifiedReadings unclassifiedReadings = new UnclassifiedReadings();
   private final Decisions decisions = new Decisions();
+  private final Map<Set<Identifier>, ChartCheck> chartChecks = new HashMap<>();
+
+  /** By device, the time of its last applied finding. */
+  private final Map<String, Long> findingTimes = new HashMap<>();
+
   private final Map<String, ShownState> packagesById = new HashMap<>();
   private final Map<Trace.Version, ObservedVersion> observedVersions = new HashMap<>();
 
@@ -43,7 +54,13 @@ final class MemberReplay {
 
   private record Step(long time, int phase, long sequence, Runnable check) {}
 
-  MemberReplay(String memberId, MemberModel model, Members members, Findings findings) {
+  MemberReplay(
+      String memberId,
+      MemberModel model,
+      MemberFindings memberFindings,
+      Members members,
+      Findings findings) {
+    this.memberFindings = memberFindings;
     this.memberId = memberId;
     this.model = model;
     this.members = members;
@@ -69,6 +86,11 @@ final class MemberReplay {
             .thenComparingLong(Step::sequence));
     long decidedTime = Micros.MIN;
     for (Step step : steps) {
+      if (step.time > memberFindings.getUndecidedTime()
+          || (step.time == memberFindings.getUndecidedTime() && step.phase > 0)) {
+        findings.countUndecided();
+        continue;
+      }
       model.advanceTo(step.time);
       if (step.time == decidedTime || members.findState(memberId, step.time).isPresent()) {
         decidedTime = step.time;
@@ -100,6 +122,10 @@ final class MemberReplay {
       expectVerdict(sent, "rejected/unknownPackage");
       return;
     }
+    if (action.isFinding()) {
+      checkFinding(sent, cited);
+      return;
+    }
     Optional<Rule> rule =
         cited.versions().stream()
             .filter(version ->
@@ -116,7 +142,32 @@ final class MemberReplay {
     }
     if (APPLIED.equals(sent.verdict())) {
       decisions.addAction(sent);
+      rule.ifPresent(decided -> model.getTracker(decided, false).recordDecision());
     }
+  }
+
+  private void checkFinding(SentAction sent, ShownState cited) {
+    findings.addCount(sent.action().isRetraction() ? "retractions" : "findings", 1);
+    expectVerdict(
+        sent,
+        cited.identityVersion() == model.getIdentityVersion()
+            ? memberFindings.getExpectedVerdict(sent)
+            : "conflict/identityChanged");
+    Fact fact = memberFindings.findFact(sent);
+    if (fact != null) {
+      findingTimes.put(sent.deviceId(), sent.time());
+      model.applyFinding(
+          new FindingStep(
+              sent.deviceId(), fact, sent.action().isRetraction(), model.getFacts()::getFact));
+    }
+  }
+
+  /**
+   * Without a finding of {@code deviceId} after {@code time}, no version since can be its
+   * confirmation.
+   */
+  private boolean hasFindingAfter(String deviceId, long time) {
+    return findingTimes.getOrDefault(deviceId, Micros.MIN) > time;
   }
 
   private void checkRevalidation(SentAction sent, ShownState cited, VersionTracker tracker) {
@@ -125,8 +176,11 @@ final class MemberReplay {
     boolean isPossible =
         switch (Objects.requireNonNull(sent.verdict())) {
           case "conflict/withdrawn" -> tracker.observeInactive();
-          case "conflict/superseded" -> tracker.observeSuperseded(version);
-          case APPLIED, ALREADY_DECIDED -> tracker.observeActive(version, _ -> true);
+          case "conflict/superseded" -> tracker.observeSuperseded(sent.deviceId(), version);
+          case APPLIED, ALREADY_DECIDED ->
+              hasFindingAfter(sent.deviceId(), cited.time())
+                  ? tracker.observeDecidable(sent.deviceId(), version)
+                  : tracker.observeActive(version, _ -> true);
           default -> false;
         };
 
@@ -161,13 +215,17 @@ final class MemberReplay {
       findings.reportViolation(
           Violation.Kind.RECOMMENDATION_CONTENT, shown + " has two recommendations for one rule");
     }
-    ShownState.Chart chart = shown.chart();
-    if (chart != null) {
+    if (shown.chart() != null || shown.chartSummary() != null) {
       members
           .findState(memberId, shown.time())
           .ifPresent(member ->
-              new ChartCheck(shown, chart, findings)
-                  .checkChart(model.getFacts().listRecords(member.identifiers())));
+              chartChecks
+                  .computeIfAbsent(
+                      member.identifiers(),
+                      identifiers ->
+                          new ChartCheck(
+                              model.getFacts().listRecords(identifiers), shown.time(), findings))
+                  .checkChart(shown));
     }
     if (model.getSituation().charts().isEmpty()) {
       findings.countUndecided();
@@ -264,12 +322,21 @@ final class MemberReplay {
             Violation.Kind.RECOMMENDATION_CONTENT,
             shown + " changed the pinned watermarks of " + key);
       }
-      if (shown.time() < unresolvedTime) {
-        findings.expectEqual(
+    }
+    if (!version.disposition().isEmpty() && shown.time() < unresolvedTime) {
+      List<String> expected =
+          decisions.listDispositions(
+              key,
+              shown.time(),
+              decision ->
+                  hasFindingAfter(decision.deviceId(), Micros.MIN)
+                      ? tracker.keepsDecision(decision.deviceId(), decision.action().getVersion())
+                      : Truth.FALSE);
+      if (!expected.contains(version.disposition())) {
+        findings.reportViolation(
             Violation.Kind.DISPOSITION,
-            () -> shown + ": disposition of " + key,
-            content.disposition(),
-            decisions.getDisposition(key, shown.time()));
+            "%s: disposition of %s is %s, expected %s"
+                .formatted(shown, key, version.disposition(), expected));
       }
     }
     return isPossible;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.simulator.checker.rules.Chart;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.Schedule;
@@ -32,9 +33,6 @@ final class PackageCheck {
   private final SigningKeys keys;
   private final Findings findings;
 
-  /**
-   * A renewal must show the member's state at its time, as a read does, and gives no new authority.
-   */
   private final List<ShownState> renewals = new ArrayList<>();
 
   private final Map<String, ShownState> packagesById = new HashMap<>();
@@ -69,7 +67,7 @@ final class PackageCheck {
                     false);
             case CompactPackage compact ->
                 checkSigned(
-                    compact.toView(),
+                    compact.toView(findRenewedChart(compact) == null),
                     signatureResults.computeIfAbsent(compact.bundle(), keys::verifyManifest)
                         && compact.isListed(),
                     reply.isIncremental());
@@ -82,10 +80,13 @@ final class PackageCheck {
           .ifPresent(member ->
               expectEqual(
                   shown, "identityVersion", shown.identityVersion(), member.identityVersion()));
-      if (received instanceof CompactPackage compact && compact.isRenewed()) {
+      if (received.isRenewed()) {
         findings.addCount("renewals", 1);
         renewals.add(
-            ShownState.ofRead(compact.toView(), shown.memberId(), shown.time(), catalog.sources()));
+            shown.toRenewal(
+                received instanceof CompactPackage compact && shown.chart() == null
+                    ? findRenewedChart(compact)
+                    : shown.chart()));
         expectEqual(
             shown,
             "renewal of a recalled package",
@@ -126,6 +127,12 @@ final class PackageCheck {
         findings.countUndecided();
       }
     }
+  }
+
+  /** Returns the chart of a renewed package, if the history has its issue in full. */
+  private ShownState.@Nullable Chart findRenewedChart(CompactPackage compact) {
+    ShownState issued = compact.isRenewed() ? packagesById.get(compact.getPackageId()) : null;
+    return issued == null ? null : issued.chart();
   }
 
   private ShownState checkSigned(MemberView view, boolean hasValidSignature, boolean isAbridged) {

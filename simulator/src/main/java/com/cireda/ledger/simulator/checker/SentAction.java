@@ -14,18 +14,25 @@ import org.jspecify.annotations.Nullable;
  * @param time its system time; without a verdict, the earliest that it could have
  */
 record SentAction(String deviceId, Action action, @Nullable String verdict, long time) {
+  static final String APPLIED = "applied";
+
+  boolean isApplied() {
+    return APPLIED.equals(verdict);
+  }
+
   Trace.ActionKey getKey() {
     return new Trace.ActionKey(deviceId, action.sequence());
   }
 
   @Override
   public String toString() {
-    return "Action %s/%d on %s v%d of package %s at %s"
+    return "Action %s/%d %s of package %s at %s"
         .formatted(
             deviceId,
             action.sequence(),
-            action.recommendationId(),
-            action.getVersion(),
+            action.isFinding()
+                ? action.kind() + " " + action.observation()
+                : "on " + action.recommendationId() + " v" + action.getVersion(),
             action.packageId(),
             Micros.format(time));
   }

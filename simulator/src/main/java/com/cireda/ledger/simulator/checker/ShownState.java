@@ -6,16 +6,20 @@ import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.wire.BinaryReader;
 import com.cireda.ledger.simulator.checker.wire.BinaryWriter;
+import com.cireda.ledger.simulator.checker.wire.ChartSummary;
 import com.cireda.ledger.simulator.checker.wire.Evidence;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
 import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.simulator.checker.wire.Observation;
 import com.cireda.ledger.simulator.checker.wire.PackageSummary;
-import java.util.Collection;
+import com.cireda.ledger.simulator.checker.wire.Trace;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * What a package or a recommendations reply showed, reduced to what the replay of its member needs.
  *
  * @param packageId empty for a read, as is {@code deviceId}
- * @param isComplete false for the summary of a package, which has version numbers only
+ * @param isComplete false for the summary of a package, which has no content of versions, and
+ *     {@code chartSummary} in place of {@code chart}
  */
 record ShownState(
     String memberId,
@@ -35,18 +40,28 @@ record ShownState(
     boolean isPending,
     List<Version> versions,
     List<String> unassessedRuleIds,
-    @Nullable Chart chart) {
+    @Nullable Chart chart,
+    @Nullable ChartSummary chartSummary) {
 
-  /** A package's chart, as the {@link #hashItem} of each item. */
-  record Chart(Set<Long> itemHashes, boolean isShortened) {
+  /**
+   * A package's chart.
+   *
+   * @param itemHashes the {@link #hashItem} of each item
+   * @param cutTimes for each section, the earliest start of an item if it omits some, or else
+   *     {@link Micros#MIN}
+   */
+  record Chart(Set<Long> itemHashes, List<Long> cutTimes) {
     /** With only 32 bits, two facts of some member would collide in a large run. */
     static long hashItem(Fact fact) {
       return ((long) fact.recordId().hashCode() << Integer.SIZE) + fact.hashContent();
     }
   }
 
-  /** One recommendation; {@code content} is absent from a summary. */
-  record Version(Rule rule, int number, @Nullable Content content) {
+  /**
+   * One recommendation. A summary lacks {@code content}, and that of a JSON package has an empty
+   * {@code disposition}.
+   */
+  record Version(Rule rule, int number, String disposition, @Nullable Content content) {
     @Override
     public String toString() {
       return "v" + number + (content == null ? "" : " " + content.conclusion);
@@ -66,8 +81,7 @@ record ShownState(
       int watermarksHash,
       int watermarksOmitted,
       long pinnedUntil,
-      List<Integer> evidenceHashes,
-      String disposition) {
+      List<Integer> evidenceHashes) {
     boolean isShortened() {
       return supportingOmitted + contradictingOmitted > 0;
     }
@@ -97,17 +111,25 @@ record ShownState(
   }
 
   static ShownState ofSummary(PackageSummary summary, String deviceId) {
+    List<Version> versions = new ArrayList<>();
+    for (Trace.Version item : summary.versions()) {
+      String disposition =
+          summary.dispositions().isEmpty() ? "" : summary.dispositions().get(versions.size());
+      versions.add(
+          new Version(
+              Rule.parseRecommendationId(item.recommendationId()),
+              item.version(),
+              disposition,
+              null));
+    }
     return createSummary(
         summary.memberId(),
         summary.systemTime(),
         summary.packageId(),
         deviceId,
         summary.identityVersion(),
-        summary.versions().stream()
-            .map(item ->
-                new Version(
-                    Rule.parseRecommendationId(item.recommendationId()), item.version(), null))
-            .toList());
+        versions,
+        summary.chart());
   }
 
   private static ShownState createSummary(
@@ -116,7 +138,8 @@ record ShownState(
       String packageId,
       String deviceId,
       int identityVersion,
-      List<Version> versions) {
+      List<Version> versions,
+      @Nullable ChartSummary chart) {
     return new ShownState(
         memberId,
         time,
@@ -127,15 +150,16 @@ record ShownState(
         false,
         versions,
         List.of(),
-        null);
+        null,
+        chart);
   }
 
   void writeTo(BinaryWriter output) {
+    output.writeBoolean(isComplete);
     if (isComplete) {
-      output.writeNumber(1).writeBytes(Json.encode(this));
+      output.writeBytes(Json.encode(this));
     } else {
       output
-          .writeNumber(0)
           .writeString(memberId)
           .writeNumber(time)
           .writeString(packageId)
@@ -143,12 +167,17 @@ record ShownState(
           .writeNumber(identityVersion)
           .writeList(
               versions,
-              (version, _) -> output.writeString(version.rule.name()).writeNumber(version.number));
+              (version, _) ->
+                  output
+                      .writeString(version.rule.name())
+                      .writeNumber(version.number)
+                      .writeString(version.disposition))
+          .writeNullable(chartSummary, ChartSummary::writeTo);
     }
   }
 
   static ShownState readFrom(BinaryReader input) {
-    return input.readInt() == 1
+    return input.readBoolean()
         ? Json.parse(input.readBytes(), ShownState.class)
         : createSummary(
             input.readString(),
@@ -156,8 +185,10 @@ record ShownState(
             input.readString(),
             input.readString(),
             input.readInt(),
-            input.readList(
-                _ -> new Version(Rule.valueOf(input.readString()), input.readInt(), null)));
+            input.readList(_ ->
+                new Version(
+                    Rule.valueOf(input.readString()), input.readInt(), input.readString(), null)),
+            input.readNullable(ChartSummary::readFrom));
   }
 
   static ShownState ofRead(MemberView view, String memberId, long time, Sources sources) {
@@ -184,21 +215,28 @@ record ShownState(
                 new Version(
                     Rule.parseRecommendationId(item.recommendationId()),
                     item.version(),
+                    item.disposition(),
                     toContent(item, sources)))
             .toList(),
         view.cannotAssess().stream().map(MemberView.CannotAssess::ruleId).toList(),
-        view.chart() == null || view.chart().isEmpty()
-            ? null
-            : toChart(view.chart().values(), sources));
+        view.chart() == null || view.chart().isEmpty() ? null : toChart(view.chart(), sources),
+        null);
   }
 
-  private static Chart toChart(Collection<MemberView.ChartSection> sections, Sources sources) {
-    return new Chart(
-        sections.stream()
-            .flatMap(section -> section.items().stream())
-            .map(item -> Chart.hashItem(sources.parseFact(item)))
-            .collect(Collectors.toSet()),
-        sections.stream().anyMatch(section -> section.omittedCount() > 0));
+  private static Chart toChart(Map<String, MemberView.ChartSection> sections, Sources sources) {
+    var chart = new Chart(new HashSet<>(), new ArrayList<>());
+    for (String name : MemberView.SECTION_NAMES) {
+      MemberView.ChartSection section =
+          sections.getOrDefault(name, new MemberView.ChartSection(List.of(), 0));
+      long earliest = Micros.NEVER;
+      for (Observation item : section.items()) {
+        Fact fact = sources.parseFact(item);
+        chart.itemHashes.add(Chart.hashItem(fact));
+        earliest = Math.min(earliest, fact.validFrom());
+      }
+      chart.cutTimes.add(section.omittedCount() > 0 ? earliest : Micros.MIN);
+    }
+    return chart;
   }
 
   private static Content toContent(MemberView.Recommendation item, Sources sources) {
@@ -215,8 +253,25 @@ record ShownState(
         item.watermarks().hashCode(),
         item.watermarksOmitted(),
         sources.findFirstAdvance(item.watermarks()),
-        Stream.concat(supporting.stream(), contradicting.stream()).map(Fact::hashContent).toList(),
-        item.disposition());
+        Stream.concat(supporting.stream(), contradicting.stream()).map(Fact::hashContent).toList());
+  }
+
+  /**
+   * A renewal must show the member's state at its time, as a read does, and gives no new authority.
+   */
+  ShownState toRenewal(@Nullable Chart renewedChart) {
+    return new ShownState(
+        memberId,
+        time,
+        "",
+        "",
+        identityVersion,
+        isComplete,
+        isPending,
+        versions,
+        unassessedRuleIds,
+        renewedChart,
+        chartSummary);
   }
 
   boolean isPackage() {
@@ -230,6 +285,9 @@ record ShownState(
   @Override
   public String toString() {
     return "%s of %s at %s"
-        .formatted(isPackage() ? "Package " + packageId : "Read", memberId, Micros.format(time));
+        .formatted(
+            isPackage() ? "Package " + packageId : "Read or renewal",
+            memberId,
+            Micros.format(time));
   }
 }

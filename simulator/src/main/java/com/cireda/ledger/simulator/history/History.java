@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class History implements AutoCloseable {
   static final String SUFFIX = ".history";
-  static final int MAGIC = 0x43484932;
+  static final int MAGIC = 0x43484933;
 
   private final Arena arena = Arena.ofShared();
   private final List<Entry> entries = new ArrayList<>();

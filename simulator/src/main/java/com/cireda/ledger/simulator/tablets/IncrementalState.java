@@ -36,13 +36,17 @@ final class IncrementalState {
     keySetTag = head.getKeysCount() > 0 ? head.getKeySetTag() : keySetTag;
   }
 
-  /** Measures a complete reply, before its head is applied. */
+  /** Counts a complete reply if it has no new package. */
   void measureReply(Attempt attempt, Wire.IncrementalReply reply, Meter meter) {
     if (reply.getPackagesCount() == 0) {
       meter.addCount("idle.count", 1);
       meter.addCount("idle.requestBytes", attempt.request().getWireBody().length);
       meter.addCount("idle.replyBytes", Objects.requireNonNull(attempt.reply()).wireBody().length);
     }
+  }
+
+  /** Measures the delays of a reply's alerts, before its head is applied. */
+  void measureAlerts(Attempt attempt, Wire.IncrementalReply reply, Meter meter) {
     reply
         .getPackagesList()
         .forEach(part ->

@@ -67,7 +67,11 @@ public final class SimulatedDevice {
   private final RandomGenerator random;
   private final ActionGenerator actionGenerator;
   private final Map<String, PackageSummary> packagesByMemberId = new LinkedHashMap<>();
-  private final KnownContent heldContent = new KnownContent();
+  private KnownContent heldContent = new KnownContent();
+
+  /** If so, the history has all content that a reply can omit. */
+  private boolean hasRecordedAllPackages = true;
+
   private PreparedSync nextSync;
   private boolean usesOtherGateway;
   private @Nullable PreparedSync syncWithGap;
@@ -225,24 +229,7 @@ public final class SimulatedDevice {
     meter.addCount("sync.attempts", recorder.attemptCount.get());
     meter.addCount("sync.requestBytes", sync.request().getWireBody().length);
     boolean recordsPackages = random.nextDouble() < checkedShare;
-    replyProcessor =
-        () -> {
-          Body body = Objects.requireNonNull(RecordedTransport.getReplyBody(attempt));
-          meter.addCount("sync.replyBytes", body.bytes().length);
-          Body fullBody = expandHeldContent(sync, body);
-          boolean mayRenew = isIncremental() && body.format() == Body.Format.COMPACT;
-          SyncReply reply = SyncReply.summarize(mayRenew ? fullBody : body);
-          if (mayRenew) {
-            Wire.IncrementalReply wire = IncrementalReplies.parseMessage(body.decode());
-            incremental.measureReply(attempt, wire, meter);
-            incremental.applyHead(wire.getHead());
-          }
-          transport.recordAttempt(
-              attempt,
-              sync.recordedBody(),
-              recordsPackages || mayRenew ? fullBody : reply.toCondensedBody());
-          applyReply(reply, meter);
-        };
+    replyProcessor = () -> readReply(sync, attempt, recordsPackages, meter);
     if (random.nextDouble() < faults.resendShare()) {
       client.execute(sync.request().withTag(new AttemptRecorder(sync, false)));
     }
@@ -252,12 +239,43 @@ public final class SimulatedDevice {
     return attempt.endNanos();
   }
 
+  /** Records a final reply, in full or as its summary, and takes its packages. */
+  private void readReply(PreparedSync sync, Attempt attempt, boolean recordsPackages, Meter meter) {
+    Body body = Objects.requireNonNull(RecordedTransport.getReplyBody(attempt));
+    meter.addCount("sync.replyBytes", body.bytes().length);
+    SyncReply reply;
+    Body recorded;
+    if (isIncremental() && body.format() == Body.Format.COMPACT) {
+      Wire.IncrementalReply wire = IncrementalReplies.parseMessage(body.decode());
+      incremental.measureReply(attempt, wire, meter);
+      if (settings.online()) {
+        incremental.measureAlerts(attempt, wire, meter);
+      }
+      incremental.applyHead(wire.getHead());
+      Wire.IncrementalReply expanded =
+          sync.content().expandIncremental(sync.request().body(), wire);
+      reply = SyncReply.summarize(expanded);
+      recorded =
+          hasRecordedAllPackages || !recordsPackages
+              ? body
+              : Body.of(Body.Format.COMPACT, expanded.toByteArray()).compress();
+      hasRecordedAllPackages &= recordsPackages;
+    } else {
+      reply = SyncReply.summarize(body);
+      recorded = expandHeldContent(sync, body);
+    }
+    transport.recordAttempt(
+        attempt, sync.recordedBody(), recordsPackages ? recorded : reply.toCondensedBody());
+    heldContent = sync.content();
+    applyReply(reply, meter);
+  }
+
   /** Restores the versions that a reply omits, because the history may lack the earlier reply. */
   private Body expandHeldContent(PreparedSync sync, Body reply) {
     return (isIncremental() || settings.heldVersionShare() > 0)
             && reply.format() == Body.Format.COMPACT
         ? Body.of(
-            Body.Format.COMPACT, heldContent.expandReply(sync.request().body(), reply.decode()))
+            Body.Format.COMPACT, sync.content().expandReply(sync.request().body(), reply.decode()))
         : reply;
   }
 
@@ -266,6 +284,8 @@ public final class SimulatedDevice {
         packagesByMemberId.values().stream()
             .map(summary -> new SyncRequest.Held(summary.memberId(), summary.packageId()))
             .toList();
+    heldContent =
+        heldContent.selectPackages(held.stream().map(SyncRequest.Held::packageId).toList());
     var sync =
         new SyncRequest(
             actions,
@@ -283,16 +303,18 @@ public final class SimulatedDevice {
                   .map(SyncRequest.Held::packageId)
                   .filter(id -> !withheldIds.contains(id))
                   .toList());
-      return PreparedSync.of(
-          encoder.createIncrementalSyncRequest(sync, offer, incremental.createOptions()), sync);
+      return PreparedSync.ofIncremental(
+          encoder.createIncrementalSyncRequest(sync, offer, incremental.createOptions()),
+          heldContent);
     }
-    return PreparedSync.of(
+    return PreparedSync.ofCondensed(
         settings.client() == Scenario.Client.JAVA && CompactCodec.canEncode(sync)
             ? encoder.createCompactSyncRequest(
                 sync,
                 heldContent.listLastDigests(_ -> random.nextDouble() < settings.heldVersionShare()))
             : createJsonRequest("sync", sync),
-        sync);
+        sync,
+        heldContent);
   }
 
   private Request createJsonRequest(String resource, Object body) {
@@ -325,6 +347,7 @@ public final class SimulatedDevice {
           meter.addCount("link." + linkName + ".truncatedBytes", recorder.truncatedBytes);
         }
         incremental.applyHead(IncrementalReplies.parseMessage(truncated.decode()).getHead());
+        heldContent = nextSync.content();
         applyReply(SyncReply.summarize(truncated), meter);
         nextSync = encodeSync(List.of());
         recorder = new AttemptRecorder(nextSync, true);

@@ -62,6 +62,7 @@ class PartialDateModelTest {
             30,
             false,
             List.of(),
+            null,
             NOW);
     return Fact.of("pharmacy", row, ZoneOffset.UTC);
   }

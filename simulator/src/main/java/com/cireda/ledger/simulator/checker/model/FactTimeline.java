@@ -2,6 +2,7 @@ package com.cireda.ledger.simulator.checker.model;
 
 import com.cireda.ledger.simulator.checker.rules.Chart;
 import com.cireda.ledger.simulator.checker.rules.Fact;
+import com.cireda.ledger.simulator.checker.wire.Evidence;
 import com.cireda.ledger.simulator.checker.wire.Identifier;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class FactTimeline {
   private final List<List<Row>> relevantRecords;
 
   private final Set<Integer> relevantContentHashes;
+  private final Map<Evidence, Fact> relevantFacts = new HashMap<>();
 
   private record RecordKey(Identifier identifier, String recordId) {}
 
@@ -51,6 +53,13 @@ public final class FactTimeline {
             .flatMap(List::stream)
             .map(row -> row.fact().hashContent())
             .collect(Collectors.toSet());
+    relevantRecords.forEach(
+        rows -> rows.forEach(row -> relevantFacts.put(row.fact().toEvidence(), row.fact())));
+  }
+
+  /** Returns a variant of the revision that a conclusion cites. */
+  public Fact getFact(Evidence evidence) {
+    return Objects.requireNonNull(relevantFacts.get(evidence), evidence::toString);
   }
 
   /** Whether each of {@code contentHashes} is that of a revision that was sent. */
@@ -58,25 +67,32 @@ public final class FactTimeline {
     return relevantContentHashes.containsAll(contentHashes);
   }
 
-  /** Returns the revisions of each record of {@code identifiers}, refused ones included. */
+  /**
+   * Returns the revisions of each finding and each record of {@code identifiers}, refused ones
+   * included.
+   */
   public Stream<List<Row>> listRecords(Set<Identifier> identifiers) {
-    return rowsByRecord.values().stream()
-        .filter(rows -> identifiers.contains(rows.getFirst().fact().getIdentifier()));
+    return rowsByRecord.values().stream().filter(rows -> belongsTo(rows, identifiers));
   }
 
-  /** Returns the times at which the input of the rules may change. */
+  /** A group with findings has one member. */
+  private static boolean belongsTo(List<Row> record, Set<Identifier> identifiers) {
+    Fact fact = record.getFirst().fact();
+    return fact.isFinding() || identifiers.contains(fact.getIdentifier());
+  }
+
+  /** Returns the times at which the input of the rules may change, other than by a finding. */
   public LongStream listChangeTimes() {
     return relevantRecords.stream()
         .flatMap(List::stream)
+        .filter(row -> !row.fact().isFinding())
         .flatMapToLong(row -> LongStream.of(row.window().earliest(), row.window().latest()));
   }
 
   /** Returns every chart that the member could have, or none if there are too many. */
   public List<Chart> listCharts(MemberState member, long time) {
     List<List<Row>> records =
-        relevantRecords.stream()
-            .filter(rows -> member.identifiers().contains(rows.getFirst().fact().getIdentifier()))
-            .toList();
+        relevantRecords.stream().filter(rows -> belongsTo(rows, member.identifiers())).toList();
     // Rows with equal windows may come from different attempts, so each row is a separate choice.
     List<Row> uncertain =
         records.stream()
@@ -153,6 +169,7 @@ public final class FactTimeline {
         validTo,
         fact.daysSupply(),
         false,
-        List.of());
+        List.of(),
+        "");
   }
 }

@@ -52,7 +52,7 @@ public final class Schedule {
         addVisit(
             new Visit(
                 deviceId + "\n" + memberId,
-                cliniciansByDevice.getOrDefault(deviceId, ""),
+                getClinicianId(deviceId),
                 memberId,
                 operation.getWindow().earliest(),
                 false),
@@ -68,9 +68,13 @@ public final class Schedule {
         .add(new VisitWrite(visit, operation.getWindow()));
   }
 
+  public String getClinicianId(String deviceId) {
+    return cliniciansByDevice.getOrDefault(deviceId, "");
+  }
+
   /** Returns the members visited from 12 hours before {@code time} to 72 hours after it. */
   public Caseload getCaseload(String deviceId, long time, Members members) {
-    String clinicianId = cliniciansByDevice.getOrDefault(deviceId, "");
+    String clinicianId = getClinicianId(deviceId);
     var caseload = new Caseload(new HashSet<>(), new HashSet<>());
     for (String visitId : visitIdsByClinician.getOrDefault(clinicianId, Set.of())) {
       List<VisitWrite> possible =

@@ -2,11 +2,14 @@ package com.cireda.ledger.simulator.checker.model;
 
 import com.cireda.ledger.simulator.checker.rules.Chart;
 import com.cireda.ledger.simulator.checker.rules.Conclusion;
+import com.cireda.ledger.simulator.checker.rules.Confirmation;
 import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.rules.Truth;
 import com.cireda.ledger.simulator.checker.wire.Evidence;
 import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +31,13 @@ import org.jspecify.annotations.Nullable;
  * nondeterministic automaton: every change of input adds the evaluated successors, a sync replaces
  * the states by their successors, and each reply removes the states that contradict it. A reply
  * that leaves no state is a violation.
+ *
+ * <p>Each finding is evaluated as if it had a request of its own. The findings of one request may
+ * share a version number.
  */
 public final class VersionTracker {
-  private static final State INACTIVE = new State(null, false);
-  private static final State UNCONSTRAINED = new State(null, true);
+  private static final State INACTIVE = new State(null, false, null);
+  private static final State UNCONSTRAINED = new State(null, true, Continuation.UNKNOWN);
 
   private final Rule rule;
   private final Map<Input, Rule.Evaluation> evaluations = new HashMap<>();
@@ -43,11 +50,31 @@ public final class VersionTracker {
 
   private Map<State, VersionRange> stableStates = Map.of();
 
+  /** For each evaluation of the last situation, the facts that could change its result. */
+  private final List<Predicate<Fact>> dependencies = new ArrayList<>();
+
+  /** The time of the last finding, and the lowest version number before its request's findings. */
+  private long findingTime = Micros.MIN;
+
+  private int versionBeforeFindings;
+
+  /** Whether a confirmation has reopened the recommendation since the last decision. */
+  private Truth wasReopened = Truth.FALSE;
+
+  /** Whether the current finding does so, in each successor state. */
+  private final Set<Truth> reopenings = EnumSet.noneOf(Truth.class);
+
   /** An active version's conclusion, no active version, or no knowledge of either. */
-  private record State(@Nullable Conclusion conclusion, boolean isUnconstrained) {
+  private record State(
+      @Nullable Conclusion conclusion,
+      boolean isUnconstrained,
+      @Nullable Continuation continuation) {
     @Override
     public String toString() {
-      return isUnconstrained ? "anything" : Objects.toString(conclusion, "inactive");
+      return isUnconstrained
+          ? "anything"
+          : Objects.toString(conclusion, "inactive")
+              + (continuation == null ? "" : " in " + continuation);
     }
   }
 
@@ -57,6 +84,7 @@ public final class VersionTracker {
       Chart chart,
       Set<String> behindKinds,
       boolean isNewIdentity,
+      @Nullable FindingStep finding,
       BiConsumer<State, VersionRange> collector) {}
 
   private record Input(
@@ -75,10 +103,52 @@ public final class VersionTracker {
   public void recordEvaluation(Situation situation, boolean isCertain) {
     if (!isStableIn(situation)) {
       Map<State, VersionRange> previous = states;
-      advanceVersion(situation, isCertain, false);
+      advanceVersion(situation, isCertain, false, null);
       stableSituation = isCertain && states.equals(previous) ? situation : null;
       stableStates = states;
     }
+  }
+
+  /**
+   * Accounts for {@code finding}, which changes the last situation evaluated, {@code before}, to
+   * {@code after}.
+   */
+  public void recordFinding(Situation before, Situation after, FindingStep finding) {
+    if (dependencies.stream().noneMatch(dependsOn -> dependsOn.test(finding.fact()))) {
+      stableSituation = isStableIn(before) ? after : null;
+      return;
+    }
+    recordEvaluation(before, true);
+    if (findingTime != after.time()) {
+      findingTime = after.time();
+      versionBeforeFindings = getRange().min();
+    }
+    reopenings.clear();
+    advanceVersion(after, true, false, finding);
+    wasReopened = wasReopened.or(combineAlternatives(reopenings));
+    stableSituation = null;
+  }
+
+  public void recordDecision() {
+    wasReopened = Truth.FALSE;
+  }
+
+  /**
+   * Whether the last decision, which {@code deviceId} made on an earlier {@code version}, is that
+   * of the active one.
+   */
+  public Truth keepsDecision(String deviceId, int version) {
+    return combineAlternatives(
+            states.keySet().stream()
+                .map(state -> Continuation.coversVersion(state.continuation, deviceId, version))
+                .collect(Collectors.toSet()))
+        .and(wasReopened.not());
+  }
+
+  private static Truth combineAlternatives(Set<Truth> alternatives) {
+    return alternatives.size() > 1
+        ? Truth.UNKNOWN
+        : Iterables.getOnlyElement(alternatives, Truth.FALSE);
   }
 
   /**
@@ -95,23 +165,33 @@ public final class VersionTracker {
   /** Accounts for the evaluation at an identity change, which never keeps the active version. */
   public void evaluateNewIdentity(Situation situation) {
     stableSituation = null;
-    advanceVersion(situation, true, true);
+    advanceVersion(situation, true, true, null);
   }
 
-  private void advanceVersion(Situation situation, boolean isCertain, boolean isNewIdentity) {
+  private void advanceVersion(
+      Situation situation,
+      boolean isCertain,
+      boolean isNewIdentity,
+      @Nullable FindingStep finding) {
     evaluations.keySet().removeIf(input -> !situation.charts().contains(input.chart));
     possibleTruths.clear();
+    dependencies.clear();
     nextChangeTime = Micros.NEVER;
     Map<State, VersionRange> next = isCertain ? new HashMap<>() : new HashMap<>(states);
     BiConsumer<State, VersionRange> collector =
         (state, range) -> next.merge(state, range, VersionRange::union);
     if (situation.charts().isEmpty()) {
       possibleTruths.addAll(EnumSet.allOf(Truth.class));
-      collector.accept(UNCONSTRAINED, new VersionRange(getRange().min(), VersionRange.UNBOUNDED));
+      dependencies.add(_ -> true);
+      reopenings.add(Truth.UNKNOWN);
+      collector.accept(
+          UNCONSTRAINED,
+          new VersionRange(
+              finding == null ? getRange().min() : versionBeforeFindings, VersionRange.UNBOUNDED));
     }
     for (Chart chart : situation.charts()) {
       for (Set<String> behindKinds : situation.behindKindAlternatives()) {
-        var step = new Step(situation, chart, behindKinds, isNewIdentity, collector);
+        var step = new Step(situation, chart, behindKinds, isNewIdentity, finding, collector);
         states.forEach((state, range) ->
             listRetainedAlternatives(step, state)
                 .forEach(retained -> addSuccessors(step, state, range, retained)));
@@ -159,17 +239,41 @@ public final class VersionTracker {
   /** Replaces an unconstrained state by the conclusion that a reply showed in full. */
   public void adoptConclusion(Conclusion conclusion) {
     if (states.containsKey(UNCONSTRAINED)) {
-      states = Map.of(new State(conclusion, false), getRange());
+      states = Map.of(new State(conclusion, false, Continuation.UNKNOWN), getRange());
     }
   }
 
   /**
-   * Returns whether a version after {@code version} could be active, and assumes so if it could.
+   * Returns whether {@code deviceId} could decide {@code version}, which is active or continued by
+   * its confirmations, and then assumes that it could.
    */
-  public boolean observeSuperseded(int version) {
+  public boolean observeDecidable(String deviceId, int version) {
     Map<State, VersionRange> matching = new HashMap<>();
     states.forEach((state, range) -> {
-      if (range.max() > version && !state.equals(INACTIVE)) {
+      if (range.max() >= version
+          && Continuation.coversVersion(state.continuation, deviceId, version) != Truth.FALSE) {
+        matching.put(state, new VersionRange(Math.max(range.min(), version), range.max()));
+      } else if (range.contains(version) && !state.equals(INACTIVE)) {
+        matching.put(state, new VersionRange(version, version));
+      }
+    });
+    states =
+        matching.isEmpty()
+            ? Map.of(UNCONSTRAINED, new VersionRange(version, VersionRange.UNBOUNDED))
+            : matching;
+    return !matching.isEmpty();
+  }
+
+  /**
+   * Returns whether a version could be active that replaces {@code version} for {@code deviceId},
+   * and assumes so if it could.
+   */
+  public boolean observeSuperseded(String deviceId, int version) {
+    Map<State, VersionRange> matching = new HashMap<>();
+    states.forEach((state, range) -> {
+      if (range.max() > version
+          && !state.equals(INACTIVE)
+          && Continuation.coversVersion(state.continuation, deviceId, version) != Truth.TRUE) {
         matching.put(state, new VersionRange(Math.max(range.min(), version + 1), range.max()));
       }
     });
@@ -275,7 +379,7 @@ public final class VersionTracker {
     } else if (next != null) {
       addVersion(step, state, range, next);
     } else if (evaluation.truth() != Truth.UNKNOWN || step.isNewIdentity) {
-      step.collector.accept(INACTIVE, range);
+      withdrawVersion(step, range);
     } else if (current == null) {
       // A version that no reply has shown may get new evidence.
       step.collector.accept(
@@ -288,7 +392,7 @@ public final class VersionTracker {
                 ? reviseConclusion(current, step, retained)
                 : inHand.conclusion();
         if (revised == null) {
-          step.collector.accept(INACTIVE, range);
+          withdrawVersion(step, range);
         } else {
           addVersion(step, state, range, revised);
         }
@@ -296,18 +400,42 @@ public final class VersionTracker {
     }
   }
 
-  private static void addVersion(Step step, State state, VersionRange range, Conclusion next) {
+  /** A version that a finding of the same request issued may never have got its number. */
+  private void withdrawVersion(Step step, VersionRange range) {
+    step.collector.accept(
+        INACTIVE,
+        step.finding == null ? range : new VersionRange(versionBeforeFindings, range.max()));
+  }
+
+  private void addVersion(Step step, State state, VersionRange range, Conclusion next) {
     Conclusion current = state.conclusion;
     if (next.equals(current) && !step.isNewIdentity) {
+      reopenings.add(Truth.FALSE);
       step.collector.accept(state, range);
       return;
     }
     boolean mayBeSame =
         !step.isNewIdentity
             && (current == null ? state.isUnconstrained : current.hasSameRevisions(next));
-    step.collector.accept(
-        new State(next, false),
-        new VersionRange(mayBeSame ? Math.max(1, range.min()) : range.min() + 1, range.max() + 1));
+    FindingStep finding = step.finding;
+    int lowest = finding == null ? range.min() : versionBeforeFindings;
+    var nextRange = new VersionRange(mayBeSame ? Math.max(1, lowest) : lowest + 1, range.max() + 1);
+    Confirmation confirmation =
+        finding == null || current == null
+            ? Confirmation.NONE
+            : finding.compareConclusions(current, next);
+    reopenings.add(state.isUnconstrained ? Truth.UNKNOWN : confirmation.reopensVersion());
+    if (finding != null && confirmation.continuesVersion() != Truth.FALSE) {
+      Continuation continuation =
+          Continuation.extendSeries(state.continuation, finding.deviceId(), range);
+      step.collector.accept(new State(next, false, continuation), nextRange);
+    }
+    if (confirmation.continuesVersion() != Truth.TRUE) {
+      step.collector.accept(
+          new State(
+              next, false, mayBeSame && state.continuation != null ? Continuation.UNKNOWN : null),
+          nextRange);
+    }
   }
 
   /** Returns what stands while the outcome is unknown. It never cites a replaced revision. */
@@ -317,6 +445,7 @@ public final class VersionTracker {
         rule.evaluateStanding(
             step.chart, step.situation.time(), step.behindKinds, retained, current);
     nextChangeTime = Math.min(nextChangeTime, revised.nextChangeTime());
+    dependencies.add(revised.dependsOn());
     return revised.conclusion();
   }
 
@@ -336,6 +465,7 @@ public final class VersionTracker {
       evaluations.put(input, evaluation);
     }
     nextChangeTime = Math.min(nextChangeTime, evaluation.nextChangeTime());
+    dependencies.add(evaluation.dependsOn());
     return evaluation;
   }
 }

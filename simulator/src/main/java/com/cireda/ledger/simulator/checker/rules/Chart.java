@@ -10,14 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The input of the rules: a member's effective facts, indexed by value set. Immutable. */
 public final class Chart {
   private final Map<ValueSet, List<Fact>> factsBySet = new EnumMap<>(ValueSet.class);
   private final List<Fact> facts;
   private final List<Fact> unclassifiedFacts;
+
+  /** The findings of "not taking". */
+  private final List<Fact> stops;
+
   private final LocalDate birthDate;
   private final long deceasedAt;
   private final ToLongFunction<Fact> arrivalTimes;
@@ -26,7 +33,10 @@ public final class Chart {
   public Chart(Demographics member, Map<Fact, Long> arrivalTimes) {
     facts = List.copyOf(arrivalTimes.keySet());
     unclassifiedFacts = Terms.filterFacts(facts, ValueSet::isUnclassified);
-    this.arrivalTimes = fact -> Objects.requireNonNull(arrivalTimes.get(fact));
+    stops = Terms.filterFacts(facts, Chart::isStop);
+    this.arrivalTimes =
+        fact ->
+            fact.isFinding() ? fact.validFrom() : Objects.requireNonNull(arrivalTimes.get(fact));
     birthDate = LocalDate.parse(member.birthDate());
     deceasedAt =
         member.deceasedAt() == null
@@ -39,32 +49,54 @@ public final class Chart {
     }
   }
 
-  /** Shares with {@code base} the lists of the value sets that the replacement does not affect. */
-  private Chart(Chart base, Fact original, Fact replacement) {
+  /** Shares with {@code base} the lists of the value sets that the change does not affect. */
+  private Chart(
+      Chart base, @Nullable Fact removed, @Nullable Fact added, ToLongFunction<Fact> arrivalTimes) {
     birthDate = base.birthDate;
     deceasedAt = base.deceasedAt;
-    arrivalTimes = fact -> base.getArrivalTime(fact.equals(replacement) ? original : fact);
-    facts = copyWithout(base.facts, original);
-    facts.add(replacement);
-    unclassifiedFacts = copyWithout(base.unclassifiedFacts, original);
-    if (ValueSet.isUnclassified(replacement)) {
-      unclassifiedFacts.add(replacement);
-    }
+    this.arrivalTimes = arrivalTimes;
+    facts = replaceItem(base.facts, removed, added, _ -> true);
+    unclassifiedFacts =
+        replaceItem(base.unclassifiedFacts, removed, added, ValueSet::isUnclassified);
+    stops = replaceItem(base.stops, removed, added, Chart::isStop);
     factsBySet.putAll(base.factsBySet);
-    for (ValueSet set : ValueSet.findAll(original)) {
-      factsBySet.put(set, copyWithout(getFacts(set), original));
-    }
-    for (ValueSet set : ValueSet.findAll(replacement)) {
-      List<Fact> members = new ArrayList<>(getFacts(set));
-      members.add(replacement);
-      factsBySet.put(set, members);
+    for (Fact changed :
+        Stream.concat(Stream.ofNullable(removed), Stream.ofNullable(added)).toList()) {
+      for (ValueSet set : ValueSet.findAll(changed)) {
+        factsBySet.put(
+            set,
+            replaceItem(
+                base.getFacts(set), removed, added, fact -> ValueSet.findAll(fact).contains(set)));
+      }
     }
   }
 
-  private static List<Fact> copyWithout(List<Fact> facts, Fact removed) {
+  private static List<Fact> replaceItem(
+      List<Fact> facts, @Nullable Fact removed, @Nullable Fact added, Predicate<Fact> isMember) {
     List<Fact> copy = new ArrayList<>(facts);
-    copy.remove(removed);
+    if (removed != null) {
+      copy.remove(removed);
+    }
+    if (added != null && isMember.test(added)) {
+      copy.add(added);
+    }
     return copy;
+  }
+
+  private static boolean isStop(Fact fact) {
+    return fact.negated() && fact.isFinding() && fact.isMedication();
+  }
+
+  public Chart addFinding(Fact finding) {
+    return new Chart(this, null, finding, arrivalTimes);
+  }
+
+  public Chart removeFinding(Fact finding) {
+    return new Chart(this, finding, null, arrivalTimes);
+  }
+
+  List<Fact> getStops() {
+    return stops;
   }
 
   public List<Fact> getFacts() {
@@ -80,7 +112,11 @@ public final class Chart {
   }
 
   Chart replaceFact(Fact original, Fact replacement) {
-    return new Chart(this, original, replacement);
+    return new Chart(
+        this,
+        original,
+        replacement,
+        fact -> getArrivalTime(fact.equals(replacement) ? original : fact));
   }
 
   /** Returns the last instant that the year or month of {@code fact} can mean. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param validToStart the start of the day that a date-only {@code validTo} includes, or {@code
  *     validTo} itself
  * @param validTo {@link Micros#NEVER} if open
+ * @param author the clinician of an active finding; otherwise empty
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Fact(
@@ -46,9 +47,11 @@ public record Fact(
     long validTo,
     @Nullable Integer daysSupply,
     boolean negated,
-    List<String> qualifiers) {
+    List<String> qualifiers,
+    String author) {
   public static final String ACTIVE = "active";
   public static final String REASSIGNED = "reassigned";
+  public static final String FINDING_SOURCE_ID = "cireda:visit";
 
   public static Fact of(String sourceId, Observation row, ZoneId zone) {
     String status = Objects.requireNonNullElse(row.status(), ACTIVE);
@@ -76,7 +79,8 @@ public record Fact(
         row.validTo() == null ? Micros.NEVER : parseTime(row.validTo(), zone, 1),
         row.daysSupply(),
         row.negated(),
-        row.qualifiers());
+        row.qualifiers(),
+        sourceId.equals(FINDING_SOURCE_ID) ? Objects.requireNonNullElse(row.author(), "") : "");
   }
 
   /** Returns a revision without content: a retraction or a reassignment to another patient. */
@@ -84,7 +88,7 @@ public record Fact(
       String sourceId, String patientId, String recordId, long revision, String status) {
     return new Fact(
         sourceId, patientId, recordId, revision, status, "", "", "", null, null, "", "=", 0, 0,
-        null, 0, 0, null, false, List.of());
+        null, 0, 0, null, false, List.of(), "");
   }
 
   /** Parses a timestamp, or the start of the period {@code periodOffset} after a partial date. */
@@ -104,6 +108,27 @@ public record Fact(
 
   public boolean isActive() {
     return status.equals(ACTIVE);
+  }
+
+  public boolean isFinding() {
+    return sourceId.equals(FINDING_SOURCE_ID);
+  }
+
+  /**
+   * Compares two findings, whose record ids are DEVICEID/SEQUENCE. Across devices, their starts
+   * decide.
+   */
+  boolean wasRecordedBefore(Fact other) {
+    int sequenceIndex = recordId.lastIndexOf('/') + 1;
+    return isFromSameDevice(other)
+        ? Long.parseLong(recordId.substring(sequenceIndex))
+            < Long.parseLong(other.recordId.substring(sequenceIndex))
+        : validFrom < other.validFrom;
+  }
+
+  boolean isFromSameDevice(Fact other) {
+    return other.isFinding()
+        && recordId.regionMatches(0, other.recordId, 0, recordId.lastIndexOf('/') + 1);
   }
 
   /** Whether some rule could read this fact. */
@@ -139,11 +164,11 @@ public record Fact(
         && !equals(other);
   }
 
-  boolean isMedication() {
+  public boolean isMedication() {
     return type.startsWith("medication");
   }
 
-  boolean isTest() {
+  public boolean isTest() {
     return type.equals("lab") || type.equals("vital");
   }
 
@@ -189,7 +214,8 @@ public record Fact(
         validTo,
         daysSupply,
         negated,
-        qualifiers);
+        qualifiers,
+        author);
   }
 
   Fact withCoding(String newSystem, String newCode) {
@@ -213,7 +239,8 @@ public record Fact(
         validTo,
         daysSupply,
         negated,
-        qualifiers);
+        qualifiers,
+        author);
   }
 
   Fact withValidFrom(long time) {
@@ -237,6 +264,7 @@ public record Fact(
         validTo,
         daysSupply,
         negated,
-        qualifiers);
+        qualifiers,
+        author);
   }
 }

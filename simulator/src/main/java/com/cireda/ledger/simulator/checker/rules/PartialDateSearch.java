@@ -18,6 +18,7 @@ final class PartialDateSearch {
   private Truth truth = Truth.FALSE;
   private @Nullable Conclusion conclusion;
   private boolean hasUncertainSeverity;
+  private boolean hasOtherReadings;
   private long nextChangeTime = Micros.NEVER;
 
   PartialDateSearch(
@@ -49,7 +50,7 @@ final class PartialDateSearch {
     Rule.Evaluation atSearchLimit =
         interior.mayExceedLimit(recent)
             ? new Rule.Evaluation(
-                truth.or(Truth.UNKNOWN), conclusion, true, getNextChangeTime(), null)
+                truth.or(Truth.UNKNOWN), conclusion, true, getNextChangeTime(), null, _ -> true)
             : null;
     interior.visitReadings(recent, this::addReading);
     return createEvaluation(atSearchLimit);
@@ -57,6 +58,7 @@ final class PartialDateSearch {
 
   /** Returns false once the result is unknown, which no further reading changes. */
   private boolean addReading(Chart reading) {
+    hasOtherReadings = true;
     Terms readingTerms = termsFactory.apply(reading);
     Outcome outcome = logic.apply(readingTerms);
     if (outcome.truth() != truth) {
@@ -85,6 +87,7 @@ final class PartialDateSearch {
         conclusion,
         hasUncertainSeverity || terms.hasUnknownRecord(),
         getNextChangeTime(),
-        atSearchLimit);
+        atSearchLimit,
+        hasOtherReadings ? _ -> true : terms::mayHaveRead);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +47,15 @@ public enum Rule {
    * @param hasUnknownRecord whether a record that was not understood could change the conclusion
    * @param atSearchLimit the result of a node that stops searching the partial dates; null if they
    *     are too few for that
+   * @param dependsOn whether the result could differ with or without a fact
    */
   public record Evaluation(
       Truth truth,
       @Nullable Conclusion conclusion,
       boolean hasUnknownRecord,
       long nextChangeTime,
-      @Nullable Evaluation atSearchLimit) {
+      @Nullable Evaluation atSearchLimit,
+      Predicate<Fact> dependsOn) {
     public List<Evaluation> listPermittedResults() {
       return atSearchLimit == null ? List.of(this) : List.of(this, atSearchLimit);
     }
@@ -138,6 +141,6 @@ public enum Rule {
       }
     }
     return new Evaluation(
-        Truth.of(revised != null), revised, false, terms.getNextChangeTime(), null);
+        Truth.of(revised != null), revised, false, terms.getNextChangeTime(), null, _ -> true);
   }
 }

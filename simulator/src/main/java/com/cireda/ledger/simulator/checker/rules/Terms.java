@@ -176,7 +176,23 @@ final class Terms {
         && (!fact.qualifiers().contains("stopped")
             || fact.validTo() == Micros.NEVER
             || isUnexpired(fact, fact.validTo() + timeShift))
-        && (isUnexpired(fact, endOfUse + timeShift) || isRetained(fact));
+        && (isUnexpired(fact, endOfUse + timeShift) || isRetained(fact))
+        && !isEndedByAuthor(fact, timeShift);
+  }
+
+  /** Whether {@code fact} is a finding of "taking" that its clinician's "not taking" has ended. */
+  private boolean isEndedByAuthor(Fact fact, long timeShift) {
+    return fact.isFinding()
+        && !isNonExpiring(fact)
+        && chart.getStops().stream()
+            .anyMatch(stop ->
+                stop.code().equals(fact.code())
+                    && stop.system().equals(fact.system())
+                    && stop.author().equals(fact.author())
+                    && stop.validFrom() >= fact.validFrom()
+                    && fact.wasRecordedBefore(stop)
+                    && hasReached(stop.validFrom() + timeShift)
+                    && !hasReached(stop.validTo() + timeShift));
   }
 
   List<Fact> selectUnclassified(Predicate<Fact> predicate) {

@@ -19,19 +19,33 @@ public record Action(
     @Nullable String occurredAt,
     @Nullable String deferUntil,
     @Nullable String overrideReason,
-    @Nullable String note) {
-  /** Stands for any valid {@code occurredAt}, which orders nothing. */
+    @Nullable String note,
+    @Nullable StatedFinding observation) {
+  /** Stands for any valid {@code occurredAt} of a decision, which orders nothing. */
   public static final String ANY_TIME = "1970-01-01T00:00:00Z";
 
-  private static final List<String> KINDS = List.of("accept", "dismiss", "defer");
+  private static final List<String> DECISION_KINDS = List.of("accept", "dismiss", "defer");
+  private static final List<String> FINDING_TYPES =
+      List.of("vital", "allergy", "medicationStatement");
+
+  /** Whether this records or retracts a finding. */
+  public boolean isFinding() {
+    return "observe".equals(kind) || isRetraction();
+  }
+
+  public boolean isRetraction() {
+    return "retract".equals(kind);
+  }
 
   public boolean isWellFormed() {
     return isPresent(memberId)
         && isPresent(packageId)
-        && isPresent(recommendationId)
-        && getVersion() > 0
-        && kind != null
-        && KINDS.contains(kind)
+        && (isFinding()
+            ? observation != null && FINDING_TYPES.contains(observation.type())
+            : isPresent(recommendationId)
+                && getVersion() > 0
+                && kind != null
+                && DECISION_KINDS.contains(kind))
         && occurredAt != null
         && (occurredAt.equals(ANY_TIME) || ITU.isValid(occurredAt))
         && (deferUntil == null || ITU.isValid(deferUntil));
@@ -52,7 +66,8 @@ public record Action(
         .writeNumber(getVersion())
         .writeString(kind)
         .writeString(occurredAt)
-        .writeString(deferUntil);
+        .writeString(deferUntil)
+        .writeNullable(observation, StatedFinding::writeTo);
   }
 
   public static Action readFrom(BinaryReader input) {
@@ -66,7 +81,8 @@ public record Action(
         input.readNullableString(),
         input.readNullableString(),
         null,
-        null);
+        null,
+        input.readNullable(StatedFinding::readFrom));
   }
 
   private static boolean isPresent(@Nullable String id) {

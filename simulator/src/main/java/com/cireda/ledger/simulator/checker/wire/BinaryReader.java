@@ -31,6 +31,14 @@ public final class BinaryReader {
     return Math.toIntExact(readLong());
   }
 
+  public boolean readBoolean() {
+    return readLong() == 1;
+  }
+
+  public <T> @Nullable T readNullable(Function<BinaryReader, T> valueReader) {
+    return readBoolean() ? valueReader.apply(this) : null;
+  }
+
   public byte[] readBytes() {
     try {
       return input.readByteArray();

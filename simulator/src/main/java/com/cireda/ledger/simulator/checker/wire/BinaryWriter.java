@@ -30,6 +30,19 @@ public final class BinaryWriter {
     }
   }
 
+  public BinaryWriter writeBoolean(boolean value) {
+    return writeNumber(value ? 1 : 0);
+  }
+
+  public <T> BinaryWriter writeNullable(
+      @Nullable T value, BiConsumer<T, BinaryWriter> valueWriter) {
+    writeBoolean(value != null);
+    if (value != null) {
+      valueWriter.accept(value, this);
+    }
+    return this;
+  }
+
   public BinaryWriter writeBytes(byte[] value) {
     try {
       output.writeByteArrayNoTag(value);

@@ -1,7 +1,6 @@
 package com.cireda.ledger.simulator.checker.wire;
 
 import com.cireda.ledger.client.compact.CompactCodec;
-import com.cireda.ledger.client.compact.CompactJson;
 import com.cireda.ledger.client.tablet.PackageVerifier;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
@@ -10,14 +9,20 @@ import com.cireda.ledger.protocol.Wire;
 public record CompactPackage(
     Wire.PackageBundle bundle, Wire.Manifest manifest, Wire.PackageBundle.Entry entry)
     implements ReceivedPackage {
-  public MemberView toView() {
-    return Json.convert(CompactJson.convertPackage(manifest, entry), MemberView.class);
+  /** Returns the payload. Converting a chart costs most of the time, so it is optional. */
+  public MemberView toView(boolean includesChart) {
+    return CompactViews.convertPackage(manifest, entry, includesChart);
+  }
+
+  public String getPackageId() {
+    return CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload()).getPackageId();
   }
 
   /**
    * Whether {@code manifest} renews the entries of {@code bundle}, one of which {@code entry} is
    * under it.
    */
+  @Override
   public boolean isRenewed() {
     return manifest.getRenewalsCount() > 0;
   }
@@ -55,6 +60,13 @@ public record CompactPackage(
             .map(item ->
                 new Trace.Version(
                     payload.getMemberId() + ":" + item.getRuleId(), item.getVersion()))
-            .toList());
+            .toList(),
+        payload.getRecommendationsList().stream()
+            .map(item -> CompactViews.formatConstant(item.getDisposition()))
+            .toList(),
+        isRenewed(),
+        payload.hasChart()
+            ? ChartSummary.parse(entry.getVersionsList().getLast().getPlain())
+            : null);
   }
 }

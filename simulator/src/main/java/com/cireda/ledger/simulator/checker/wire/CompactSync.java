@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +26,14 @@ final class CompactSync {
               citation.getPackageId(),
               citation.getRecommendationId(),
               citation.getRecommendationVersion(),
-              action.getKind().name().toLowerCase(Locale.ROOT),
+              CompactViews.formatConstant(action.getKind()),
               action.hasOccurredAt() ? Micros.toInstant(action.getOccurredAt()).toString() : null,
               action.hasDeferUntil() ? Micros.toInstant(action.getDeferUntil()).toString() : null,
               action.getOverrideReason().isEmpty() ? null : action.getOverrideReason(),
-              action.getNote().isEmpty() ? null : action.getNote()));
+              action.getNote().isEmpty() ? null : action.getNote(),
+              action.hasObservation()
+                  ? Json.parse(action.getObservationBytes().toByteArray(), StatedFinding.class)
+                  : null));
     }
     return new SyncRequest(
         actions,
@@ -46,21 +48,25 @@ final class CompactSync {
         .toList();
   }
 
+  static SyncReply convertReply(
+      Wire.IncrementalReply wire, Function<CompactPackage, ReceivedPackage> packageMapper) {
+    return createReply(
+        wire.getHead().getReply(),
+        IncrementalReplies.listPackages(wire).stream().map(packageMapper).toList(),
+        new SyncReply.Download(
+            wire.getHead().getPackageCount(),
+            wire.getHead().getPackageCount() - wire.getPackagesCount(),
+            wire.getHead().hasAccess(),
+            wire.getHead().getReply().getNoticesList().stream()
+                .map(notice ->
+                    new SyncRequest.HeldPackage(notice.getMemberId(), notice.getPackageId()))
+                .toList()));
+  }
+
   static SyncReply parseReply(
       byte[] content, Function<CompactPackage, ReceivedPackage> packageMapper) {
     if (IncrementalReplies.isIncremental(content)) {
-      Wire.IncrementalReply wire = IncrementalReplies.parseMessage(content);
-      return createReply(
-          wire.getHead().getReply(),
-          IncrementalReplies.listPackages(wire).stream().map(packageMapper).toList(),
-          new SyncReply.Download(
-              wire.getHead().getPackageCount(),
-              wire.getHead().getPackageCount() - wire.getPackagesCount(),
-              wire.getHead().hasAccess(),
-              wire.getHead().getReply().getNoticesList().stream()
-                  .map(notice ->
-                      new SyncRequest.HeldPackage(notice.getMemberId(), notice.getPackageId()))
-                  .toList()));
+      return convertReply(IncrementalReplies.parseMessage(content), packageMapper);
     }
     Wire.SyncReply reply = CompactCodec.parseReply(content);
     Wire.PackageBundle bundle = reply.getBundle();
@@ -99,21 +105,10 @@ final class CompactSync {
       verdicts[Math.toIntExact(result.getSequence() - reply.getFirstSequence())] =
           new Verdict(
               result.getSequence(),
-              result.getOutcome().name().toLowerCase(Locale.ROOT),
-              result.hasReason() ? formatReason(result.getReason()) : null,
+              CompactViews.formatConstant(result.getOutcome()),
+              result.hasReason() ? CompactViews.formatConstant(result.getReason()) : null,
               result.getSystemTime());
     }
     return Arrays.asList(verdicts);
-  }
-
-  private static String formatReason(Wire.Result.Reason reason) {
-    return switch (reason) {
-      case IDENTITY_CHANGED -> "identityChanged";
-      case ALREADY_DECIDED -> "alreadyDecided";
-      case UNKNOWN_PACKAGE -> "unknownPackage";
-      case UNKNOWN_RECOMMENDATION -> "unknownRecommendation";
-      case UNKNOWN_OBSERVATION -> "unknownObservation";
-      default -> reason.name().toLowerCase(Locale.ROOT);
-    };
   }
 }

@@ -78,7 +78,10 @@ final class JsonReplyScanner {
         Micros.parse(findValue(SYSTEM_TIME, start, headEnd)),
         Boolean.parseBoolean(findValue(STALE, start, headEnd)),
         end - start,
-        versions);
+        versions,
+        List.of(),
+        false,
+        null);
   }
 
   /** Returns the first value of {@code key}: a number, a boolean or a string without escapes. */

@@ -5,16 +5,27 @@ import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The versions that one device has received, which later replies may omit. Thread-safe. */
+/**
+ * The packages and versions that one device has received, which later replies may omit.
+ * Thread-safe.
+ */
 public final class KnownContent {
+  /** An expanded entry, with the digest of its chart if it has one. */
+  private record KnownPackage(
+      Wire.PackageBundle.Entry entry, Wire.Package payload, @Nullable Long chartDigest) {}
+
   private final Map<Long, ByteString> contentByDigest = new HashMap<>();
-  private final Map<String, Wire.PackageBundle.Entry> entriesByPackageId = new HashMap<>();
+  private final Map<String, KnownPackage> packagesById = new HashMap<>();
   private List<Long> lastVersionDigests = List.of();
 
   /**
@@ -23,14 +34,10 @@ public final class KnownContent {
    */
   public synchronized byte[] expandReply(byte[] request, byte[] reply) {
     if (IncrementalReplies.isIncremental(reply)) {
-      return expandIncremental(
-          CompactCodec.parseMessage(Wire.SyncRequest.parser(), ByteString.copyFrom(request)),
-          IncrementalReplies.parseMessage(reply).toBuilder());
+      return expandIncremental(request, IncrementalReplies.parseMessage(reply)).toByteArray();
     }
     Wire.SyncReply.Builder builder = CompactCodec.parseReply(reply).toBuilder();
-    List<Long> held =
-        CompactCodec.parseMessage(Wire.SyncRequest.parser(), ByteString.copyFrom(request))
-            .getHeldDigestsList();
+    List<Long> held = parseRequest(request).getHeldDigestsList();
     Wire.PackageBundle.Builder bundle = builder.getBundleBuilder();
     bundle
         .getEntriesBuilderList()
@@ -49,51 +56,64 @@ public final class KnownContent {
     return lastVersionDigests.stream().filter(filter).toList();
   }
 
-  /** Also adds the renewed packages, as they were issued, to the renewal's entries. */
-  private byte[] expandIncremental(Wire.SyncRequest request, Wire.IncrementalReply.Builder reply) {
-    if (reply.getHead().getRenewal().getEntriesCount() == 0) {
-      for (int index : reply.getHead().getRenewedIndexesList()) {
-        String packageId = request.getHeld(index).getPackageId();
-        reply
-            .getHeadBuilder()
-            .getRenewalBuilder()
-            .addEntries(
-                Objects.requireNonNull(
-                    entriesByPackageId.get(packageId),
-                    () -> "the history lacks renewed package " + packageId));
+  /** Returns a copy with only the packages of {@code packageIds} and the last reply's versions. */
+  public synchronized KnownContent selectPackages(List<String> packageIds) {
+    var selected = new KnownContent();
+    selected.lastVersionDigests = lastVersionDigests;
+    List<Long> digests = new ArrayList<>(lastVersionDigests);
+    for (String packageId : packageIds) {
+      KnownPackage known = packagesById.get(packageId);
+      if (known != null) {
+        selected.packagesById.put(packageId, known);
+        Optional.ofNullable(known.chartDigest).ifPresent(digests::add);
       }
     }
-    var heldVersions = new HashMap<List<Object>, Wire.Content>();
-    for (Wire.HeldPackage held :
-        reply.getPackagesCount() == 0 ? List.<Wire.HeldPackage>of() : request.getHeldList()) {
-      Wire.PackageBundle.Entry entry =
-          entriesByPackageId.getOrDefault(
-              held.getPackageId(), Wire.PackageBundle.Entry.getDefaultInstance());
-      List<List<Object>> versionIds = listVersionIds(parsePayload(entry));
-      for (int index = 0; index < versionIds.size(); index++) {
-        heldVersions.put(versionIds.get(index), entry.getVersions(index));
+    digests.forEach(digest ->
+        selected.contentByDigest.put(digest, Objects.requireNonNull(contentByDigest.get(digest))));
+    return selected;
+  }
+
+  /**
+   * As {@link #expandReply}. It also adds the renewed packages, as they were issued, to the
+   * renewal's entries.
+   */
+  public synchronized Wire.IncrementalReply expandIncremental(
+      byte[] requestBytes, Wire.IncrementalReply received) {
+    Wire.SyncRequest request = parseRequest(requestBytes);
+    Wire.IncrementalReply.Builder reply = received.toBuilder();
+    List<Wire.PackageBundle.Entry> renewed = received.getHead().getRenewal().getEntriesList();
+    renewed.forEach(entry -> addPackage(entry, parsePayload(entry)));
+    if (renewed.isEmpty()) {
+      for (int index : received.getHead().getRenewedIndexesList()) {
+        String packageId = request.getHeld(index).getPackageId();
+        KnownPackage known =
+            Objects.requireNonNull(
+                packagesById.get(packageId),
+                () -> "the history lacks renewed package " + packageId);
+        reply.getHeadBuilder().getRenewalBuilder().addEntries(known.entry);
       }
+    }
+    Map<String, KnownPackage> heldByMember = new HashMap<>();
+    for (Wire.HeldPackage held : request.getHeldList()) {
+      heldByMember.compute(held.getMemberId(), (_, _) -> packagesById.get(held.getPackageId()));
     }
     for (Wire.PackageBundle.Builder part : reply.getPackagesBuilderList()) {
       Wire.PackageBundle.Entry.Builder entry = part.getEntriesBuilder(0);
       Wire.Package payload = parsePayload(entry);
-      List<List<Object>> versionIds = listVersionIds(payload);
-      for (int index = 0; index < versionIds.size(); index++) {
+      for (int index = 0; index < payload.getRecommendationsCount(); index++) {
         if (entry.getVersions(index).getUnchanged()) {
           entry.setVersions(
               index,
-              heldVersions.getOrDefault(versionIds.get(index), Wire.Content.getDefaultInstance()));
+              findVersion(
+                  heldByMember.get(payload.getMemberId()), payload.getRecommendations(index)));
         }
       }
       entry
           .getVersionsBuilderList()
           .forEach(version -> resolveContent(version, request.getHeldDigestsList()));
-      if (payload.hasChart()) {
-        addContent(entry.getVersions(entry.getVersionsCount() - 1));
-      }
-      entriesByPackageId.put(payload.getPackageId(), entry.build());
+      addPackage(entry.build(), payload);
     }
-    return reply.build().toByteArray();
+    return reply.build();
   }
 
   /**
@@ -102,17 +122,39 @@ public final class KnownContent {
    */
   public synchronized HeldPackages createOffer(List<String> packageIds) {
     return new HeldPackages(
-        packageIds.stream().map(entriesByPackageId::get).filter(Objects::nonNull).toList());
+        packageIds.stream()
+            .map(packagesById::get)
+            .filter(Objects::nonNull)
+            .map(KnownPackage::entry)
+            .toList());
+  }
+
+  private void addPackage(Wire.PackageBundle.Entry entry, Wire.Package payload) {
+    packagesById.put(
+        payload.getPackageId(),
+        new KnownPackage(
+            entry,
+            payload,
+            payload.hasChart() ? addContent(entry.getVersionsList().getLast()) : null));
+  }
+
+  private static Wire.Content findVersion(@Nullable KnownPackage held, Wire.Recommendation item) {
+    for (int index = 0; held != null && index < held.payload.getRecommendationsCount(); index++) {
+      Wire.Recommendation other = held.payload.getRecommendations(index);
+      if (other.getRuleId().equals(item.getRuleId()) && other.getVersion() == item.getVersion()) {
+        return held.entry.getVersions(index);
+      }
+    }
+    return Wire.Content.getDefaultInstance();
+  }
+
+  private static Wire.SyncRequest parseRequest(byte[] request) {
+    return CompactCodec.parseMessage(
+        Wire.SyncRequest.parser(), UnsafeByteOperations.unsafeWrap(request));
   }
 
   private static Wire.Package parsePayload(Wire.PackageBundle.EntryOrBuilder entry) {
     return CompactCodec.parseMessage(Wire.Package.parser(), entry.getPayload());
-  }
-
-  private static List<List<Object>> listVersionIds(Wire.Package payload) {
-    return payload.getRecommendationsList().stream()
-        .map(item -> List.<Object>of(payload.getMemberId(), item.getRuleId(), item.getVersion()))
-        .toList();
   }
 
   private void resolveContent(Wire.Content.Builder content, List<Long> held) {

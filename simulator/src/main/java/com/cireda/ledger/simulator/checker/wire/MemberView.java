@@ -22,6 +22,9 @@ public record MemberView(
     List<Recommendation> recommendations,
     @Nullable Map<String, ChartSection> chart) {
 
+  public static final List<String> SECTION_NAMES =
+      List.of("medications", "allergies", "conditions", "results", "vitals");
+
   public record ChartSection(List<Observation> items, int omittedCount) {}
 
   public record StaleReason(String reason, @Nullable String sourceId) {}

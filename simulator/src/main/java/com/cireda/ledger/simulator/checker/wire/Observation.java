@@ -21,6 +21,7 @@ public record Observation(
     @Nullable Integer daysSupply,
     boolean negated,
     List<String> qualifiers,
+    @Nullable String author,
     @Timestamp long systemTime) {
 
   /** The body of {@code POST /v1/sources/{id}/observations}. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.checker.wire;
 
+import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.history.Body;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -28,7 +29,23 @@ public record SyncReply(
       int issuedCount,
       int missingCount,
       boolean hasAccess,
-      List<SyncRequest.HeldPackage> noticePackages) {}
+      List<SyncRequest.HeldPackage> noticePackages) {
+    void writeTo(BinaryWriter output) {
+      output
+          .writeNumber(issuedCount)
+          .writeNumber(missingCount)
+          .writeBoolean(hasAccess)
+          .writeList(noticePackages, SyncRequest.HeldPackage::writeTo);
+    }
+
+    static Download readFrom(BinaryReader input) {
+      return new Download(
+          input.readInt(),
+          input.readInt(),
+          input.readBoolean(),
+          input.readList(SyncRequest.HeldPackage::readFrom));
+    }
+  }
 
   public boolean isIncremental() {
     return download != null;
@@ -79,6 +96,11 @@ public record SyncReply(
     };
   }
 
+  /** The same for a result of {@link KnownContent#expandIncremental}. */
+  public static SyncReply summarize(Wire.IncrementalReply expanded) {
+    return CompactSync.convertReply(expanded, CompactPackage::toSummary);
+  }
+
   /** Requires a result of {@link #summarize}. */
   public List<PackageSummary> listSummaries() {
     return packages.stream().map(PackageSummary.class::cast).toList();
@@ -99,7 +121,8 @@ public record SyncReply(
                     .writeString(result.reason())
                     .writeNumber(result.systemTime() - systemTime))
         .writeList(listSummaries(), PackageSummary::writeTo)
-        .writeList(recalls, SyncRequest.HeldPackage::writeTo);
+        .writeList(recalls, SyncRequest.HeldPackage::writeTo)
+        .writeNullable(download, Download::writeTo);
     return Body.of(Body.Format.CONDENSED, output.toByteArray()).compress();
   }
 
@@ -118,7 +141,7 @@ public record SyncReply(
                 time + input.readLong())),
         input.readList(PackageSummary::readFrom),
         input.readList(SyncRequest.HeldPackage::readFrom),
-        null,
+        input.readNullable(Download::readFrom),
         null);
   }
 }

@@ -39,8 +39,12 @@ class SyncReplyTest {
                 2_000_000,
                 false,
                 0,
-                List.of(new Trace.Version("m-1:a", 3), new Trace.Version("m-1:b", 10))),
-            new PackageSummary("p-1", "m-1", 2, 2_000_000, false, 0, List.of()));
+                List.of(new Trace.Version("m-1:a", 3), new Trace.Version("m-1:b", 10)),
+                List.of(),
+                false,
+                null),
+            new PackageSummary(
+                "p-1", "m-1", 2, 2_000_000, false, 0, List.of(), List.of(), false, null));
     assertThat(SyncReply.summarize(reply.toCondensedBody())).isEqualTo(reply);
   }
 
@@ -70,7 +74,8 @@ class SyncReplyTest {
   }
 
   private static Action createAction(long sequence) {
-    return new Action(sequence, "m", "p-" + sequence, "m:a", 1, "accept", null, null, null, null);
+    return new Action(
+        sequence, "m", "p-" + sequence, "m:a", 1, "accept", null, null, null, null, null);
   }
 
   @Test
