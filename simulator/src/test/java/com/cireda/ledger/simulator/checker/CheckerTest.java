@@ -91,7 +91,7 @@ class CheckerTest {
   void detectsCorruptedReply(
       Violation.Kind expected, String stepName, String pattern, String replacement)
       throws IOException {
-    SampleHistory.Step step = history.getStep(stepName);
+    ScriptedHistory.Step step = history.getStep(stepName);
     step.reply = step.reply.replaceFirst(pattern, replacement);
     step.payload = step.payload == null ? null : step.payload.replaceFirst(pattern, replacement);
 
@@ -100,7 +100,7 @@ class CheckerTest {
 
   @Test
   void detectsMissingRecallOfACitedPackage() throws IOException {
-    SampleHistory.Step step = history.getStep("recall");
+    ScriptedHistory.Step step = history.getStep("recall");
     step.request = step.request.replace("'held'", "'cited'");
     step.reply = step.reply.replace("'recalls'", "'other'");
 
@@ -145,7 +145,7 @@ class CheckerTest {
   @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
   void allowsUnsavedActionsOnlyBehindAResendToAHaltedPartition(
       boolean hasResend, boolean isHalted, boolean isViolation) throws IOException {
-    SampleHistory.Step step = history.getStep("resend");
+    ScriptedHistory.Step step = history.getStep("resend");
     step.request = step.request.replace("'sequence':2", "'sequence':" + (hasResend ? 3 : 4));
     step.request = step.request.replace("'sequence':1", "'sequence':" + (hasResend ? 2 : 3));
     step.status = 202;
@@ -161,7 +161,7 @@ class CheckerTest {
   @CsvSource({"0, false", "2, true"})
   void detectsAcknowledgementOfOtherContentWithoutVerdicts(int cursor, boolean isViolation)
       throws IOException {
-    SampleHistory.Step step = history.getStep("resend");
+    ScriptedHistory.Step step = history.getStep("resend");
     step.request = step.request.replace("'accept'", "'decline'");
     step.status = 202;
     step.reply =
