@@ -26,6 +26,7 @@ import com.cireda.ledger.engine.storage.ByteCache;
 import com.cireda.ledger.engine.storage.KeyValueReader;
 import com.cireda.ledger.engine.storage.KeyValueWriter;
 import com.cireda.ledger.engine.storage.Keys;
+import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.Table;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition {
   private final KeyValueReader reader;
+  private final MemberCache memberCache;
   private final MemberStore store;
   private final PendingMembers pending;
   private final DueMemberScanner scanner;
@@ -62,7 +64,13 @@ public final class Partition {
   private final ChartWatches chartWatches;
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
-  public Partition(int number, long cacheBytes, ChartCache chartCache, KeyValueReader reader) {
+  public Partition(
+      int number,
+      long cacheBytes,
+      ChartCache chartCache,
+      MemberCache memberCache,
+      KeyValueReader reader) {
+    this.memberCache = memberCache;
     this.reader = reader;
     pending = new PendingMembers(reader, cacheBytes);
     store = new MemberStore(reader, new Heads(cacheBytes), pending);
@@ -197,6 +205,10 @@ public final class Partition {
             : writer,
         new ReviewCollector(reader, environment),
         catalog.getSuspensions());
+  }
+
+  public MemberCache getMemberCache() {
+    return memberCache;
   }
 
   public RecentRows getRecentRows() {

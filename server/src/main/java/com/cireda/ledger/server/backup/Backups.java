@@ -267,7 +267,7 @@ public final class Backups implements AutoCloseable {
     }
     long index = writer.commitBarrier().index();
     LogState state = log.exportState(index);
-    BackupReplay.replayThrough(index, stores, log, context);
+    BackupReplay.replayThrough(index, stores, log, context.withoutCache());
     var manifest =
         new BackupManifest(
             config.clusterId(),

@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionCount fixed at cluster creation
  * @param simulatedClock whether {@code POST /v1/admin/clock} may advance system time
  * @param memoryBudgetMiB off-heap memory for the block cache and write buffers of all replicas
+ * @param memberCacheMiB disk space for the visited members' rule inputs and charts, which are
+ *     recomputable; zero keeps none
  * @param deadNodeTimeoutSeconds how long a node is unreachable before its replicas are reassigned
  * @param flushIntervalMiB log growth between flushes of a replica, which bounds replay at restart
  * @param logRetentionMiB log size up to which entries are kept for replicas that are behind
@@ -75,6 +77,7 @@ public record NodeConfig(
     int partitionCount,
     boolean simulatedClock,
     int memoryBudgetMiB,
+    int memberCacheMiB,
     int deadNodeTimeoutSeconds,
     int flushIntervalMiB,
     int logRetentionMiB,
@@ -117,6 +120,7 @@ public record NodeConfig(
     checkSetting(
         memoryBudgetMiB >= MIN_MEMORY_BUDGET_MIB,
         "memoryBudgetMiB must be at least " + MIN_MEMORY_BUDGET_MIB + ": " + memoryBudgetMiB);
+    checkSetting(memberCacheMiB >= 0, "memberCacheMiB must not be negative: " + memberCacheMiB);
     checkSetting(clusterId != null && !clusterId.isBlank(), "clusterId must not be empty");
     if (historyId != null) {
       var _ = new HistoryId(historyId);

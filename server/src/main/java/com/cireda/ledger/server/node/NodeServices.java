@@ -64,6 +64,7 @@ import com.cireda.ledger.service.reviews.ActionSummarizer;
 import com.cireda.ledger.service.reviews.ReviewIndexer;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;
+import com.cireda.ledger.store.CacheStore;
 import com.cireda.ledger.store.StorageEngine;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -139,6 +140,7 @@ final class NodeServices implements NodeRuntime {
     this.log = log;
     String nodeId = config.node().id();
     StorageEngine engine = resources.add(data.openEngine(config));
+    CacheStore cacheStore = resources.add(data.openCacheStore(config));
     var directory = new StoreDirectory(data.getStoresPath(), engine);
     var transport = resources.add(new PeerTransport(config));
     replicas = new LocalReplicas(config.partitionCount());
@@ -177,7 +179,8 @@ final class NodeServices implements NodeRuntime {
             applyThreads,
             backgroundThreads,
             new SyncRowPublisher(nodeId, syncRows, replicas, transport),
-            new ImportFetcher(router::readRows, router::readLargeRows));
+            new ImportFetcher(router::readRows, router::readLargeRows),
+            cacheStore::openCache);
     disks = new DiskReserve(data.getStoresPath(), data.getLogPath());
     var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget, disks);
     supervisor =
@@ -258,6 +261,10 @@ final class NodeServices implements NodeRuntime {
         "cache-loader",
         Duration.ofMillis(50),
         new CacheLoader(replicas, this::hasSpareCapacity)::loadCaches);
+    tasks.schedulePeriodicTask(
+        "member-cache",
+        Duration.ofSeconds(1),
+        () -> cacheStore.maintainDatabase(disks.hasSpaceForCache()));
     tasks.scheduleLowPriorityTask(
         "link-loader", Duration.ofMillis(50), () -> CacheLoader.loadRoutingIndexes(replicas));
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);

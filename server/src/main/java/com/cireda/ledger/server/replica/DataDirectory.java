@@ -4,14 +4,19 @@ import com.cireda.ledger.io.file.DirectoryLock;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
+import com.cireda.ledger.store.CacheStore;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a node's data directory, and the lock that gives it to one process. */
 public final class DataDirectory implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   public static final String LIBRARY_DIRECTORY = "lib";
   public static final String RESTORE_MARKER_FILE = "restore-incomplete";
@@ -58,6 +63,15 @@ public final class DataDirectory implements AutoCloseable {
         config.partitionCount(),
         PreemptibleThreads::lowerPriority,
         root.resolve(LIBRARY_DIRECTORY));
+  }
+
+  /** Requires an open engine. */
+  public CacheStore openCacheStore(NodeConfig config) {
+    return new CacheStore(
+        root.resolve("cache"),
+        (long) config.memberCacheMiB() << 20,
+        ((long) config.memoryBudgetMiB() << 20) / 16,
+        failure -> LOG.warn("Discarding the member cache: {}", failure.toString()));
   }
 
   /** Refuses a directory that has content. */

@@ -65,6 +65,11 @@ public final class DiskReserve {
     return measureFreeBytes.applyAsLong(logPath);
   }
 
+  /** The cache gives its space up before anything is refused. */
+  public boolean hasSpaceForCache() {
+    return hasSpace(storesPath, RESERVED_BYTES);
+  }
+
   boolean isNearlyFull() {
     return !hasSpace(storesPath, 0) || !hasSpace(logPath, 0);
   }

@@ -70,7 +70,13 @@ public final class PartitionReplica extends Replica {
 
     this.context = context;
     router = new SliceRouter(0, store.getState().position());
-    partition = new Partition(number, EVENT_CACHE_BYTES / localReplicaCount, CHART_CACHE, store);
+    partition =
+        new Partition(
+            number,
+            EVENT_CACHE_BYTES / localReplicaCount,
+            CHART_CACHE,
+            context.cacheOpener().apply(store),
+            store);
     queue = new SliceQueue(partition, catalog, new Host());
     initialIndex = store.getState().position().index();
   }

@@ -125,7 +125,12 @@ class RecordedLogTest {
     var partitions =
         IntStream.range(0, partitionCount)
             .mapToObj(number ->
-                new Partition(number, 16 << 10, new ChartCache(1 << 20, 0), stores.get(number)))
+                new Partition(
+                    number,
+                    16 << 10,
+                    new ChartCache(1 << 20, 0),
+                    new InMemoryMemberCache(),
+                    stores.get(number)))
             .toList();
     for (SimulatedLog.Entry entry : entries.subList(1, entries.size())) {
       long time = entry.position().systemTime();

@@ -8,6 +8,7 @@ import com.cireda.ledger.engine.apply.SliceTask;
 import com.cireda.ledger.engine.chart.ChartCache;
 import com.cireda.ledger.engine.evaluation.DueMemberScanner;
 import com.cireda.ledger.engine.partition.Partition;
+import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.model.Recomputation;
@@ -33,13 +34,14 @@ final class SimulatedReplica implements ReplicaHost {
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
   private final Map<Long, List<byte[]>> publishedRows = new HashMap<>();
   private final Map<Long, byte[]> pushedRecentRows = new HashMap<>();
+  private final InMemoryMemberCache memberCache = new InMemoryMemberCache();
   private Checkpoint flushed = new Checkpoint(new InMemoryStore(), 0);
   private InMemoryStore store;
   private Partition partition;
   private SliceQueue queue;
   private long routedIndex;
 
-  /** With {@code ignoresMemos}, it evaluates every recomputed member itself. */
+  /** With {@code ignoresMemos}, it evaluates every recomputed member itself, and caches none. */
   SimulatedReplica(SimulatedCluster cluster, SimulatedNode node, int number, boolean ignoresMemos) {
     this.cluster = cluster;
     this.node = node;
@@ -81,22 +83,28 @@ final class SimulatedReplica implements ReplicaHost {
     flushed = new Checkpoint(store.copyCommitted(), getAppliedIndex());
   }
 
-  /** Loses every cache, queued slice and commit since the last flush. */
+  /** Loses every cache on the heap, queued slice and commit since the last flush. */
   void crash() {
     work.clear();
     store = flushed.store().copyCommitted();
     routedIndex = flushed.index();
     node.advanceCatalog(routedIndex);
+    memberCache.removeEntriesAfter(routedIndex == 0 ? 0 : getSystemTime(routedIndex));
     // Comparing the nodes also proves that an updated chart equals a loaded one.
     partition =
         new Partition(
-            number, 16 << 10, new ChartCache(1 << 20, ignoresMemos ? 0 : Long.MAX_VALUE), store);
+            number,
+            16 << 10,
+            new ChartCache(1 << 20, ignoresMemos ? 0 : Long.MAX_VALUE),
+            ignoresMemos ? MemberCache.NONE : memberCache,
+            store);
     queue = new SliceQueue(partition, node.getCatalog(), this);
   }
 
   void installCopyOf(SimulatedReplica peer) {
     peer.flush();
     flushed = peer.flushed;
+    memberCache.clear();
     crash();
   }
 
